@@ -1,0 +1,1 @@
+"""Simulate DC microgrids whose controllers find hijacked neighbors and cut them out."""

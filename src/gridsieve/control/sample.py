@@ -1,0 +1,34 @@
+"""What a converter tells its controller."""
+
+from typing import final
+
+from mypy_extensions import i64
+
+CURRENT_LIMIT = 1.5
+
+
+@final
+class Sample:
+    """One round's sensor readings and the converter's own state, all per unit.
+
+    A converter obeys ``voltage = reference - droop * share`` up to its current limit.
+    ``setpoint`` is what it was last told, and ``reference`` follows that with a short lag.
+    ``lines`` holds the current that leaves the bus on each of its lines, in the scenario's
+    order, per unit of this converter's rated current.
+    """
+
+    def __init__(
+        self,
+        round: i64,
+        voltage: float,
+        share: float,
+        reference: float,
+        setpoint: float,
+        lines: list[float],
+    ) -> None:
+        self.round = round
+        self.voltage = voltage
+        self.share = share
+        self.reference = reference
+        self.setpoint = setpoint
+        self.lines = lines

@@ -1,0 +1,9 @@
+"""The two ways in which a command fails without a verdict."""
+
+
+class InputError(Exception):
+    """The user's file, option or folder is wrong. Commands exit with status 2."""
+
+
+class SimulatorError(Exception):
+    """The simulator could not carry a run through. Commands exit with status 3."""

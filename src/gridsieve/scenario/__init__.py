@@ -1,0 +1,1 @@
+"""Scenario files: reading, checking, generating and writing them."""
