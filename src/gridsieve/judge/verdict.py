@@ -1,0 +1,179 @@
+"""The verdict on a run: the content of ``summary.json``."""
+
+from typing import Final, Literal
+
+from msgspec import Struct
+
+FORMAT: Final = 1
+PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
+
+Status = Literal["held", "broken", "inconclusive", "not_exercised"]
+
+
+class Violation(Struct, kw_only=True):
+    """One place where a clause of a promise failed."""
+
+    island: str
+    node: str  # full name; empty if the clause is about the island as a whole
+    round: int
+    clause: str
+    words: str
+
+
+class Margin(Struct, kw_only=True):
+    """How near one measured clause came to its limit. It holds while ``worst <= limit``."""
+
+    clause: str
+    worst: float
+    limit: float
+    unit: str  # "pu" or "rounds"
+    island: str
+    node: str
+    round: int
+
+
+class Finding(Struct, kw_only=True):
+    """All that is known of one promise."""
+
+    status: Status
+    margin: Margin | None = None  # the one of `margins` that used the most of its limit
+    margins: list[Margin] = []
+    violations: list[Violation] = []  # the earliest few
+    violation_count: int = 0
+    excused: list[Violation] = []  # failures outside the assumptions; they break nothing
+    excused_count: int = 0
+
+
+class Departure(Struct, kw_only=True):
+    """A stretch of rounds in which an island was outside an assumption."""
+
+    assumption: str  # neighbors, minority, size, span, load or steady_state
+    start: int
+    until: int
+    promises: list[str]  # those that rest on it
+    words: str
+
+
+class Spread(Struct, kw_only=True):
+    """Percentiles of a count of rounds; None if there was nothing to count."""
+
+    median: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+
+class Lateness(Struct, kw_only=True):
+    p50: float = 0.0
+    p99: float = 0.0
+    max: float = 0.0
+
+
+class Excursion(Struct, kw_only=True):
+    """How far a healthy estimate got outside the honest range, per unit, by window length."""
+
+    window_200: float = 0.0
+    window_50: float = 0.0
+
+
+class Harm(Struct, kw_only=True):
+    """The physical extremes of healthy converters, in any round after start-up."""
+
+    voltage_min: float | None = None
+    voltage_max: float | None = None
+    share_max: float | None = None  # by magnitude
+
+
+class Liar(Struct, kw_only=True):
+    """One node of one hijack event that sent a false value."""
+
+    island: str
+    node: str
+    event: int
+    attack: str
+    first_lie: int
+    must_catch: bool  # whether promise 6 names this attack at this size
+    neighbors: int  # honest ones that were running and in reach
+    isolated_by: int  # how many of those marked it `hijacked`
+    left_out_by: int  # how many marked it `hijacked`, `faulty` or `suspect`
+    rounds_to_isolation: int | None  # until the last of them; None if one never did
+
+
+class Tally(Struct, kw_only=True):
+    """What became of the liars of one kind of attack."""
+
+    liars: int = 0
+    isolated: int = 0  # by every honest neighbor in reach
+    left_out: int = 0  # at some time, by every honest neighbor in reach
+
+
+class Step(Struct, kw_only=True):
+    """Rounds from a load step until the island was, and stayed, settled.
+
+    None: it had not settled when the next event came or the run ended.
+    """
+
+    island: str
+    round: int
+    watched: int  # rounds until that next event or end
+    estimates_agree: int | None
+    grid_right: int | None
+
+
+class Settling(Struct, kw_only=True):
+    estimates_agree: Spread
+    grid_right: Spread
+    unsettled: int = 0  # steps that were watched for 200 rounds or more and never settled
+    steps: list[Step] = []
+
+
+class IslandVerdict(Struct, kw_only=True):
+    name: str
+    status: Status  # the worst of its promises
+    controllers: int
+    promises: dict[str, Status]
+    assumptions_left: list[Departure]
+    false_isolations: int
+    liars: int
+    uncaught: int
+    excursion: Excursion
+    estimate_spread: float | None  # the worst in any quiet round, like the next two
+    mean_voltage_error: float | None
+    share_spread: float | None
+    harm: Harm
+    missed_round_fraction: float
+
+
+class Verdict(Struct, kw_only=True):
+    format: int = FORMAT
+    name: str
+    seed: int
+    policy: str
+    engine: str
+    controllers: int
+    rounds: int
+    slowdown: float
+    real_time: bool  # a live run at slowdown 1
+    status: Status  # broken, else inconclusive, else held
+    promises: dict[str, Status]
+    false_isolations: int  # pairs of an honest observer and an honest subject
+    uncaught: int
+    isolation_rounds: Spread
+    missed_round_fraction: float
+    late_ms: Lateness
+    cpu_us_per_controller_round: float
+    inconclusive: list[str]  # every reason why the records cannot settle the matter
+    findings: dict[str, Finding]  # by promise
+    excursion: Excursion
+    harm: Harm
+    settling: Settling
+    link_rounds: int  # directed: an honest observer's rounds, times its neighbors
+    hosts_lost: list[str]
+    outside_faults: list[str]  # in words
+    attacks: dict[str, Tally]
+    liars: list[Liar]
+    islands: list[IslandVerdict]
+
+    @property
+    def exit_code(self) -> int:
+        """0 if every promise held, 1 if one broke, 3 if the run is inconclusive."""
+        return {"broken": 1, "inconclusive": 3}.get(self.status, 0)
