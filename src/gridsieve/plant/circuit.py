@@ -1,0 +1,185 @@
+"""An island's voltages and currents for given converter references.
+
+Voltages are per unit. A current is written as the kilowatts that it carries at nominal voltage,
+so a converter's rated current is its ``rating_kw``. Converter buses come first, by index.
+
+The currents that fail to balance at the buses are the gradient of a potential, and the stable
+operating points are its minima. `Circuit.settle` walks downhill from the last operating point by
+Newton steps. It keeps its factorisation for as long as the steps shrink fast, and cuts back a
+step that overshoots at a current limit. Loads give way below `BROWNOUT` and generation above
+`CURTAIL`, so a minimum always exists.
+"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.control.sample import CURRENT_LIMIT
+from gridsieve.errors import SimulatorError
+from gridsieve.plant.mesh import Mesh, zeros
+
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Bus, Island
+
+BROWNOUT: Final = 0.7  # below this, loads are resistors and generation is a constant current
+CURTAIL: Final = 1.3  # above this, generation fades
+SHUTDOWN: Final = 1.5  # and here it is gone
+TOLERANCE: Final = 1e-9  # on the last step; the error that is left is far smaller
+
+_STRIDE: Final = 0.1  # the longest step, so that no operating point is jumped over
+_SHRINK: Final = 0.02  # steps that shrink more slowly than this need a new factorisation
+_STEPS: Final = 1000
+_HALVINGS: Final = 50
+
+
+def bus_order(island: Island) -> list[Bus]:
+    """Converter buses by index, then the others."""
+    return island.converters + [bus for bus in island.buses if bus.rating_kw is None]
+
+
+def line_ends(island: Island) -> list[tuple[int, int]]:
+    place = {bus.name: i for i, bus in enumerate(bus_order(island))}
+    return [(place[line.start], place[line.end]) for line in island.lines]
+
+
+def _demand(power: float, current: float, voltage: float) -> tuple[float, float]:
+    """What a constant power and a constant current draw, and its slope against the voltage."""
+    if BROWNOUT <= voltage <= CURTAIL:
+        drawn = power / voltage
+        return drawn + current, -drawn / voltage
+    if voltage < BROWNOUT:
+        slope = (max(power, 0.0) / BROWNOUT + max(current, 0.0)) / BROWNOUT
+        return slope * voltage + min(power, 0.0) / BROWNOUT + min(current, 0.0), slope
+    drawn = max(power, 0.0) / voltage
+    fading = 0.0
+    if voltage < SHUTDOWN:
+        fading = -(min(power, 0.0) / CURTAIL + min(current, 0.0)) / (SHUTDOWN - CURTAIL)
+    return drawn + max(current, 0.0) - fading * (SHUTDOWN - voltage), fading - drawn / voltage
+
+
+@final
+class Circuit:
+    """Write `reference` and `scale`, call `settle`, then read `voltage`, `share` and `flow`."""
+
+    def __init__(self, island: Island, ohms: list[float]) -> None:
+        buses = bus_order(island)
+        ends = line_ends(island)
+        per_siemens = island.volts * island.volts / 1000.0
+        conductance = [per_siemens / ohm for ohm in ohms]
+        self.island = island.name
+        self.names = [bus.name for bus in buses]
+        self.droop = float(island.droop)
+        self.rating = vec[float]([bus.rating_kw or 0.0 for bus in island.converters])
+        self.reference = vec[float]([1.0] * len(self.rating))
+        self.scale = vec[float]([1.0] * len(buses))  # of each bus's starting loads
+        self.voltage = vec[float]([1.0] * len(buses))
+        self.share = zeros(len(self.rating))
+        self.flow = zeros(len(ends))  # on each line, from its start to its end
+        self._power = vec[float]([bus.load_kw for bus in buses])
+        self._current = vec[float]([bus.load_a * island.volts / 1000.0 for bus in buses])
+        self._shunt = vec[float](
+            [0.0 if bus.load_ohm is None else per_siemens / bus.load_ohm for bus in buses]
+        )
+        self._start = vec[i64]([a for a, _ in ends])
+        self._end = vec[i64]([b for _, b in ends])
+        self._conductance = vec[float](conductance)
+        self._mesh = Mesh(len(buses), ends, conductance)
+        self._surplus = zeros(len(buses))  # the current that enters a bus and does not leave
+        self._slope = zeros(len(buses))  # each bus's incremental conductance to ground
+        self._step = zeros(len(buses))
+        self._limited = vec[i64]([0] * len(self.rating))  # -1, 0 or 1
+        self._stale = True
+
+    def settle(self) -> None:
+        """Find the stable operating point that lies downhill of the present one."""
+        step, surplus = self._step, self._surplus
+        count: i64 = len(step)
+        self._balance()
+        before = 1e300
+        for _ in range(_STEPS):
+            fresh = self._stale
+            if fresh:
+                self._factor()
+            for bus in range(count):
+                step[bus] = surplus[bus]
+            self._mesh.solve(step)
+            size = 0.0
+            for bus in range(count):
+                if not abs(step[bus]) <= size:
+                    size = abs(step[bus])
+            part = 1.0 if size <= _STRIDE else _STRIDE / size
+            self._move(part)
+            if size <= TOLERANCE and not self._stale:
+                return
+            if size <= 1e-15 and fresh:
+                return  # a converter sits exactly on its limit
+            if size > _SHRINK * before:
+                self._stale = True
+            if self._stale and self._descent() < 0.0:
+                self._cut_back(part)
+            before = size
+        worst = max([(abs(surplus[i]), name) for i, name in enumerate(self.names)])[1]
+        raise SimulatorError(
+            f"island {self.island} has no operating point: the currents at bus {worst} "
+            "do not balance"
+        )
+
+    def _balance(self) -> None:
+        """Work out every current from the present voltages."""
+        voltage, surplus, slope = self.voltage, self._surplus, self._slope
+        for bus in range(i64(len(voltage))):
+            level, scale, shunt = voltage[bus], self.scale[bus], self._shunt[bus]
+            drawn, rise = _demand(scale * self._power[bus], scale * self._current[bus], level)
+            surplus[bus] = -drawn - scale * shunt * level
+            slope[bus] = rise + scale * shunt
+        stiffness = 1.0 / self.droop
+        limit = CURRENT_LIMIT
+        for bus in range(i64(len(self.rating))):
+            share = (self.reference[bus] - voltage[bus]) * stiffness
+            limited: i64 = 0
+            if share > limit:
+                share, limited = limit, 1
+            elif share < -limit:
+                share, limited = -limit, -1
+            else:
+                slope[bus] += self.rating[bus] * stiffness
+            if limited != self._limited[bus]:
+                self._limited[bus] = limited
+                self._stale = True
+            self.share[bus] = share
+            surplus[bus] += self.rating[bus] * share
+        for line in range(i64(len(self.flow))):
+            start, end = self._start[line], self._end[line]
+            flow = self._conductance[line] * (voltage[start] - voltage[end])
+            self.flow[line] = flow
+            surplus[start] -= flow
+            surplus[end] += flow
+
+    def _factor(self) -> None:
+        self._stale = False
+        if not self._mesh.factor(self._slope):
+            # Nothing holds the voltage here. Leaving out the negative slopes still leads downhill.
+            leak = 1e-6 * min(self.rating)
+            self._mesh.factor(vec[float]([max(slope, leak) for slope in self._slope]))
+
+    def _move(self, part: float) -> None:
+        voltage, step = self.voltage, self._step
+        for bus in range(i64(len(step))):
+            voltage[bus] += part * step[bus]
+        self._balance()
+
+    def _descent(self) -> float:
+        """How fast the potential falls along the step, at the present voltages."""
+        total = 0.0
+        for bus in range(i64(len(self._step))):
+            total += self._surplus[bus] * self._step[bus]
+        return total
+
+    def _cut_back(self, part: float) -> None:
+        """The step went past the lowest point on its way: go back there, by bisection."""
+        for _ in range(_HALVINGS):
+            part *= 0.5
+            self._move(part if self._descent() > 0.0 else -part)

@@ -1,0 +1,83 @@
+"""Sensors: a fixed gain error, noise, and the ways in which they break.
+
+Where faults overlap on one sensor, ``bias``, ``drift`` and ``noise`` add up, ``stuck`` hides
+those, and ``dead`` hides everything.
+"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.plant.draws import Stream
+from gridsieve.plant.mesh import zeros
+
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Event
+
+_FAULTS: Final = ("bias", "drift", "noise", "stuck", "dead")  # in the order of application
+_BIAS: Final = 0
+_DRIFT: Final = 1
+_NOISE: Final = 2
+_STUCK: Final = 3
+
+
+@final
+class Fault:
+    """One event on one sensor."""
+
+    def __init__(self, event: Event, sensor: int, stream: Stream) -> None:
+        self.sensor: i64 = sensor
+        self.at = event.at
+        self.until = event.until
+        self.kind = _FAULTS.index(event.fault or "")
+        self.held: float | None = None  # the last reading before the fault
+        self._size = float(event.size or 0.0)
+        self._stream = stream
+
+    def distort(self, round: int, reading: float) -> float:
+        if self.kind == _BIAS:
+            return reading + self._size
+        if self.kind == _DRIFT:
+            return reading + self._size * (round - self.at)
+        if self.kind == _NOISE:
+            return reading + self._size * self._stream.normal()
+        if self.kind == _STUCK:
+            if self.held is None:
+                self.held = reading
+            return self.held
+        return 0.0
+
+
+@final
+class Bank:
+    """All of an island's sensors of one kind."""
+
+    def __init__(self, count: int, error: float, noise: float, stream: Stream) -> None:
+        self.readings = zeros(count)
+        self._gain = vec[float]([1.0 + error * stream.uniform() for _ in range(count)])
+        self._noise = noise
+        self._stream = stream
+        self._waiting: list[Fault] = []  # the next to start is last
+        self._active: list[Fault] = []
+
+    def schedule(self, faults: list[Fault]) -> None:
+        self._waiting = sorted(faults, key=lambda fault: -fault.at)
+
+    def read(self, round: int, truth: vec[float]) -> None:
+        readings, gain, stream = self.readings, self._gain, self._stream
+        while self._waiting and self._waiting[-1].at <= round:
+            fault = self._waiting.pop()
+            if round > 0:
+                fault.held = readings[fault.sensor]
+            self._active.append(fault)
+            self._active.sort(key=lambda fault: fault.kind)
+        # A broken sensor draws its healthy noise too, so that a fault moves nobody else's.
+        for sensor in range(i64(len(readings))):
+            readings[sensor] = gain[sensor] * truth[sensor] + self._noise * stream.normal()
+        if self._active:
+            self._active = [one for one in self._active if one.until is None or round < one.until]
+            for fault in self._active:
+                readings[fault.sensor] = fault.distort(round, readings[fault.sensor])
