@@ -6,6 +6,7 @@ from mypyc.build import mypycify
 from setuptools import setup
 
 COMPILED = [
+    "plant/[!_]*.py",
     "control/[!_]*.py",
 ]
 
