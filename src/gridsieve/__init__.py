@@ -1,1 +1,29 @@
-"""Simulate DC microgrids whose controllers find hijacked neighbors and cut them out."""
+"""Simulate DC microgrids whose controllers find hijacked neighbors and cut them out.
+
+>>> import gridsieve
+>>> run = gridsieve.run(gridsieve.load("tarnvale", seed=2), "runs/two", engine="virtual")
+>>> run.verdict.promises["range"]
+'held'
+"""
+
+from typing import TYPE_CHECKING
+
+from gridsieve.errors import InputError, SimulatorError
+
+if TYPE_CHECKING:
+    from gridsieve.api import Run, build, load, open_run, run, save
+
+__all__ = ["InputError", "Run", "SimulatorError", "build", "load", "open_run", "run", "save"]
+
+
+def __getattr__(name: str) -> object:
+    # Every controller's process imports this package, and must not pay for the API's libraries.
+    if name not in __all__:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from gridsieve import api
+
+    return getattr(api, name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})

@@ -1,0 +1,3 @@
+from gridsieve.cli import main
+
+main()

@@ -1,0 +1,180 @@
+"""Load or build a scenario, run it, and read the verdict and the tables.
+
+The heavy libraries are imported where they are first needed, so that bad input is refused at once.
+"""
+
+from __future__ import annotations
+
+import json
+import math
+from collections.abc import Sequence
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from gridsieve import folders
+from gridsieve import scenario as scenarios
+from gridsieve.errors import InputError
+from gridsieve.scenario import from_dict as build
+from gridsieve.scenario import load
+from gridsieve.scenario.model import Scenario
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+    from gridsieve.engine.live.hosts import Hosts
+    from gridsieve.engine.progress import Progress
+    from gridsieve.judge.verdict import Verdict
+
+__all__ = ["Run", "build", "conclude", "load", "open_run", "precheck", "record", "run", "save"]
+
+ENGINES = ("live", "virtual")
+TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
+
+
+@dataclass(frozen=True)
+class Run:
+    """A run folder and the verdict on it."""
+
+    folder: Path
+    verdict: Verdict = field(repr=False)
+
+    @property
+    def scenario(self) -> Scenario:
+        """The scenario as it was run."""
+        return scenarios.read_resolved(self.folder / "scenario.toml")
+
+    def table(
+        self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
+    ) -> pyarrow.Table:
+        """One of the folder's tables in Arrow, or only one island's rows of it."""
+        import pyarrow.compute as pc
+        import pyarrow.parquet as pq
+
+        if name not in TABLES:
+            raise InputError(f"there is no table {name!r}; choose from {', '.join(TABLES)}")
+        rows = None
+        if island is not None:
+            if island not in [known.name for known in self.verdict.islands]:
+                raise InputError(f"{self.folder}: there is no island {island!r} in this run")
+            node = {"verdicts": "observer", "links": "a"}.get(name, "node")
+            rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
+        wanted = None if columns is None else list(columns)
+        return pq.read_table(self.folder / f"{name}.parquet", columns=wanted, filters=rows)
+
+    def frame(
+        self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
+    ) -> pandas.DataFrame:
+        """The same as `table`, in pandas."""
+        return self.table(name, island=island, columns=columns).to_pandas()
+
+    def report(self, figures: str | Path | None = None, format: str = "svg") -> Path:
+        """Write ``report.html``, and the figures as files of their own if a folder is named."""
+        from gridsieve import report
+
+        target = None if figures is None else Path(figures)
+        return report.write(self.folder, self.verdict, figures=target, format=format)
+
+
+def save(scenario: Scenario, path: str | Path) -> None:
+    """Write a scenario to a new file, with every island and every drawn node spelled out."""
+    folders.write_new(Path(path), scenarios.dumps(scenario))
+
+
+def run(
+    scenario: Scenario | str | Path,
+    out: str | Path,
+    *,
+    engine: str = "live",
+    slowdown: float | None = None,
+    workers: int | None = None,
+    report: bool = True,
+    progress: Progress | None = None,
+) -> Run:
+    """Run a scenario, a file or a bundled name into the new folder ``out``, and judge it."""
+    if not isinstance(scenario, Scenario):
+        scenario = load(scenario)
+    record(
+        scenario, Path(out), engine=engine, slowdown=slowdown, workers=workers, progress=progress
+    )
+    result = conclude(Path(out), workers=workers)
+    if report:
+        result.report()
+    return result
+
+
+def record(
+    scenario: Scenario,
+    out: Path,
+    *,
+    engine: str = "live",
+    slowdown: float | None = None,
+    hosts: Hosts | None = None,
+    workers: int | None = None,
+    progress: Progress | None = None,
+    source: str | None = None,
+) -> None:
+    """The first half of `run`: fill the folder with records. Errors call the scenario `source`."""
+    if engine not in ENGINES:
+        raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
+    if engine == "virtual" and (slowdown is not None or hosts is not None):
+        raise InputError("--slowdown and --hosts are for live runs: a virtual one has no clock")
+    if slowdown is not None and not 0 < slowdown < math.inf:
+        raise InputError(f"--slowdown must be a positive number, not {slowdown}")
+    precheck(scenario, source or scenario.name)
+    with _claim(scenario, out, hosts):
+        if engine == "virtual":
+            from gridsieve.engine import virtual
+
+            virtual.run(scenario, out, workers=workers, progress=progress)
+        else:
+            from gridsieve.engine import live
+
+            live.run(scenario, out, slowdown=slowdown, hosts=hosts, progress=progress)
+    if (hosts is None or not hosts.is_guest) and _was_interrupted(out):
+        raise KeyboardInterrupt  # the engine took the signal, so as to leave its records in order
+
+
+def _was_interrupted(out: Path) -> bool:
+    return bool(json.loads((out / "run.json").read_bytes())["interrupted"])
+
+
+def precheck(scenario: Scenario, source: str) -> None:
+    """Refuse a scenario in which an island cannot carry its load."""
+    from gridsieve import plant
+
+    try:
+        plant.precheck(scenario)
+    except InputError as error:
+        raise InputError(f"{source}: {error}") from None
+
+
+def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContextManager[None]:
+    """The hosts of one run may share a file system, and each may come back to its own part."""
+    if hosts is not None and hosts.is_guest:
+        if (out / "summary.json").exists():
+            raise folders.taken(out)
+        return nullcontext()
+    shared = hosts is not None and hosts.may_use(out)
+    return folders.claim(out / "scenario.toml", scenarios.dumps(scenario), shared=shared)
+
+
+def conclude(folder: Path, *, workers: int | None = None) -> Run:
+    """The second half of `run`: judge the records, and keep the verdict in ``summary.json``."""
+    from gridsieve import judge
+
+    result = open_run(folder, workers=workers)
+    judge.save(result.verdict, folder)
+    return result
+
+
+def open_run(
+    folder: str | Path, *, outside: str | Path | None = None, workers: int | None = None
+) -> Run:
+    """Judge an existing run folder from its files alone. This writes nothing."""
+    from gridsieve import judge
+
+    faults = None if outside is None else Path(outside)
+    return Run(Path(folder), judge.judge(Path(folder), outside=faults, workers=workers))

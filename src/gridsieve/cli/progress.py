@@ -1,0 +1,78 @@
+"""Progress on standard error: a bar on a terminal, a line for each tenth in a pipe."""
+
+import sys
+import time
+from typing import Self
+
+from rich import progress
+
+from gridsieve.cli import terminal
+from gridsieve.cli.verdict import pace
+from gridsieve.scenario.model import Scenario
+
+REDRAW_SECONDS = 0.1
+
+
+class Bar:
+    """Counts up to a total. It has no thread of its own, because its process forks."""
+
+    def __init__(self, unit: str, total: int) -> None:
+        self.unit = unit
+        self.total = total
+        self.remark = ""
+        self._console = terminal.console(sys.stderr)
+        self._drawn_at = 0.0
+        self._tenth = 0
+        self._bar = progress.Progress(
+            progress.BarColumn(bar_width=24),
+            progress.TextColumn("{task.description}", markup=False),
+            progress.TimeRemainingColumn(compact=True),
+            console=self._console,
+            auto_refresh=False,
+            transient=True,
+            redirect_stdout=False,
+            redirect_stderr=False,
+            disable=not self._console.is_interactive,
+        )
+        self._task = self._bar.add_task("starting", total=total)
+
+    def __enter__(self) -> Self:
+        self._bar.start()
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        if not self._bar.disable:
+            self._bar.stop()
+
+    def advanced(self, done: int) -> None:
+        words = f"{self.unit} {done:,} of {self.total:,}{self.remark}"
+        if self._bar.disable:
+            if done * 10 // self.total > self._tenth:
+                self._tenth = done * 10 // self.total
+                self.note(words)
+        elif time.monotonic() - self._drawn_at > REDRAW_SECONDS or done >= self.total:
+            self._drawn_at = time.monotonic()
+            self._bar.update(self._task, completed=done, description=words, refresh=True)
+
+    def note(self, text: str, style: str = "") -> None:
+        self._console.print(terminal.text(text, style), soft_wrap=True)
+
+
+class RunBar(Bar):
+    """Follows an engine, and names each node as the first of its neighbors isolates it."""
+
+    def __init__(self, scenario: Scenario, engine: str) -> None:
+        super().__init__("round", scenario.rounds)
+        self._name = scenario.name
+        self._engine = engine
+        self._isolated: set[str] = set()
+
+    def started(self, controllers: int, slowdown: float) -> None:
+        fleet = terminal.count(controllers, "controller")
+        self.note(f"{self._name}: started {fleet}, {pace(self._engine, slowdown)}")
+
+    def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
+        if subject not in self._isolated:
+            self._isolated.add(subject)
+            self.remark = f", {terminal.count(len(self._isolated), 'node')} isolated"
+            self.note(f"round {round}: {subject} isolated by {observer} ({reason})", "yellow")

@@ -1,0 +1,88 @@
+"""What every command shares: its exit status, ``--json``, and the common options."""
+
+import functools
+import os
+import sys
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import click
+import msgspec
+from rich.console import RenderableType
+
+from gridsieve.cli import terminal
+from gridsieve.errors import InputError, SimulatorError
+
+BAD_INPUT = 2
+INCONCLUSIVE = 3
+
+PATH = click.Path(path_type=Path, readable=False)
+COUNT = click.IntRange(min=1)
+
+
+class Answer(NamedTuple):
+    """A command's result, once for programs and once for people."""
+
+    data: object
+    words: RenderableType
+    status: int = 0
+
+
+def command(body: Callable[..., Answer]) -> click.Command:
+    """Make a command of a function. Status 1 comes only from an answer, never from a failure."""
+
+    @functools.wraps(body)
+    def answer(json: bool, **options: Any) -> None:
+        try:
+            data, words, status = body(**options)
+        except (Exception, KeyboardInterrupt) as error:
+            cause, status = _cause(error)
+            terminal.complain(cause)
+            data, words = {"error": cause, "exit_code": status}, ""
+        try:
+            if json:
+                click.echo(msgspec.json.format(msgspec.json.encode(data, enc_hook=os.fspath)))
+            elif words:
+                terminal.show(words)
+        except BrokenPipeError:  # as under `| head`; the status still tells the verdict
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        except OSError as error:
+            terminal.complain(f"cannot print the result: {error.strerror}")
+            os._exit(INCONCLUSIVE)
+        sys.exit(status)
+
+    made = click.command(answer)
+    made.params.append(click.Option(["--json"], is_flag=True, help="Print the result as JSON."))
+    return made
+
+
+def _cause(error: BaseException) -> tuple[str, int]:
+    if isinstance(error, InputError):
+        return str(error), BAD_INPUT
+    if isinstance(error, SimulatorError | OSError):
+        return str(error), INCONCLUSIVE
+    if isinstance(error, KeyboardInterrupt):
+        return " ".join(["interrupted.", *getattr(error, "__notes__", [])]), INCONCLUSIVE
+    trace = "".join(traceback.format_exception(error)).rstrip()
+    return f"the simulator itself failed, so there is no verdict.\n{trace}", INCONCLUSIVE
+
+
+scenario_argument = click.argument("source", metavar="SCENARIO")
+folder_argument = click.argument("folder", metavar="DIR", type=PATH)
+seed_option = click.option("--seed", type=int, metavar="N", help="Override the scenario's seed.")
+rounds_option = click.option(
+    "--rounds",
+    type=int,
+    metavar="N",
+    help="Override the run's length. Events that no longer fit are dropped.",
+)
+policy_option = click.option(
+    "--policy",
+    metavar="P",
+    help="screened, average, trim, threshold, or FILE.py:Class (which runs that file).",
+)
+workers_option = click.option(
+    "--workers", type=COUNT, metavar="N", help="Cores to use.  [default: all]"
+)
