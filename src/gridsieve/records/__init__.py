@@ -1,0 +1,1 @@
+"""The run folder: raw logs while a run lasts (``logs``), and tables once it is over."""

@@ -1,0 +1,144 @@
+"""Raw records, cheap to write and safe from SIGKILL at any instruction.
+
+The row of round ``r`` lies at ``r`` times the row size, so a restart needs no recovery and the
+reader no sorting. A round that was not run is all zeros. A row counts only if its first field
+and its last are both set, and the last is written last.
+
+While a run lasts, the logs of island 3 lie in ``records/00003/``: ``5.rounds`` and ``5.notes``
+for controller 5, and ``plant``.
+"""
+
+import json
+import mmap
+import os
+from collections.abc import Callable
+from pathlib import Path
+from struct import Struct
+from typing import Any, Final, final
+
+from mypy_extensions import i64
+
+FOLDER: Final = "records"
+
+# round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1
+ROW_SIZE: Final = 48
+_pack_row: Final = Struct("<IH5dxB").pack_into
+_pack_mark: Final = Struct("<d").pack
+_WINDOW: Final = mmap.ALLOCATIONGRANULARITY // 4  # rows; a whole number of pages
+
+
+def island_folder(out: Path, number: int) -> Path:
+    return out / FOLDER / f"{number:05d}"
+
+
+class RoundLog:
+    """One controller's rows for a window of rounds, in memory."""
+
+    def __init__(self, rounds: i64) -> None:
+        self.rows: Any = bytearray(rounds * ROW_SIZE)
+        self._first: i64 = 0
+        self._end: i64 = rounds
+
+    def write(
+        self,
+        round: i64,
+        status: int,
+        est_voltage: float,
+        est_share: float,
+        setpoint: float,
+        committed: float,
+        heard: int,
+        late_ms: float,
+    ) -> None:
+        if not self._first <= round < self._end:
+            self.move(round)
+        offset = (round - self._first) * ROW_SIZE
+        # fmt: off
+        _pack_row(
+            self.rows, offset,
+            round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1,
+        )
+        # fmt: on
+
+    def move(self, round: i64) -> None:
+        """Start a blank window at this round."""
+        self.rows = bytearray(len(self.rows))
+        self._end += round - self._first
+        self._first = round
+
+
+@final
+class MappedRoundLog(RoundLog):
+    """The window is a shared mapping of a file: no system call a row, and none is ever lost."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(0)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._path = path
+        self.move(0)
+
+    def move(self, round: i64) -> None:
+        self._first = round - round % _WINDOW
+        self._end = self._first + _WINDOW
+        offset, size = self._first * ROW_SIZE, _WINDOW * ROW_SIZE
+        descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
+        try:
+            os.posix_fallocate(descriptor, offset, size)  # else a full disk would be a SIGBUS
+            self.rows = mmap.mmap(descriptor, size, offset=offset)
+        finally:
+            os.close(descriptor)
+
+
+def plant_size(controllers: int) -> int:
+    """The bytes in a ``plant_row``."""
+    return 8 * (5 * controllers + 2)
+
+
+def plant_row(round: int, plant: Any) -> bytes:
+    """A round of one plant, as float64: a mark, five columns by index, and the mark again."""
+    mark = _pack_mark(round + 1)
+    truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
+    return b"".join([mark, *truth, mark])
+
+
+@final
+class PlantLog:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._descriptor = os.open(folder / "plant", os.O_WRONLY | os.O_CREAT, 0o644)
+
+    def write(self, round: int, plant: Any) -> None:
+        row = plant_row(round, plant)
+        os.pwrite(self._descriptor, row, round * len(row))
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+@final
+class Notes:
+    """The rare records, as one JSON array a line. Nodes are given by index.
+
+    A line starts with its newline, so that a torn one cannot spoil the next.
+    """
+
+    def __init__(self, write: Callable[[bytes], object]) -> None:
+        self._write = write
+
+    def verdict(
+        self, round: int, observer: int, subject: int, verdict: str, reason: str, synced_round: int
+    ) -> None:
+        self._add([round, observer, subject, "verdict", verdict, reason, synced_round])
+
+    def lie(self, round: int, liar: int, to: int, stage: str, event: int) -> None:
+        """The first of an event's lies to a neighbor was ``sent``, or was ``delivered``."""
+        self._add([round, liar, to, stage, event])
+
+    def _add(self, fields: list[object]) -> None:
+        self._write(b"\n" + json.dumps(fields).encode())
+
+
+def open_node_logs(folder: Path, index: int) -> tuple[MappedRoundLog, Notes]:
+    """The logs of a controller process. They need no closing, and go on after a restart."""
+    rounds = MappedRoundLog(folder / f"{index}.rounds")
+    return rounds, Notes((folder / f"{index}.notes").open("ab", buffering=0).write)

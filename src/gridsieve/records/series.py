@@ -1,0 +1,169 @@
+"""The two tables with a row for each round and node, written a block of rounds at a time."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from gridsieve.control.controller import STATUSES
+from gridsieve.records.logs import ROW_SIZE, island_folder, plant_size
+
+_BLOCK_ROWS = 1 << 16
+_BLOCK_ROUNDS = 2048  # bounds what is left to convert when a run is interrupted
+
+_ROW = np.dtype(
+    [
+        ("round", "<u4"),
+        ("heard", "<u2"),
+        ("est_voltage", "<f8"),
+        ("est_share", "<f8"),
+        ("setpoint", "<f8"),
+        ("committed", "<f8"),
+        ("late_ms", "<f8"),
+        ("unused", "u1"),
+        ("status", "u1"),
+    ]
+)
+_PLANT_COLUMNS = ["voltage", "share", "sensed_voltage", "sensed_share", "setpoint"]
+_TEXT = pa.dictionary(pa.int32(), pa.string())
+_ROUNDS = pa.schema(
+    {
+        "round": pa.int64(),
+        "node": _TEXT,
+        "status": _TEXT,
+        "est_voltage": pa.float64(),
+        "est_share": pa.float64(),
+        "setpoint": pa.float64(),
+        "committed": pa.float64(),
+        "heard": pa.int32(),
+        "late_ms": pa.float64(),
+    }
+)
+_PLANT = pa.schema(
+    {"round": pa.int64(), "node": _TEXT, **dict.fromkeys(_PLANT_COLUMNS, pa.float64())}
+)
+
+
+def block_rounds(controllers: int) -> int:
+    """The rounds in one row group."""
+    return min(_BLOCK_ROUNDS, _BLOCK_ROWS // controllers)
+
+
+class Series:
+    """One island's files in ``rounds.parquet`` and ``plant.parquet``."""
+
+    def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
+        self._nodes = pa.array(nodes, pa.string())
+        self._statuses = pa.array(list(STATUSES), pa.string())
+        self._rounds = _open(out / "rounds.parquet", number, _ROUNDS)
+        self._plant = _open(out / "plant.parquet", number, _PLANT)
+
+    def close(self) -> None:
+        self._rounds.close()
+        self._plant.close()
+
+    def add_rounds(self, windows: list[bytes]) -> None:
+        """Add the same window of every controller's ``RoundLog``."""
+        grid = np.frombuffer(b"".join(windows), _ROW).reshape(len(windows), -1).T
+        ran = (grid["round"] != 0) & (grid["status"] != 0)
+        if not ran.any():
+            return
+        column = {name: grid[name][ran] for name in _ROUNDS.names if name != "node"}
+        status = column["status"].astype(np.int32) - 1
+        joining = status == STATUSES.index("joining")
+        arrays = [
+            _array(column["round"].astype(np.int64) - 1),
+            _text(np.nonzero(ran)[1], self._nodes),
+            _text(status, self._statuses),
+            _array(column["est_voltage"], joining),
+            _array(column["est_share"], joining),
+            _array(column["setpoint"], np.isnan(column["setpoint"])),
+            _array(column["committed"], np.isnan(column["committed"])),
+            _array(column["heard"].astype(np.int32)),
+            _array(column["late_ms"]),
+        ]
+        self._rounds.write_batch(pa.record_batch(arrays, schema=_ROUNDS))
+
+    def add_plant(self, data: bytes) -> None:
+        """Add a run of ``plant_row``. A torn one at the end is left out."""
+        count, width = len(self._nodes), plant_size(len(self._nodes)) // 8
+        rows = np.frombuffer(data, "<f8", len(data) // (8 * width) * width).reshape(-1, width)
+        rows = rows[(rows[:, 0] != 0) & (rows[:, 0] == rows[:, -1])]
+        if not len(rows):
+            return
+        values = rows[:, 1:-1].reshape(len(rows), len(_PLANT_COLUMNS), count)
+        arrays = [
+            _array(np.repeat(rows[:, 0].astype(np.int64) - 1, count)),
+            _text(np.tile(np.arange(count), len(rows)), self._nodes),
+            *[_array(values[:, place].ravel()) for place in range(len(_PLANT_COLUMNS))],
+        ]
+        self._plant.write_batch(pa.record_batch(arrays, schema=_PLANT))
+
+
+class Drain:
+    """Turns an island's raw logs into its two files, while they grow or afterwards.
+
+    Missing logs are missing rows. Islands may be drained side by side, in threads too.
+    """
+
+    def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
+        self._series = Series(out, number, nodes)
+        self._folder = island_folder(out, number)
+        self._count = len(nodes)
+        self._done = 0
+
+    def advance(self, rounds: int) -> None:
+        """Convert the whole blocks below this round. Rows written there later are not seen."""
+        block = block_rounds(self._count)
+        while self._done + block <= rounds:
+            self._convert(block)
+
+    def close(self, rounds: int) -> None:
+        """Convert the rest of a run of this many rounds, and complete the files."""
+        self.advance(rounds)
+        if self._done < rounds:
+            self._convert(rounds - self._done)
+        self._series.close()
+
+    def _convert(self, count: int) -> None:
+        first, folder = self._done, self._folder
+        paths = [folder / f"{index}.rounds" for index in range(self._count)]
+        self._series.add_rounds([_slice(path, first, count, ROW_SIZE) for path in paths])
+        self._series.add_plant(_slice(folder / "plant", first, count, plant_size(self._count)))
+        self._done += count
+
+
+def _slice(path: Path, first: int, count: int, size: int) -> bytes:
+    data = b""
+    if path.exists():
+        with path.open("rb") as file:
+            file.seek(first * size)
+            data = file.read(count * size)
+    return data.ljust(count * size, b"\0")
+
+
+def _open(folder: Path, number: int, schema: pa.Schema) -> pq.ParquetWriter:
+    folder.mkdir(exist_ok=True)
+    return pq.ParquetWriter(
+        folder / f"{number:05d}.parquet",
+        schema,
+        store_schema=False,  # so that readers see plain strings
+        use_dictionary=["round", "node", "status", "heard", "committed"],
+        compression="none",
+        write_statistics=["round"],
+    )
+
+
+def _array(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa.Array[Any]":
+    valid = None
+    if nulls is not None and nulls.any():
+        valid = pa.py_buffer(np.packbits(~nulls, bitorder="little"))
+    data = pa.py_buffer(np.ascontiguousarray(values))
+    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [valid, data])
+
+
+def _text(codes: NDArray[Any], names: "pa.Array[Any]") -> "pa.Array[Any]":
+    return pa.DictionaryArray.from_arrays(_array(codes.astype(np.int32)), names)

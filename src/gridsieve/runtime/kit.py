@@ -1,0 +1,24 @@
+"""All that one node needs in order to start, and to start again."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from gridsieve.control.site import Keys, Site
+    from gridsieve.scenario.model import Event, Scenario
+
+
+class Kit(NamedTuple):
+    scenario: Scenario  # cut down to this node's island; the events keep their indexes
+    place: int  # the controller's index in its island
+    name: str  # in full
+    neighbors: list[int]  # indexes, by slot
+    neighbor_names: list[str]
+    site: Site
+    keys: Keys
+    orders: list[tuple[int, bytes]]  # reinstatements of its neighbors, by rising round
+
+    def events(self) -> list[Event]:
+        """The events that name this node."""
+        return [event for event in self.scenario.events if self.name in event.nodes]

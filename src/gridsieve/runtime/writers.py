@@ -1,0 +1,88 @@
+"""Carry out a controller's writes without holding up its rounds, on a slow or full disk too."""
+
+from __future__ import annotations
+
+import errno
+import time
+from queue import Empty, SimpleQueue
+from threading import Thread
+from typing import TYPE_CHECKING
+
+from gridsieve.runtime.drive import Drive
+from gridsieve.runtime.weather import rounds_of
+
+if TYPE_CHECKING:
+    from gridsieve.runtime.kit import Kit
+
+
+class Writer:
+    """Opens a node's store, and takes one write at a time.
+
+    This one keeps simulated time. A healthy disk answers in the round of the write, and a slow
+    one after its delay. Until then the data is written but not synced.
+    """
+
+    def __init__(self, kit: Kit, drive: Drive) -> None:
+        self._drive = drive
+        self._store = drive.mount()
+        self._round_ms = kit.scenario.round_ms
+        self._faults = [event for event in kit.events() if event.do == "disk"]
+        self._written = False
+        self._due = 0
+        self.found = self._store.found
+
+    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
+        self._written = self._write(round, setpoint, notices)
+        self._due = round + rounds_of(self._delay_ms(round), self._round_ms)
+
+    def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
+        """Whether the write was synced, or None if that is not known yet. Answers once."""
+        return None if round < self._due else self._written and self._sync()
+
+    def _delay_ms(self, round: int) -> float:
+        slow = [e.delay_ms for e in self._faults if e.fault == "slow" and e.active(round)]
+        return max(slow, default=0.0)
+
+    def _write(self, round: int, setpoint: float, notices: list[bytes]) -> bool:
+        try:
+            if any(event.fault == "full" and event.active(round) for event in self._faults):
+                raise OSError(errno.ENOSPC, "the disk is full")
+            self._store.write(round, setpoint, notices)
+        except OSError:
+            return False
+        return True
+
+    def _sync(self) -> bool:
+        try:
+            self._drive.sync(self._store)
+        except OSError:
+            return False
+        return True
+
+
+class ThreadWriter(Writer):
+    """Keeps wall-clock time, and writes and syncs on a thread of its own. Make it after a fork."""
+
+    def __init__(self, kit: Kit, drive: Drive, slowdown: float) -> None:
+        super().__init__(kit, drive)
+        self._slowdown = slowdown
+        self._writes: SimpleQueue[tuple[int, float, list[bytes]]] = SimpleQueue()
+        self._results: SimpleQueue[bool] = SimpleQueue()
+        Thread(target=self._serve, name="store", daemon=True).start()
+
+    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
+        self._writes.put((round, setpoint, notices))
+
+    def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
+        try:
+            return self._results.get(wait_s > 0, wait_s)
+        except Empty:
+            return None
+
+    def _serve(self) -> None:
+        while True:
+            round, setpoint, notices = self._writes.get()
+            written = self._write(round, setpoint, notices)
+            if delay_ms := self._delay_ms(round):
+                time.sleep(delay_ms * self._slowdown / 1000)
+            self._results.put(written and self._sync())
