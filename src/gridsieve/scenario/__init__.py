@@ -1,1 +1,15 @@
 """Scenario files: reading, checking, generating and writing them."""
+
+from gridsieve.scenario.files import bundled, dumps, from_dict, load, loads, locate, read_resolved
+from gridsieve.scenario.model import Scenario
+
+__all__ = [
+    "Scenario",
+    "bundled",
+    "dumps",
+    "from_dict",
+    "load",
+    "loads",
+    "locate",
+    "read_resolved",
+]

@@ -3,51 +3,64 @@
 This is what the engines run and what a run folder's ``scenario.toml`` holds.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
+
+from gridsieve.scenario import limits
+
+# Bounds are enforced when a file is read. Each is finite, so NaN and infinity fail them too.
+Number = Annotated[float, Meta(ge=-limits.MAGNITUDE, le=limits.MAGNITUDE)]
+Size = Annotated[float, Meta(ge=0, le=limits.MAGNITUDE)]
+Positive = Annotated[float, Meta(gt=0, le=limits.MAGNITUDE)]
+Chance = Annotated[float, Meta(ge=0, le=1)]
+Fraction = Annotated[float, Meta(ge=0, lt=1)]
+Droop = Annotated[float, Meta(gt=0, le=1)]
+Lie = Annotated[float, Meta(ge=-1e308, le=1e308)]
+Round = Annotated[int, Meta(ge=0, le=limits.ROUNDS)]
+Span = Annotated[int, Meta(ge=1, le=limits.ROUNDS)]
 
 
 class Control(Struct, kw_only=True, forbid_unknown_fields=True):
     policy: str = "screened"  # a built-in name, or "file.py:Class"
-    f: int = 1
+    f: Annotated[int, Meta(ge=0, le=limits.LINKS_PER_NODE)] = 1
     options: dict[str, Any] = {}  # handed to the policy
 
 
 class Network(Struct, kw_only=True, forbid_unknown_fields=True):
-    loss: float = 0.0
-    spike_rate: float = 0.0
-    spike_ms: float = 40.0
-    spike_rounds: int = 5
-    duplicate: float = 0.0
+    loss: Chance = 0.0
+    spike_rate: Chance = 0.0
+    spike_ms: Size = 40.0
+    spike_rounds: Round = 5
+    duplicate: Chance = 0.0
 
 
 class Sensors(Struct, kw_only=True, forbid_unknown_fields=True):
-    voltage_noise: float = 0.0005
-    current_noise: float = 0.001
-    voltage_error: float = 0.001
-    current_error: float = 0.005
-    line_error: float = 0.2
+    voltage_noise: Fraction = 0.0005
+    current_noise: Fraction = 0.001
+    voltage_error: Fraction = 0.001
+    current_error: Fraction = 0.005
+    line_error: Fraction = 0.2
 
 
 class Bus(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     name: str
-    rating_kw: float | None = None  # None: no converter and no controller
-    load_kw: float = 0.0
-    load_ohm: float | None = None
-    load_a: float = 0.0
+    rating_kw: Positive | None = None  # None: no converter and no controller
+    load_kw: Number = 0.0
+    load_ohm: Positive | None = None
+    load_a: Number = 0.0
 
 
 class Line(Struct, kw_only=True, forbid_unknown_fields=True):
     start: str = field(name="from")
     end: str = field(name="to")
-    ohm: float  # what controllers are told; the plant draws the true value
+    ohm: Positive  # what controllers are told; the plant draws the true value
 
 
 class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     name: str
-    volts: float = 380.0
-    droop: float = 0.05
+    volts: Positive = 380.0
+    droop: Droop = 0.05
     buses: list[Bus]
     lines: list[Line] = []
     links: list[tuple[str, str]] = []
@@ -73,44 +86,54 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    at: int
+    at: Round
     do: str  # hijack, sensor, load, crash, pause, cut, link, disk or reinstate
     nodes: list[str] = []  # full names, from any number of islands
-    until: int | None = None
+    until: Round | None = None
     # hijack
     attack: str | None = None  # a built-in name, or "file.py:Class"
-    share: float | None = None
-    voltage: float | None = None
-    age: int | None = None
+    share: Lie | None = None
+    voltage: Lie | None = None
+    age: Span | None = None
     direction: int | None = None
-    every: int = 1
+    every: Span = 1
     options: dict[str, Any] = {}  # handed to the attack
     # sensor
     sensor: str | None = None
     fault: str | None = None  # also for disk: "slow" (with delay_ms) or "full"
-    size: float | None = None
+    size: Number | None = None
     # load
-    scale: float | None = None
+    scale: Size | None = None
     # crash
     disk: str = "keep"
     # cut
     one_way: bool = False
     # link
     links: list[tuple[str, str]] = []
-    loss: float | None = None
-    delay_ms: float = 0.0
+    loss: Chance | None = None
+    delay_ms: Size = 0.0
 
     def active(self, round: int) -> bool:
         return self.at <= round and (self.until is None or round < self.until)
 
+    @property
+    def named(self) -> list[str]:
+        """Every full name that the event mentions, the ends of its links included."""
+        return [*self.nodes, *(end for link in self.links for end in link)]
 
-class Scenario(Struct, kw_only=True, forbid_unknown_fields=True):
+
+class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
+    """What a scenario says about all of its islands."""
+
     name: str = "scenario"
-    seed: int = 1
-    rounds: int = 1000
-    round_ms: float = 10.0
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
+    rounds: Span = 1000
+    round_ms: Annotated[float, Meta(ge=0.01, le=60_000)] = 10.0
     control: Control = field(default_factory=Control)
     network: Network = field(default_factory=Network)
     sensors: Sensors = field(default_factory=Sensors)
+
+
+class Scenario(Settings, kw_only=True):
     islands: list[Island] = field(name="island")
     events: list[Event] = field(name="event", default_factory=list)

@@ -1,0 +1,186 @@
+"""The ``[[event]]`` tables of a file: which keys each kind takes, and whom it may name."""
+
+import os
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from gridsieve.scenario import islands
+from gridsieve.scenario.model import Event, Island
+from gridsieve.scenario.place import Place, shown
+
+_VALUES = ("share", "voltage")
+ATTACKS: dict[str, tuple[str, ...]] = {
+    "constant": _VALUES,
+    "offset": _VALUES,
+    "ramp": _VALUES,
+    "random": (),
+    "replay": ("age",),
+    "two_faced": _VALUES,
+    "forge": _VALUES,
+    "stealth": ("direction",),
+    "probe": ("direction",),
+    "frame": (),
+    "garbage": (),
+}
+_PLUG_IN_KEYS = (*_VALUES, "age", "direction")
+SENSORS = ("voltage", "current", "line")
+SENSOR_FAULTS: dict[str, tuple[str, ...]] = {
+    "stuck": (),
+    "bias": ("size",),
+    "drift": ("size",),
+    "noise": ("size",),
+    "dead": (),
+}
+DISK_FAULTS: dict[str, tuple[str, ...]] = {"slow": ("delay_ms",), "full": ()}
+CRASH_DISKS = ("keep", "unsynced", "old", "empty", "damaged")
+KINDS: dict[str, tuple[str, ...]] = {
+    "hijack": ("until", "attack", "every", "options"),
+    "sensor": ("until", "sensor", "fault"),
+    "load": ("scale",),
+    "crash": ("until", "disk"),
+    "pause": ("until",),
+    "cut": ("until", "one_way"),
+    "link": ("until", "links", "loss", "delay_ms"),
+    "disk": ("until", "fault"),
+    "reinstate": (),
+}
+SLOW_DISK_MS = 500.0
+
+
+class Draw(Struct, kw_only=True):
+    """An event's request for nodes drawn from the seed."""
+
+    island: str  # a name or a glob
+    count: Annotated[int, Meta(ge=1)] | None = None  # left out, for a load: every bus
+
+
+def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Event, Draw | None]:
+    """Check one table by itself. A plug-in's path is looked up from `base`, if there is one."""
+    known = (*Event.__struct_fields__, *Draw.__struct_fields__)
+    for key in table:
+        (place / key).choose("key", key, known)
+    (place / "do").choose("event", table.get("do"), KINDS)
+    asked = {key: table[key] for key in Draw.__struct_fields__ if key in table}
+    event = place.convert({key: table[key] for key in table if key not in asked}, Event)
+
+    what, own = _own_keys(event, base, place)
+    for key in table:
+        if key not in ("at", "do", "nodes", *asked, *own):
+            takes = f"; it takes {', '.join(own)}" if own else ""
+            raise (place / key).error(f"{what} has no {key}{takes}")
+    _complete(event, table, own, what, place)
+
+    event.nodes = list(dict.fromkeys(event.nodes))
+    event.links = islands.distinct(event.links)
+    if bool(event.nodes) + bool(event.links) + bool(asked) != 1:
+        links = ", or links" if event.do == "link" else ""
+        raise (place / "nodes").error(f"give either nodes, or island and count{links}")
+    draw = place.convert(asked, Draw) if asked else None
+    if draw and event.do == "reinstate":
+        raise (place / "island").error("an operator reinstates named nodes; give nodes")
+    if draw and draw.count is None and event.do != "load":
+        raise (place / "count").error("missing; say how many nodes to draw in each island")
+    return event, draw
+
+
+def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple[str, ...]]:
+    """What to call the event in a message, and the keys that its kind and variety take."""
+    keys = KINDS[event.do]
+    if event.do == "hijack":
+        event.attack = built_in_or_plug_in("attack", event.attack, ATTACKS, base, place / "attack")
+        return f"the {event.attack} attack", keys + ATTACKS.get(event.attack, _PLUG_IN_KEYS)
+    if event.do in ("sensor", "disk"):
+        faults = SENSOR_FAULTS if event.do == "sensor" else DISK_FAULTS
+        fault = (place / "fault").choose("fault", event.fault, faults)
+        return f"the {event.do} fault {fault!r}", keys + faults[fault]
+    return f"a {event.do} event", keys
+
+
+def _complete(
+    event: Event, table: Mapping[str, Any], own: tuple[str, ...], what: str, place: Place
+) -> None:
+    """Require the keys that have no default, fill in the others, and check their values."""
+    if event.do != "hijack" or event.attack in ATTACKS:
+        for group in (_VALUES, ("age",), ("size",), ("scale",)):
+            if group[0] in own and all(table.get(key) is None for key in group):
+                raise (place / group[0]).error(f"missing; {what} needs {' or '.join(group)}")
+        if "direction" in own and event.direction is None:
+            event.direction = 1
+    if event.fault == "slow" and "delay_ms" not in table:
+        event.delay_ms = SLOW_DISK_MS
+    if event.fault == "slow" and event.delay_ms == 0:
+        raise (place / "delay_ms").error("a slow disk needs a delay above 0")
+    if event.do == "sensor":
+        (place / "sensor").choose("sensor", event.sensor, SENSORS)
+    (place / "disk").choose("disk", event.disk, CRASH_DISKS)
+    if event.direction not in (None, 1, -1):
+        raise (place / "direction").error(f"expected 1 or -1, got {event.direction}")
+    if event.fault == "noise" and event.size is not None and event.size < 0:
+        raise (place / "size").error(f"noise cannot be negative, got {event.size}")
+    if event.until is not None and event.until <= event.at:
+        raise (place / "until").error(f"must come after at = {event.at}, got {event.until}")
+
+
+def built_in_or_plug_in(
+    what: str,
+    spec: str | None,
+    built_in: Collection[str],
+    base: Path | None,
+    place: Place,
+) -> str:
+    """A built-in name, or ``file.py:Class`` with its path made absolute. Nothing is imported."""
+    if spec is None or not (":" in spec or spec.endswith(".py")):
+        return place.choose(what, spec, built_in)
+    file, _, name = spec.rpartition(":")
+    if not (file.endswith(".py") and name.isidentifier() and file.isprintable()):
+        raise place.error(f'a plug-in is written "file.py:Class", got {shown(spec)}')
+    if base is None:
+        return spec
+    path = os.path.abspath(base / file)
+    if not os.path.isfile(path):
+        raise place.error(f"the plug-in's file {path} does not exist")
+    return f"{path}:{name}"
+
+
+def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> None:
+    """Refuse an event that names a node or a link that is not there."""
+    here = place / ("links" if event.links else "nodes")
+    for node in event.named:
+        island_name, slash, name = node.partition("/")
+        if not slash:
+            example = next(iter(by_name.values())).nodes[0]
+            raise here.error(f"unknown node {shown(node)}; write a full name such as {example!r}")
+        if island_name not in by_name:
+            raise here.unknown(f"node {shown(node)}: no island", island_name, by_name)
+        island = by_name[island_name]
+        bus = next((bus for bus in island.buses if bus.name == name), None)
+        if bus is None:
+            raise here.unknown("node", node, (f"{island_name}/{bus.name}" for bus in island.buses))
+        if bus.rating_kw is None and event.do != "load":
+            raise here.error(f"{node!r} has no converter, so only a load event can name it")
+        if event.sensor == "line" and not island.lines:
+            raise here.error(f"{node!r} has no line, and so no line sensor")
+    for a, b in event.links:
+        island = by_name[a.partition("/")[0]]
+        nodes = island.nodes
+        linked = [nodes[other] for other in island.neighbors()[nodes.index(a)]]
+        if b not in linked:
+            cause = f"no link joins {a!r} and {b!r}; {a!r} links to {', '.join(linked) or 'nobody'}"
+            raise here.error(cause)
+
+
+def check_reinstatements(events: list[Event], place: Place) -> None:
+    """An operator reinstates only a node that has been cleaned."""
+    hijacks = [(number, event) for number, event in enumerate(events) if event.do == "hijack"]
+    for number, order in enumerate(events):
+        if order.do != "reinstate":
+            continue
+        for other, hijack in hijacks:
+            if hijack.active(order.at) and (both := set(hijack.nodes) & set(order.nodes)):
+                raise (place / number / "at").error(
+                    f"{min(both)!r} is still hijacked in round {order.at}; "
+                    f"give event[{other}] an until of {order.at} or less"
+                )

@@ -1,0 +1,89 @@
+"""Scenarios to and from TOML."""
+
+import os
+import tomllib
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any, TypedDict, Unpack
+
+import msgspec
+
+from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place, read_text
+from gridsieve.scenario.resolve import check_resolved, resolve
+
+_BUNDLED = Path(__file__).parent / "bundled"
+
+
+class Options(TypedDict, total=False):
+    """What a caller may change in a scenario. All of it applies before anything is drawn."""
+
+    seed: int | None
+    rounds: int | None
+    policy: str | None  # a plug-in's path is relative to the working directory
+    overrides: Mapping[str, object] | None  # by dotted key
+    notify: Callable[[str], None] | None  # is told of events that were dropped
+
+
+def bundled() -> list[str]:
+    """The names of the scenarios that come with the package."""
+    return sorted(path.stem for path in _BUNDLED.glob("*.toml"))
+
+
+def locate(source: str | Path) -> Path:
+    """The file that `source` means: itself if it exists, or else a bundled scenario."""
+    is_folder = os.path.isdir(source)
+    if os.path.exists(source) and not is_folder:
+        return Path(source)
+    if str(source) in bundled():
+        return _BUNDLED / f"{source}.toml"
+    found = "a folder, not a scenario file" if is_folder else "no such file"
+    raise Place(str(source)).error(f"{found}; the bundled scenarios are {', '.join(bundled())}")
+
+
+def load(source: str | Path, **options: Unpack[Options]) -> Scenario:
+    """Read a scenario file, or a bundled scenario by name."""
+    path, place = locate(source), Place(str(source))
+    data = {"name": path.stem} | _parse(read_text(path), place)
+    return _resolve(data, path.parent, place, options)
+
+
+def loads(text: str, *, base: Path | None = None, **options: Unpack[Options]) -> Scenario:
+    """Read a scenario's text. Files that it names are relative to `base`."""
+    return from_dict(_parse(text, Place("scenario")), base=base, **options)
+
+
+def from_dict(
+    data: Mapping[str, Any], *, base: Path | None = None, **options: Unpack[Options]
+) -> Scenario:
+    """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
+    return _resolve(data, base or Path.cwd(), Place("scenario"), options)
+
+
+def read_resolved(path: str | Path) -> Scenario:
+    """Read a run folder's ``scenario.toml``. Nothing is drawn, and no other file is touched."""
+    place = Place(str(path))
+    return check_resolved(_parse(read_text(Path(path)), place), place)
+
+
+def dumps(scenario: Scenario) -> str:
+    """The scenario as a file, with every island and node written out."""
+    return msgspec.toml.encode(scenario).decode()
+
+
+def _parse(text: str, place: Place) -> dict[str, Any]:
+    try:
+        return tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise place.error(f"not valid TOML: {error}") from None
+
+
+def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options) -> Scenario:
+    short = {
+        "seed": options.get("seed"),
+        "rounds": options.get("rounds"),
+        "control.policy": options.get("policy"),
+    }
+    changes = dict(options.get("overrides") or {})
+    changes |= {key: value for key, value in short.items() if value is not None}
+    return resolve(data, base, place, changes, options.get("notify"))

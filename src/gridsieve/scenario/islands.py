@@ -1,0 +1,131 @@
+"""The ``[[island]]`` tables of a file, checked and turned into islands."""
+
+import unicodedata
+from collections import Counter
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from msgspec import structs
+
+from gridsieve.scenario import generate, graph, limits
+from gridsieve.scenario.generate import Recipe
+from gridsieve.scenario.model import Island
+from gridsieve.scenario.place import Place, shown
+
+_WRITTEN_KEYS = ("buses", "lines", "links")
+_SHARED_KEYS = ("name", "count", "volts", "droop")
+
+Locate = Callable[[str, int], Place]  # where the n-th of the buses, lines or links was written
+
+
+def plan(tables: list[dict[str, Any]], base: Path, place: Place) -> dict[str, Recipe | Island]:
+    """Each island by name: written out, or as the recipe to generate it from."""
+    if not tables:
+        raise place.error("a scenario needs at least one [[island]]")
+    planned: dict[str, Recipe | Island] = {}
+    controllers = 0
+    for number, table in enumerate(tables):
+        here = place / number
+        recipe, written = _read(table, base, here)
+        size = len(written.converters) if written else recipe.controllers
+        controllers += size * (recipe.count or 1)
+        (here / "count").at_most(controllers, limits.CONTROLLERS, "controllers in all")
+        names = [f"{recipe.name}-{copy}" for copy in range(recipe.count or 0)] or [recipe.name]
+        for name in names:
+            if name in planned:
+                raise (here / "name").error(f"duplicate island name {name!r}")
+            planned[name] = structs.replace(written, name=name) if written else recipe
+    return planned
+
+
+def _read(table: dict[str, Any], base: Path, place: Place) -> tuple[Recipe, Island | None]:
+    known = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
+    for key in table:
+        (place / key).choose("key", key, known)
+    lists = {key: table[key] for key in _WRITTEN_KEYS if key in table}
+    recipe = place.convert({key: table[key] for key in table if key not in lists}, Recipe)
+    _check_name(recipe.name, place / "name")
+    if not lists:
+        recipe.check(place)
+        return recipe, None
+    if "buses" not in lists:
+        raise (place / "buses").error(f"missing; an island with {next(iter(lists))} needs buses")
+    for key in table:
+        if key not in (*_SHARED_KEYS, *_WRITTEN_KEYS):
+            raise (place / key).error("only for a generated island, and this one lists its buses")
+    shared = {"name": recipe.name, "volts": recipe.volts, "droop": recipe.droop}
+    island = place.convert(shared | lists, Island)
+    check(island, place)
+    return recipe, island
+
+
+def check(island: Island, place: Place, locate: Locate | None = None) -> None:
+    """Refuse an island that cannot be run. A link that is listed twice is kept once."""
+    locate = locate or (lambda key, number: place / key / number)
+    _check_name(island.name, place / "name")
+    (place / "buses").at_most(len(island.buses), limits.BUSES_PER_ISLAND, "buses")
+    (place / "buses").at_most(len(island.converters), limits.CONTROLLERS_PER_ISLAND, "controllers")
+    if not island.converters:
+        raise (place / "buses").error("no bus has a rating_kw, so nothing feeds the island")
+    index: dict[str, int] = {}
+    for number, bus in enumerate(island.buses):
+        _check_name(bus.name, locate("buses", number) / "name")
+        if index.setdefault(bus.name, number) != number:
+            raise (locate("buses", number) / "name").error(f"duplicate bus name {bus.name!r}")
+
+    lines = [(line.start, line.end) for line in island.lines]
+    for key, pairs in (("lines", lines), ("links", island.links)):
+        for number, (a, b) in enumerate(pairs):
+            for end in (a, b):
+                if end not in index:
+                    raise locate(key, number).unknown("bus", end, index)
+                if key == "links" and island.buses[index[end]].rating_kw is None:
+                    cause = f"bus {end!r} has no rating_kw, so it has no controller to link"
+                    raise locate(key, number).error(cause)
+            if a == b:
+                raise locate(key, number).error(f"joins bus {a!r} to itself")
+    island.links = distinct(island.links)
+    _check_crowding(lines, limits.LINES_PER_BUS, "lines", place)
+    _check_crowding(island.links, limits.LINKS_PER_NODE, "links", place)
+
+    wires = graph.from_edges(len(index), ((index[a], index[b]) for a, b in lines))
+    pieces = graph.pieces(wires, graph.mask(index.values()))
+    if len(pieces) > 1:
+        a, b = (island.buses[next(graph.members(piece))].name for piece in pieces[:2])
+        raise (place / "lines").error(
+            f"island {island.name!r} is in {len(pieces)} pieces: no lines connect {a!r} to {b!r}; "
+            "add a line, or make each piece an island"
+        )
+
+
+def distinct(links: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+    """Each two-way link once, as it was first written."""
+    first: dict[frozenset[str], tuple[str, str]] = {}
+    for link in links:
+        first.setdefault(frozenset(link), link)
+    return list(first.values())
+
+
+def _check_crowding(pairs: list[tuple[str, str]], limit: int, key: str, place: Place) -> None:
+    for bus, found in Counter(end for pair in pairs for end in pair).most_common(1):
+        (place / key).at_most(found, limit, f"{key} at bus {bus!r}")
+
+
+def _check_name(name: str, place: Place) -> None:
+    """Names become folder names under the run folder, and ``/`` joins them into full names."""
+    if name.strip() in ("", ".", "..") or "/" in name or "\\" in name:
+        raise place.error(
+            f"{shown(name)} cannot name a folder inside the run folder: "
+            "a name has no / or \\, and is not empty, . or .."
+        )
+    if not name.isprintable() and any(unicodedata.category(c) in ("Cc", "Cs") for c in name):
+        raise place.error(f"{shown(name)} has a control character")
+    place.at_most(len(name.encode()), limits.NAME_BYTES, "bytes in the name")
+
+
+def build(planned: dict[str, Recipe | Island], seed: int) -> dict[str, Island]:
+    return {
+        name: generate.island(source, name, seed) if isinstance(source, Recipe) else source
+        for name, source in planned.items()
+    }

@@ -1,0 +1,12 @@
+"""The largest scenario that is accepted. Anything beyond is refused before work starts on it."""
+
+FILE_BYTES = 64 * 2**20
+CONTROLLERS = 100_000
+CONTROLLERS_PER_ISLAND = 256
+BUSES_PER_ISLAND = 1024
+LINKS_PER_NODE = 32
+LINES_PER_BUS = 32
+ROUNDS = 100_000_000
+EVENTS = 100_000
+NAME_BYTES = 200  # island and bus names become folder names
+MAGNITUDE = 1e12  # of any physical quantity

@@ -1,0 +1,122 @@
+"""Where a value stands in a user's file, and the errors that point at it."""
+
+import difflib
+import re
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import inspect
+
+from gridsieve.errors import InputError
+from gridsieve.scenario import limits
+
+T = TypeVar("T")
+
+_TYPE_WORDS = {
+    "float": "a number",
+    "int": "a whole number",
+    "str": "text in quotes",
+    "bool": "true or false",
+    "array": "a list",
+    "object": "a table",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Place:
+    """A file and a key in it. ``place / "buses" / 2`` is the third bus."""
+
+    file: str
+    key: str = ""
+
+    def __truediv__(self, step: str | int) -> "Place":
+        if isinstance(step, int):
+            return Place(self.file, f"{self.key}[{step}]")
+        step = step if step.isprintable() else repr(step)
+        return Place(self.file, f"{self.key}.{step}" if self.key else step)
+
+    def error(self, cause: str) -> InputError:
+        return InputError(": ".join(part for part in (self.file, self.key, cause) if part))
+
+    def unknown(self, what: str, word: str, known: Iterable[str]) -> InputError:
+        """The error for a word that is none of `known`, with the nearest one that is."""
+        choices = list(known)
+        by_fold = {choice.casefold(): choice for choice in choices}
+        cause = f"unknown {what} {shown(word)}"
+        if nearest := difflib.get_close_matches(word[:200].casefold(), by_fold, n=1):
+            return self.error(f"{cause}; did you mean {by_fold[nearest[0]]!r}?")
+        more = ", ..." if len(choices) > 20 else ""
+        return self.error(f"{cause}; expected one of {', '.join(choices[:20])}{more}")
+
+    def choose(self, what: str, word: object, known: Collection[str]) -> str:
+        """Return `word` if it is one of `known`."""
+        if word is None:
+            raise self.error(f"missing; expected one of {', '.join(known)}")
+        if not isinstance(word, str) or word not in known:
+            raise self.unknown(what, str(word), known)
+        return word
+
+    def at_most(self, found: int, limit: int, what: str) -> None:
+        if found > limit:
+            raise self.error(f"{found:,} {what}; the limit is {limit:,}")
+
+    def convert(self, data: object, kind: type[T]) -> T:
+        """Turn plain data into `kind`, or say which key is wrong and why."""
+        try:
+            return msgspec.convert(data, kind)
+        except msgspec.ValidationError as error:
+            raise self._explain(str(error), data, inspect.type_info(kind)) from None
+
+    def _explain(self, message: str, value: Any, kind: inspect.Type) -> InputError:
+        cause, _, path = message.partition(" - at `")
+        place = self
+        for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", path):
+            step = key or int(index)
+            place, value = place / step, value[step]
+            if isinstance(kind, inspect.StructType):
+                kind = next(field.type for field in kind.fields if field.encode_name == step)
+            elif isinstance(kind, inspect.ListType):
+                kind = kind.item_type
+        if cause.startswith("Object contains unknown") and isinstance(kind, inspect.StructType):
+            keys = [field.encode_name for field in kind.fields]
+            stray: str = next(key for key in value if key not in keys)
+            return (place / stray).unknown("key", stray, keys)
+        if missing := re.match(r"Object missing required field `(\w+)`", cause):
+            return (place / missing[1]).error("missing")
+        cause = re.sub(r"`([\w |]+)`", _in_words, cause.partition(", got ")[0])
+        cause = cause.replace(f"{limits.MAGNITUDE}", f"{limits.MAGNITUDE:g}")
+        return place.error(f"{cause[0].lower()}{cause[1:]}, got {shown(value)}")
+
+
+def _in_words(types: re.Match[str]) -> str:
+    names = (name for name in types[1].split(" | ") if name != "null")
+    return " or ".join(_TYPE_WORDS.get(name, name) for name in names)
+
+
+def shown(value: object) -> str:
+    """A user's value, quoted and short enough for a message."""
+    text = repr(value)
+    return text if len(text) <= 80 else f"{text[:77]}..."
+
+
+def read_bytes(path: Path) -> bytes:
+    place = Place(str(path))
+    try:
+        with path.open("rb") as file:
+            content = file.read(limits.FILE_BYTES + 1)
+    except (OSError, ValueError) as error:
+        raise place.error(f"cannot be read: {getattr(error, 'strerror', error)}") from None
+    if len(content) > limits.FILE_BYTES:
+        raise place.error(f"larger than the limit of {limits.FILE_BYTES // 2**20} MiB")
+    return content
+
+
+def read_text(path: Path) -> str:
+    try:
+        return read_bytes(path).decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        line = error.object.count(b"\n", 0, error.start) + 1
+        raise Place(str(path), f"line {line}").error("not UTF-8 text; save it as UTF-8") from None
