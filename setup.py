@@ -8,6 +8,10 @@ from setuptools import setup
 COMPILED = [
     "plant/[!_]*.py",
     "control/[!_]*.py",
+    "runtime/node.py",
+    "runtime/weather.py",
+    "records/logs.py",
+    "engine/virtual/world.py",
 ]
 
 sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))

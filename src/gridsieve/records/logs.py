@@ -51,7 +51,7 @@ class RoundLog:
         late_ms: float,
     ) -> None:
         if not self._first <= round < self._end:
-            self.move(round)
+            self._move(round)
         offset = (round - self._first) * ROW_SIZE
         # fmt: off
         _pack_row(
@@ -60,11 +60,14 @@ class RoundLog:
         )
         # fmt: on
 
-    def move(self, round: i64) -> None:
-        """Start a blank window at this round."""
-        self.rows = bytearray(len(self.rows))
-        self._end += round - self._first
-        self._first = round
+    def clear(self, first: i64, rounds: i64) -> None:
+        """Start a blank window."""
+        self.rows = bytearray(rounds * ROW_SIZE)
+        self._first = first
+        self._end = first + rounds
+
+    def _move(self, round: i64) -> None:
+        self.clear(round, self._end - self._first)
 
 
 @final
@@ -75,9 +78,9 @@ class MappedRoundLog(RoundLog):
         super().__init__(0)
         path.parent.mkdir(parents=True, exist_ok=True)
         self._path = path
-        self.move(0)
+        self._move(0)
 
-    def move(self, round: i64) -> None:
+    def _move(self, round: i64) -> None:
         self._first = round - round % _WINDOW
         self._end = self._first + _WINDOW
         offset, size = self._first * ROW_SIZE, _WINDOW * ROW_SIZE

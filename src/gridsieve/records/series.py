@@ -160,8 +160,8 @@ def _open(folder: Path, number: int, schema: pa.Schema) -> pq.ParquetWriter:
 def _array(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa.Array[Any]":
     valid = None
     if nulls is not None and nulls.any():
-        valid = pa.py_buffer(np.packbits(~nulls, bitorder="little"))
-    data = pa.py_buffer(np.ascontiguousarray(values))
+        valid = pa.py_buffer(np.packbits(~nulls, bitorder="little").data)
+    data = pa.py_buffer(np.ascontiguousarray(values).data)
     return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [valid, data])
 
 

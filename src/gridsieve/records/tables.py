@@ -18,7 +18,7 @@ from gridsieve.scenario.model import Event, Scenario
 
 _BATCH = 1 << 16
 _NUMBER, _TEXT = pa.int64(), pa.string()
-_SCHEMAS = {
+_SCHEMAS: dict[str, dict[str, pa.DataType]] = {
     "verdicts": {
         "round": _NUMBER,
         "observer": _TEXT,
@@ -54,14 +54,17 @@ class Hit:
     until: int | None
 
 
-def hits(scenario: Scenario, rounds_run: int) -> list[Hit]:
-    """The hits of a run that kept to its schedule for this many rounds."""
-    return [
-        Hit(number, node, event.at, _ended(event, rounds_run))
-        for number, event in enumerate(scenario.events)
-        if event.at < rounds_run
-        for node in dict.fromkeys([*event.nodes, *(end for link in event.links for end in link)])
-    ]
+def hits(scenario: Scenario, rounds_run: int | dict[str, int]) -> list[Hit]:
+    """The hits of a run that kept to its schedule for this many rounds, in all or by island."""
+    found = []
+    for number, event in enumerate(scenario.events):
+        ends = [end for link in event.links for end in link]
+        for node in dict.fromkeys([*event.nodes, *ends]):
+            island = node.rpartition("/")[0]
+            rounds = rounds_run if isinstance(rounds_run, int) else rounds_run[island]
+            if event.at < rounds:
+                found.append(Hit(number, node, event.at, _ended(event, rounds)))
+    return found
 
 
 def write(out: Path, scenario: Scenario, happened: list[Hit]) -> None:
@@ -127,5 +130,5 @@ def _write(out: Path, name: str, rows: Iterable[_Row]) -> None:
     remaining = iter(rows)
     with pq.ParquetWriter(out / f"{name}.parquet", schema) as writer:
         while batch := list(islice(remaining, _BATCH)):
-            columns = [list(column) for column in zip(*batch, strict=True)]
-            writer.write_table(pa.table(columns, schema=schema))
+            columns = dict(zip(schema.names, zip(*batch, strict=True), strict=True))
+            writer.write_table(pa.Table.from_pydict(columns, schema))

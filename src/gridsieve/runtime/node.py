@@ -14,11 +14,11 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from mypy_extensions import i64
 
-from gridsieve import plugins
 from gridsieve.attacks import Malware
 from gridsieve.control.controller import Controller
 from gridsieve.control.sample import Sample
 from gridsieve.errors import SimulatorError
+from gridsieve.plugins import failure, policy
 from gridsieve.records.logs import Notes, RoundLog
 from gridsieve.runtime.weather import NO_LIE, Weather
 
@@ -62,9 +62,9 @@ class Node:
         scenario = kit.scenario
         self._weather = Weather(scenario, kit.name, kit.neighbor_names)
         try:
-            policy = plugins.policy(scenario)(kit.site, scenario.control.options)
+            rule = policy(scenario)(kit.site, scenario.control.options)
             self._controller: Any = (build or Controller)(
-                kit.site, kit.keys, policy, incarnation, writer.found.setpoint, writer.found.notices
+                kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
             )
         except Exception as error:
             raise self._blame(error, [scenario.control.policy]) from error
@@ -179,5 +179,5 @@ class Node:
         """The error to end the run with, naming the policy or attack that was running."""
         if isinstance(error, SimulatorError):
             return SimulatorError(f"{self._kit.name}: {error}")
-        failure = plugins.failure(" or ".join(dict.fromkeys(specs)), error)
-        return SimulatorError(f"{self._kit.name}: {failure}")
+        suspects = " or ".join(dict.fromkeys(specs))
+        return SimulatorError(f"{self._kit.name}: {failure(suspects, error)}")

@@ -1,0 +1,129 @@
+"""One island in simulated time.
+
+In each round, in this order: nodes are killed, started, paused or woken; the plant steps under
+the setpoints of the round before; each running node reads what was sent to it up to the round
+before, runs, sends, and is answered by its disk.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.plant.grid import Plant
+from gridsieve.records.logs import Notes, RoundLog, plant_row
+from gridsieve.runtime import timeline
+from gridsieve.runtime.drive import Drive
+from gridsieve.runtime.node import Node
+from gridsieve.runtime.seeds import derive
+from gridsieve.runtime.writers import Writer
+
+if TYPE_CHECKING:
+    from gridsieve.runtime.kit import Kit
+
+SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones are dropped
+
+
+@final
+class Host:
+    """What outlasts a node's crash."""
+
+    def __init__(self, kit: Kit, announce: Callable[[int, str, str, str], object]) -> None:
+        self.kit = kit
+        self.drive = Drive.simulated()
+        self.log = RoundLog(0)
+        self.node: Node | None = None
+        self.paused = False
+        self.inbox: list[bytes] = []
+        self.arriving: list[bytes] = []
+        self.neighbors: list[int] = kit.neighbors
+        self._announce = announce
+
+    def announce(self, round: int, subject: int, reason: str) -> None:
+        self._announce(round, self.kit.name, self.kit.scenario.islands[0].nodes[subject], reason)
+
+
+@final
+class World:
+    def __init__(
+        self,
+        kits: list[Kit],
+        notes: Notes,
+        announce: Callable[[int, str, str, str], object],
+        build: Callable[..., Any] | None,
+        tap: Callable[[int, str, str, bytes], object] | None,
+    ) -> None:
+        scenario = kits[0].scenario
+        self.round: i64 = 0  # the next to run
+        self.hosts = [Host(kit, announce) for kit in kits]
+        self._plant = Plant(scenario, scenario.islands[0])
+        self._plant_rows: list[bytes] = []
+        self._steps = timeline.steps(scenario)[::-1]
+        self._notes = notes
+        self._build = build
+        self._tap = tap
+
+    def start(self) -> None:
+        for host in self.hosts:
+            self._start(host)
+
+    def open_window(self, rounds: i64) -> None:
+        """Drop the rows so far, and make room for those of the next rounds."""
+        self._plant_rows = []
+        for host in self.hosts:
+            host.log.clear(self.round, rounds)
+
+    def window(self) -> tuple[list[bytes], bytes]:
+        """The rows since ``open_window``: each controller's, and the plant's."""
+        return [bytes(host.log.rows) for host in self.hosts], b"".join(self._plant_rows)
+
+    def run_until(self, end: i64) -> None:
+        while self.round < end:
+            while self._steps and self._steps[-1].round == self.round:
+                self._apply(self._steps.pop())
+            self._run(self.round)
+            self.round += 1
+
+    def _run(self, round: i64) -> None:
+        plant, hosts = self._plant, self.hosts
+        plant.step(round)
+        self._plant_rows.append(plant_row(round, plant))
+        setpoints = plant.setpoints
+        for index, host in enumerate(hosts):
+            node = host.node
+            if node is None or host.paused:
+                continue
+            for slot, datagram in node.step(round, plant.sample(index), host.inbox):
+                receiver = hosts[host.neighbors[slot]]
+                receiver.arriving.append(datagram)
+                if self._tap is not None:
+                    self._tap(round, host.kit.name, receiver.kit.name, datagram)
+            setpoints[index] = node.setpoint
+            node.finish(round, 0.0)
+        for host in hosts:
+            if host.paused:
+                host.inbox += host.arriving[: max(0, SOCKET_BUFFER - len(host.inbox))]
+            elif host.node is not None:
+                host.inbox = host.arriving
+            host.arriving = []
+
+    def _apply(self, step: timeline.Step) -> None:
+        host = self.hosts[step.place]
+        host.paused = step.action == "pause"
+        if step.action == "kill":
+            host.node = None
+            host.inbox = []
+        elif step.action == "start":
+            for disk, seed in step.disks:
+                host.drive.crash(disk, seed)
+            self._start(host)
+
+    def _start(self, host: Host) -> None:
+        kit = host.kit
+        incarnation = derive(kit.scenario.seed, kit.name, "incarnation", self.round)
+        writer = Writer(kit, host.drive)
+        host.node = Node(
+            kit, incarnation, writer, host.log, self._notes, host.announce, self._build
+        )
