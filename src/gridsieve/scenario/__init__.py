@@ -1,6 +1,15 @@
 """Scenario files: reading, checking, generating and writing them."""
 
-from gridsieve.scenario.files import bundled, dumps, from_dict, load, loads, locate, read_resolved
+from gridsieve.scenario.files import (
+    bundled,
+    dumps,
+    from_dict,
+    load,
+    loads,
+    locate,
+    read_resolved,
+    starter,
+)
 from gridsieve.scenario.model import Scenario
 
 __all__ = [
@@ -12,4 +21,5 @@ __all__ = [
     "loads",
     "locate",
     "read_resolved",
+    "starter",
 ]

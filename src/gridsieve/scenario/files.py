@@ -22,12 +22,17 @@ class Options(TypedDict, total=False):
     rounds: int | None
     policy: str | None  # a plug-in's path is relative to the working directory
     overrides: Mapping[str, object] | None  # by dotted key
-    notify: Callable[[str], None] | None  # is told of events that were dropped
+    notify: Callable[[str], None] | None  # is told of whatever was dropped or ignored
 
 
 def bundled() -> list[str]:
     """The names of the scenarios that come with the package."""
     return sorted(path.stem for path in _BUNDLED.glob("*.toml"))
+
+
+def starter() -> str:
+    """The text of a small, commented scenario to begin from."""
+    return read_text(Path(__file__).with_name("starter.toml"))
 
 
 def locate(source: str | Path) -> Path:
@@ -86,4 +91,4 @@ def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options
     }
     changes = dict(options.get("overrides") or {})
     changes |= {key: value for key, value in short.items() if value is not None}
-    return resolve(data, base, place, changes, options.get("notify"))
+    return resolve(data, base, place, changes, options.get("notify") or (lambda _: None))

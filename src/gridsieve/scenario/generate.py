@@ -103,8 +103,10 @@ def _buses(recipe: Recipe, random: Random) -> list[Bus]:
         kw = weight * kw_per_weight
         resistive, steady = (kw * random.choice((0.0, 0.2, 0.4)) for _ in range(2))
         bus.load_kw = _rounded(kw - resistive - steady)
-        bus.load_ohm = _rounded(recipe.volts**2 / (1000 * resistive)) if resistive else None
-        bus.load_a = _rounded(1000 * steady / recipe.volts)
+        if resistive:
+            bus.load_ohm = _rounded(recipe.volts**2 / (1000 * resistive))
+        if steady:
+            bus.load_a = _rounded(1000 * steady / recipe.volts)
     return buses
 
 

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from gridsieve.scenario import generate, graph, limits
 from gridsieve.scenario.generate import Recipe
+from gridsieve.scenario.grid_files import GridFiles
 from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place, shown
 
@@ -19,7 +20,9 @@ _SHARED_KEYS = ("name", "count", "volts", "droop")
 Locate = Callable[[str, int], Place]  # where the n-th of the buses, lines or links was written
 
 
-def plan(tables: list[dict[str, Any]], base: Path, place: Place) -> dict[str, Recipe | Island]:
+def plan(
+    tables: list[dict[str, Any]], base: Path, place: Place, notify: Callable[[str], None]
+) -> dict[str, Recipe | Island]:
     """Each island by name: written out, or as the recipe to generate it from."""
     if not tables:
         raise place.error("a scenario needs at least one [[island]]")
@@ -27,7 +30,7 @@ def plan(tables: list[dict[str, Any]], base: Path, place: Place) -> dict[str, Re
     controllers = 0
     for number, table in enumerate(tables):
         here = place / number
-        recipe, written = _read(table, base, here)
+        recipe, written = _read(table, GridFiles(base, here, notify), here)
         size = len(written.converters) if written else recipe.controllers
         controllers += size * (recipe.count or 1)
         (here / "count").at_most(controllers, limits.CONTROLLERS, "controllers in all")
@@ -39,7 +42,7 @@ def plan(tables: list[dict[str, Any]], base: Path, place: Place) -> dict[str, Re
     return planned
 
 
-def _read(table: dict[str, Any], base: Path, place: Place) -> tuple[Recipe, Island | None]:
+def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe, Island | None]:
     known = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
     for key in table:
         (place / key).choose("key", key, known)
@@ -54,9 +57,18 @@ def _read(table: dict[str, Any], base: Path, place: Place) -> tuple[Recipe, Isla
     for key in table:
         if key not in (*_SHARED_KEYS, *_WRITTEN_KEYS):
             raise (place / key).error("only for a generated island, and this one lists its buses")
-    shared = {"name": recipe.name, "volts": recipe.volts, "droop": recipe.droop}
-    island = place.convert(shared | lists, Island)
-    check(island, place)
+    buses = files.buses(lists["buses"])
+    (place / "buses").at_most(len(buses), limits.BUSES_PER_ISLAND, "buses")
+    names = {bus.name for bus in buses}
+    island = Island(
+        name=recipe.name,
+        volts=recipe.volts,
+        droop=recipe.droop,
+        buses=buses,
+        lines=files.lines(lists.get("lines", []), names),
+        links=files.links(lists.get("links", []), names),
+    )
+    check(island, place, files.locate)
     return recipe, island
 
 
@@ -64,7 +76,6 @@ def check(island: Island, place: Place, locate: Locate | None = None) -> None:
     """Refuse an island that cannot be run. A link that is listed twice is kept once."""
     locate = locate or (lambda key, number: place / key / number)
     _check_name(island.name, place / "name")
-    (place / "buses").at_most(len(island.buses), limits.BUSES_PER_ISLAND, "buses")
     (place / "buses").at_most(len(island.converters), limits.CONTROLLERS_PER_ISLAND, "controllers")
     if not island.converters:
         raise (place / "buses").error("no bus has a rating_kw, so nothing feeds the island")

@@ -36,7 +36,8 @@ class Place:
         if isinstance(step, int):
             return Place(self.file, f"{self.key}[{step}]")
         step = step if step.isprintable() else repr(step)
-        return Place(self.file, f"{self.key}.{step}" if self.key else step)
+        joint = ": " if " " in self.key else "."  # "line 3: ohm", but "island[0].droop"
+        return Place(self.file, f"{self.key}{joint}{step}" if self.key else step)
 
     def error(self, cause: str) -> InputError:
         return InputError(": ".join(part for part in (self.file, self.key, cause) if part))

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec import field, structs
 
-from gridsieve.scenario import draw, events, islands, limits, overrides
+from gridsieve.scenario import draw, events, islands, limits, overrides, profiles
 from gridsieve.scenario.model import Event, Island, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
@@ -18,6 +18,7 @@ class Document(Settings, kw_only=True):
 
     island: list[dict[str, Any]] = field(default_factory=list)
     event: list[dict[str, Any]] = field(default_factory=list)
+    profile: list[profiles.Profile] = field(default_factory=list)
 
 
 def resolve(
@@ -25,7 +26,7 @@ def resolve(
     base: Path,
     place: Place,
     changes: Mapping[str, object],
-    notify: Callable[[str], None] | None,
+    notify: Callable[[str], None],
 ) -> Scenario:
     written_rounds = (place / "rounds").convert(data.get("rounds", Settings().rounds), Span)
     for key in ("island", "event", "profile"):
@@ -43,12 +44,12 @@ def resolve(
     listed, draws = [], {}
     for number, table in enumerate(document.event):
         event, wanted = events.read(table, base, place / "event" / number)
-        _check_start(event, max(written_rounds, document.rounds), place / "event" / number)
+        _check_start(event.at, max(written_rounds, document.rounds), place / "event" / number)
         listed.append(event)
         if wanted:
             draws[number] = wanted
 
-    planned = islands.plan(document.island, base, place / "island")
+    planned = islands.plan(document.island, base, place / "island", notify)
     built = islands.build(planned, document.seed)
     for number, event in enumerate(listed):
         events.check_names(event, built, place / "event" / number)
@@ -57,6 +58,11 @@ def resolve(
 
     settings = {key: getattr(document, key) for key in Settings.__struct_fields__}
     fitting = _fit(listed, document.rounds, notify)
+    for number, profile in enumerate(document.profile):
+        here = place / "profile" / number
+        _check_start(profile.at, max(written_rounds, document.rounds), here)
+        fitting += profiles.expand(profile, built, document, base, here, notify)
+        here.at_most(len(fitting), limits.EVENTS, "events in all")
     return Scenario(**settings, islands=list(built.values()), events=fitting)
 
 
@@ -73,25 +79,25 @@ def check_resolved(data: Mapping[str, Any], place: Place) -> Scenario:
     for number, table in enumerate(data.get("event", [])):
         here = place / "event" / number
         event, _ = events.read(table, None, here)
-        _check_start(event, scenario.rounds, here)
+        _check_start(event.at, scenario.rounds, here)
         events.check_names(event, by_name, here)
     return scenario
 
 
-def _check_start(event: Event, rounds: int, place: Place) -> None:
-    if event.at >= rounds:
-        cause = f"round {event.at} is after the end: rounds = {rounds}, so the last is {rounds - 1}"
+def _check_start(at: int, rounds: int, place: Place) -> None:
+    if at >= rounds:
+        cause = f"round {at} is after the end: rounds = {rounds}, so the last is {rounds - 1}"
         raise (place / "at").error(cause)
 
 
-def _fit(listed: list[Event], rounds: int, notify: Callable[[str], None] | None) -> list[Event]:
+def _fit(listed: list[Event], rounds: int, notify: Callable[[str], None]) -> list[Event]:
     """Drop the events that start after the end. An `until` after the end never comes."""
     kept = [
         structs.replace(event, until=None) if (event.until or 0) > rounds else event
         for event in listed
         if event.at < rounds
     ]
-    if notify and (dropped := len(listed) - len(kept)):
+    if dropped := len(listed) - len(kept):
         what = (
             "1 event that no longer fits"
             if dropped == 1
