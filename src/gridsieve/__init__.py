@@ -13,6 +13,7 @@ from gridsieve.errors import InputError, SimulatorError
 if TYPE_CHECKING:
     from gridsieve.api import Run, build, load, open_run, run, save
 
+__version__ = "0.1.0"
 __all__ = ["InputError", "Run", "SimulatorError", "build", "load", "open_run", "run", "save"]
 
 

@@ -11,10 +11,10 @@ from gridsieve.errors import InputError
 DRAFT = ".draft-"
 
 
-def publish(path: Path, text: str) -> bool:
+def publish(path: Path, content: bytes) -> bool:
     """Make the file appear whole or not at all. False if another one is there already."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=DRAFT) as draft:
-        draft.write(text.encode())
+        draft.write(content)
         draft.flush()
         os.fchmod(draft.fileno(), path.parent.stat().st_mode & 0o666)
         try:
@@ -45,7 +45,7 @@ def claim(mark: Path, text: str, *, shared: bool = False) -> Iterator[None]:
     try:
         created = [path for path in (folder, *folder.parents) if not path.exists()]
         folder.mkdir(parents=True, exist_ok=True)
-        first = (shared or not _contents(folder)) and publish(mark, text)
+        first = (shared or not _contents(folder)) and publish(mark, text.encode())
         joined = shared and mark.read_bytes() == text.encode()
     except OSError as error:
         raise InputError(f"{folder}: cannot use this as a folder: {error.strerror}") from error

@@ -4,11 +4,12 @@ import signal
 
 import click
 
-from gridsieve.cli import runs
+from gridsieve import __version__
+from gridsieve.cli import records, runs, scenarios, sweeps
 
 
-@click.group(context_settings={"help_option_names": ["-h", "--help"]})
-@click.version_option(package_name="gridsieve", prog_name="gridsieve")
+@click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
+@click.version_option(__version__, prog_name="gridsieve")
 def gridsieve() -> None:
     """Simulate DC microgrids whose controllers find hijacked neighbors and cut them out.
 
@@ -19,7 +20,18 @@ def gridsieve() -> None:
     """
 
 
-for command in (runs.run, runs.verify):
+for command in (
+    scenarios.init,
+    scenarios.expand,
+    scenarios.check,
+    runs.run,
+    runs.verify,
+    records.explain,
+    records.report,
+    records.export,
+    sweeps.sweep,
+    sweeps.fuzz,
+):
     gridsieve.add_command(command)
 
 

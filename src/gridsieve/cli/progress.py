@@ -16,9 +16,8 @@ REDRAW_SECONDS = 0.1
 class Bar:
     """Counts up to a total. It has no thread of its own, because its process forks."""
 
-    def __init__(self, unit: str, total: int) -> None:
+    def __init__(self, unit: str) -> None:
         self.unit = unit
-        self.total = total
         self.remark = ""
         self._console = terminal.console(sys.stderr)
         self._drawn_at = 0.0
@@ -34,7 +33,7 @@ class Bar:
             redirect_stderr=False,
             disable=not self._console.is_interactive,
         )
-        self._task = self._bar.add_task("starting", total=total)
+        self._task = self._bar.add_task("starting", total=None)
 
     def __enter__(self) -> Self:
         self._bar.start()
@@ -44,15 +43,17 @@ class Bar:
         if not self._bar.disable:
             self._bar.stop()
 
-    def advanced(self, done: int) -> None:
-        words = f"{self.unit} {done:,} of {self.total:,}{self.remark}"
+    def count(self, done: int, total: int) -> None:
+        words = f"{self.unit} {done:,} of {total:,}{self.remark}"
         if self._bar.disable:
-            if done * 10 // self.total > self._tenth:
-                self._tenth = done * 10 // self.total
+            if done * 10 // total > self._tenth:
+                self._tenth = done * 10 // total
                 self.note(words)
-        elif time.monotonic() - self._drawn_at > REDRAW_SECONDS or done >= self.total:
+        elif time.monotonic() - self._drawn_at > REDRAW_SECONDS or done >= total:
             self._drawn_at = time.monotonic()
-            self._bar.update(self._task, completed=done, description=words, refresh=True)
+            self._bar.update(
+                self._task, completed=done, total=total, description=words, refresh=True
+            )
 
     def note(self, text: str, style: str = "") -> None:
         self._console.print(terminal.text(text, style), soft_wrap=True)
@@ -62,7 +63,8 @@ class RunBar(Bar):
     """Follows an engine, and names each node as the first of its neighbors isolates it."""
 
     def __init__(self, scenario: Scenario, engine: str) -> None:
-        super().__init__("round", scenario.rounds)
+        super().__init__("round")
+        self._rounds = scenario.rounds
         self._name = scenario.name
         self._engine = engine
         self._isolated: set[str] = set()
@@ -70,6 +72,9 @@ class RunBar(Bar):
     def started(self, controllers: int, slowdown: float) -> None:
         fleet = terminal.count(controllers, "controller")
         self.note(f"{self._name}: started {fleet}, {pace(self._engine, slowdown)}")
+
+    def advanced(self, round: int) -> None:
+        self.count(round, self._rounds)
 
     def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
         if subject not in self._isolated:

@@ -22,9 +22,7 @@ from gridsieve.cli.shell import Answer
     show_default=True,
     help="live: a process per controller. virtual: a simulated clock, the same bits every time.",
 )
-@shell.seed_option
-@shell.rounds_option
-@shell.policy_option
+@shell.overrides
 @click.option(
     "--slowdown",
     type=float,
@@ -38,16 +36,14 @@ def run(
     source: str,
     out: Path,
     engine: str,
-    seed: int | None,
-    rounds: int | None,
-    policy: str | None,
+    overrides: dict[str, object],
     slowdown: float | None,
     workers: int | None,
     report: bool,
     **host_options: Any,
 ) -> Answer:
     """Run a scenario file, or a bundled one by name, and judge it."""
-    scenario = api.load(source, seed=seed, rounds=rounds, policy=policy, notify=terminal.note)
+    scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options)
     try:
         with RunBar(scenario, engine) as bar:
@@ -67,7 +63,7 @@ def run(
         result = api.conclude(out, workers=workers)
     except KeyboardInterrupt as interrupt:
         if (out / "run.json").exists():
-            again = terminal.command_line("verify", verdict.argument(out))
+            again = terminal.command_line("verify", out)
             interrupt.add_note(f"To judge what was recorded: {again}")
         raise
     closing = [f"Report: {result.report()}"] if report else []
@@ -76,12 +72,7 @@ def run(
 
 @shell.command
 @shell.folder_argument
-@click.option(
-    "--outside",
-    type=shell.PATH,
-    metavar="FILE",
-    help="Faults that hit the run from outside the program, such as a real partition.",
-)
+@shell.outside_option
 @shell.workers_option
 def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     """Judge a run folder again, from its files alone. Changes nothing in it."""

@@ -12,6 +12,7 @@ import click
 import msgspec
 from rich.console import RenderableType
 
+from gridsieve import settings
 from gridsieve.cli import terminal
 from gridsieve.errors import InputError, SimulatorError
 
@@ -59,29 +60,61 @@ def command(body: Callable[..., Answer]) -> click.Command:
 
 
 def _cause(error: BaseException) -> tuple[str, int]:
+    notes = getattr(error, "__notes__", [])
     if isinstance(error, InputError):
         return str(error), BAD_INPUT
     if isinstance(error, SimulatorError | OSError):
-        return str(error), INCONCLUSIVE
+        return "\n".join([str(error), *notes]), INCONCLUSIVE
     if isinstance(error, KeyboardInterrupt):
-        return " ".join(["interrupted.", *getattr(error, "__notes__", [])]), INCONCLUSIVE
+        return "\n".join(["interrupted", *notes]), INCONCLUSIVE
     trace = "".join(traceback.format_exception(error)).rstrip()
     return f"the simulator itself failed, so there is no verdict.\n{trace}", INCONCLUSIVE
 
 
+def overrides(body: Callable[..., Answer]) -> Callable[..., Answer]:
+    """Add the options that override a scenario, and pass them on as one table by dotted key."""
+
+    @click.option("--seed", type=int, metavar="N", help="Override the scenario's seed.")
+    @click.option(
+        "--rounds",
+        type=int,
+        metavar="N",
+        help="Override the run's length. Events that no longer fit are dropped.",
+    )
+    @click.option(
+        "--policy",
+        metavar="P",
+        help="screened, average, trim, threshold, or a plug-in as FILE.py:Class.",
+    )
+    @click.option(
+        "--set",
+        "changes",
+        multiple=True,
+        metavar="KEY=VALUE",
+        help="Override any key of the scenario, as in network.loss=0.1.",
+    )
+    @functools.wraps(body)
+    def merged(
+        seed: int | None,
+        rounds: int | None,
+        policy: str | None,
+        changes: tuple[str, ...],
+        **options: Any,
+    ) -> Answer:
+        short = {"seed": seed, "rounds": rounds, "control.policy": policy}
+        given = {key: value for key, value in short.items() if value is not None}
+        return body(overrides=settings.parse_one("--set", changes) | given, **options)
+
+    return merged
+
+
 scenario_argument = click.argument("source", metavar="SCENARIO")
 folder_argument = click.argument("folder", metavar="DIR", type=PATH)
-seed_option = click.option("--seed", type=int, metavar="N", help="Override the scenario's seed.")
-rounds_option = click.option(
-    "--rounds",
-    type=int,
-    metavar="N",
-    help="Override the run's length. Events that no longer fit are dropped.",
-)
-policy_option = click.option(
-    "--policy",
-    metavar="P",
-    help="screened, average, trim, threshold, or FILE.py:Class (which runs that file).",
+outside_option = click.option(
+    "--outside",
+    type=PATH,
+    metavar="FILE",
+    help="Faults that hit the run from outside the program, such as a real partition.",
 )
 workers_option = click.option(
     "--workers", type=COUNT, metavar="N", help="Cores to use.  [default: all]"

@@ -52,9 +52,10 @@ def table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> Table:
     return grid
 
 
-def command_line(*words: object) -> str:
-    """A gridsieve command that can be pasted into a shell."""
-    return shlex.join(["gridsieve", *map(str, words)])
+def command_line(name: str, *words: object) -> str:
+    """A gridsieve command that can be pasted into a shell. No word of it is an option."""
+    fence = ["--"] if any(str(word).startswith("-") for word in words) else []
+    return shlex.join(["gridsieve", name, *fence, *map(str, words)])
 
 
 def count(number: int, noun: str) -> str:

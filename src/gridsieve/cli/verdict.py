@@ -112,13 +112,8 @@ def _break(promise: str, finding: Finding, folder: Path) -> Iterator[RenderableT
     others = f" (first of {finding.violation_count:,})" if finding.violation_count > 1 else ""
     yield text(f"{promise} broke at {where}{others}", terminal.STYLES["broken"])
     yield f"  {first.words}"
-    step = ("explain", argument(folder), first.node) if first.node else ("report", argument(folder))
+    step = ("explain", folder, first.node) if first.node else ("report", folder)
     yield f"  next: {command_line(*step)}"
-
-
-def argument(path: Path) -> str:
-    """The path in a form that no command takes for an option."""
-    return f"./{path}" if str(path).startswith("-") else str(path)
 
 
 def _conclusion(verdict: Verdict) -> str:

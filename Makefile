@@ -1,0 +1,58 @@
+# Every target sets up what it needs in .venv. The package is installed there compiled, not
+# editable, so that the tests see what a user gets and src/ never holds a stale binary.
+
+PYTHON ?= python3
+VENV := .venv
+BIN := $(VENV)/bin
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+SOURCES := pyproject.toml setup.py MANIFEST.in \
+	$(shell find src/gridsieve -name __pycache__ -prune -o -type f -print | sort)
+# Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
+INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
+
+.PHONY: help install demo test lint bench clean
+.NOTPARALLEL:
+
+help:
+	@echo "make demo     run the Tarnvale fleet into a new folder under runs/"
+	@echo "make install  install the gridsieve command into $(BIN)"
+	@echo "make test     run the tests"
+	@echo "make lint     check style, types and the rules on imports"
+	@echo "make bench    run the benchmarks; pass options in ARGS"
+	@echo "make clean    remove $(VENV) and build products, but no runs"
+
+install: $(INSTALLED)
+
+demo: $(INSTALLED)
+	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
+
+test: $(INSTALLED) $(VENV)/group-test
+	$(BIN)/python -m pytest -q -m "not serial" --numprocesses auto --maxprocesses 8 --dist loadfile
+	$(BIN)/python -m pytest -q -m serial
+
+lint: $(INSTALLED) $(VENV)/group-lint
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy --strict src/gridsieve
+	PYTHONPATH=src $(BIN)/lint-imports
+
+bench: $(INSTALLED)
+	$(BIN)/python -m bench $(ARGS)
+
+clean:
+	rm -rf $(VENV) build dist src/*.egg-info
+
+$(VENV)/ready:
+	$(PYTHON) -m venv $(VENV)
+	$(INSTALL) "pip>=25.1"
+	@touch $@
+
+$(INSTALLED): $(VENV)/ready
+	@echo "Compiling and installing gridsieve into $(VENV). This takes a minute or two."
+	@rm -rf build src/*.egg-info $(VENV)/installed-*
+	$(INSTALL) .
+	@touch $@
+
+$(VENV)/group-%: pyproject.toml $(VENV)/ready
+	$(INSTALL) --group $*
+	@touch $@

@@ -1,0 +1,51 @@
+"""The commands that read a run folder: ``explain``, ``report`` and ``export``."""
+
+from pathlib import Path
+
+import click
+
+from gridsieve import api
+from gridsieve.cli import shell
+from gridsieve.cli.shell import Answer
+
+
+@shell.command
+@shell.folder_argument
+@click.argument("node")
+def explain(folder: Path, node: str) -> Answer:
+    """Say who isolated NODE, when and on what evidence, and check that evidence again.
+
+    Exits with status 1 if the evidence does not stand.
+    """
+    from gridsieve import explain
+
+    result = explain.explain(folder, node)
+    return Answer(result, result.text, 0 if result.intact else 1)
+
+
+@shell.command
+@shell.folder_argument
+@click.option("--figures", type=shell.PATH, metavar="DIR", help="Also write each figure here.")
+@click.option(
+    "--format",
+    type=click.Choice(["svg", "png"]),
+    default="svg",
+    show_default=True,
+    help="For --figures.",
+)
+@shell.outside_option
+def report(folder: Path, figures: Path | None, format: str, outside: Path | None) -> Answer:
+    """Write DIR/report.html, one file that works offline."""
+    page = api.open_run(folder, outside=outside).report(figures, format)
+    return Answer({"report": page, "figures": figures}, f"Wrote {page}")
+
+
+@shell.command
+@shell.folder_argument
+@click.option("--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default: DIR/export]")
+def export(folder: Path, out: Path | None) -> Answer:
+    """Write a run's tables as CSV, and a labelled data set for training detectors."""
+    from gridsieve import export
+
+    files = export.export(folder, out or folder / "export")
+    return Answer({"files": files}, "\n".join(f"Wrote {file}" for file in files))

@@ -1,0 +1,46 @@
+"""The commands that work on a scenario without running it: ``init``, ``expand`` and ``check``."""
+
+from pathlib import Path
+
+import click
+
+from gridsieve import api, folders
+from gridsieve import scenario as scenarios
+from gridsieve.cli import shell, terminal
+from gridsieve.cli.shell import Answer
+
+
+@shell.command
+@click.argument("file", type=shell.PATH, default="scenario.toml")
+def init(file: Path) -> Answer:
+    """Write a commented starter scenario to FILE (default: scenario.toml)."""
+    folders.write_new(file, scenarios.starter())
+    return _written(file)
+
+
+@shell.command
+@shell.scenario_argument
+@click.option("--out", type=shell.PATH, required=True, metavar="FILE", help="A new file.")
+@shell.overrides
+def expand(source: str, out: Path, overrides: dict[str, object]) -> Answer:
+    """Write a scenario out for editing, with every generated bus, line, link and drawn node."""
+    api.save(api.load(source, overrides=overrides, notify=terminal.note), out)
+    return _written(out)
+
+
+def _written(file: Path) -> Answer:
+    step = terminal.command_line("check", file)
+    return Answer({"file": file}, f"Wrote {file}. Edit it, then run: {step}")
+
+
+@shell.command
+@shell.scenario_argument
+@shell.overrides
+def check(source: str, overrides: dict[str, object]) -> Answer:
+    """Validate a scenario, and say what each island's graph can and cannot withstand."""
+    scenario = api.load(source, overrides=overrides, notify=terminal.note)
+    api.precheck(scenario, source)
+    from gridsieve import check
+
+    result = check.analyse(scenario)
+    return Answer(result, check.describe(result))

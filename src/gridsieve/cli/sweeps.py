@@ -1,0 +1,153 @@
+"""The commands that make many runs: ``sweep`` and ``fuzz``."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+from rich.console import Group, RenderableType
+
+from gridsieve import settings
+from gridsieve.cli import shell, terminal
+from gridsieve.cli.progress import Bar
+from gridsieve.cli.shell import Answer
+
+if TYPE_CHECKING:
+    from gridsieve.sweep import Sweep
+
+PRINTED = {
+    "isolation_median": "isolation rounds",
+    "uncaught": "uncaught",
+    "false_isolations": "false isolations",
+    "settling_median": "settling rounds",
+    "voltage_deviation": "voltage error",
+}
+
+
+@shell.command
+@shell.scenario_argument
+@click.option(
+    "--seeds",
+    type=shell.COUNT,
+    required=True,
+    metavar="N",
+    help="How many seeds, counted up from the scenario's own or from --seed.",
+)
+@click.option(
+    "--out",
+    type=shell.PATH,
+    required=True,
+    metavar="DIR",
+    help="A new folder, or that of the same sweep to go on with it.",
+)
+@click.option(
+    "--vary",
+    multiple=True,
+    metavar="KEY=A,B",
+    help="Try each value of a scenario key. Several of these give every combination.",
+)
+@shell.overrides
+@shell.workers_option
+@click.option("--scheduler", metavar="ADDRESS", help="Run on this Dask cluster instead.")
+def sweep(
+    source: str,
+    seeds: int,
+    out: Path,
+    vary: tuple[str, ...],
+    overrides: dict[str, object],
+    workers: int | None,
+    scheduler: str | None,
+) -> Answer:
+    """Make many virtual runs, over seeds and varied keys, for one table and its figures."""
+    from gridsieve import sweep
+
+    with Bar("run") as bar:
+        result = sweep.run(
+            source,
+            out,
+            seeds=seeds,
+            vary=settings.parse_many("--vary", vary),
+            overrides=overrides,
+            workers=workers,
+            scheduler=scheduler,
+            progress=bar.count,
+            notify=bar.note,
+        )
+    data = {
+        "exit_code": result.exit_code,
+        "folder": out,
+        "keys": result.keys,
+        "reused": result.reused,
+        "means": result.means.to_pylist(),
+        "runs": result.table.to_pylist(),
+        "figures": result.figures,
+    }
+    return Answer(data, Group(*_describe(result)), result.exit_code)
+
+
+def _describe(result: Sweep) -> Iterator[RenderableType]:
+    rows = [
+        [
+            *(row[key] for key in result.keys),
+            terminal.text(f"{row['held']}/{row['runs']}", terminal.STYLES[_worst(row)]),
+            *(_estimate(row, column) for column in PRINTED),
+        ]
+        for row in result.means.to_pylist()
+    ]
+    yield terminal.table([*result.keys, "held", *PRINTED.values()], rows)
+    yield ""
+    yield "Means over seeds [95% interval]. n: runs that gave a value, where not all did."
+    runs = result.table.to_pylist()
+    for status, words in (("broken", "broke a promise"), ("inconclusive", "gave no verdict")):
+        if found := [run for run in runs if run["status"] == status]:
+            yield ""
+            style = terminal.STYLES[status]
+            yield terminal.text(f"{len(found):,} of {len(runs):,} runs {words}. The first:", style)
+            yield from (f"  {found[0][key]}" for key in ("error", "replay") if found[0][key])
+    yield ""
+    yield f"Table: {result.folder / 'sweep.csv'}"
+    yield f"Figure: {result.figures[0]}, and more beside it"
+
+
+def _worst(row: dict[str, Any]) -> str:
+    return next(status for status in ("broken", "inconclusive", "held") if row[status])
+
+
+def _estimate(row: dict[str, Any], column: str) -> str:
+    mean, low, high, count = (row[column + end] for end in ("", "_low", "_high", "_runs"))
+    if mean is None:
+        return "-"
+    interval = "" if low == high else f" [{_number(low)}, {_number(high)}]"
+    return f"{_number(mean)}{interval}{f' n={count}' if count < row['runs'] else ''}"
+
+
+def _number(value: float) -> str:
+    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+@shell.command
+@click.option(
+    "--seeds", type=shell.COUNT, default=100, metavar="N", help="How many.  [default: 100]"
+)
+@click.option(
+    "--start",
+    type=click.IntRange(0, 2**62),
+    default=0,
+    metavar="SEED",
+    help="The first seed.  [default: 0]",
+)
+@click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
+@shell.workers_option
+def fuzz(seeds: int, start: int, out: Path | None, workers: int | None) -> Answer:
+    """Look for a broken promise in random scenarios that stay inside the assumptions."""
+    from gridsieve import fuzz
+
+    done = itertools.count(1)
+    with Bar("scenario") as bar:
+        result = fuzz.run(
+            range(start, start + seeds), out, workers, lambda _: bar.count(next(done), seeds)
+        )
+    return Answer(result, fuzz.describe(result), result.exit_code)

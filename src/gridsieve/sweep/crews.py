@@ -1,0 +1,79 @@
+"""Where a sweep's runs are done: on this machine's cores, or on a Dask cluster."""
+
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from gridsieve import workers
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.sweep import trial
+from gridsieve.sweep.trial import Job, Outcome
+
+CONNECT_SECONDS = 10
+WORKERLESS_SECONDS = 120
+
+
+class Crew(NamedTuple):
+    submit: Callable[[Job], Future[Outcome]]
+    size: Callable[[], int]  # how many runs it can do at once, now
+
+
+@contextmanager
+def local(count: int, scratch: Path) -> Iterator[Crew]:
+    # Imported before the fork, so that the workers need not each do it.
+    import gridsieve.engine.virtual
+    import gridsieve.judge  # noqa: F401
+
+    scratch.mkdir(exist_ok=True)
+    try:
+        with workers.pool(count) as pool:
+            yield Crew(lambda job: pool.submit(trial.attempt, job, scratch), lambda: count)
+    finally:
+        shutil.rmtree(scratch)
+
+
+@contextmanager
+def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
+    """Dask itself runs again whatever a lost worker had in hand."""
+    try:
+        import distributed
+    except ImportError:
+        raise InputError(
+            '--scheduler needs Dask. In the source folder, run: pip install ".[dask]"'
+        ) from None
+    try:
+        client = distributed.Client(address, timeout=CONNECT_SECONDS, set_as_default=False)
+    except (OSError, ValueError) as error:
+        raise InputError(f"--scheduler {address}: {error}") from None
+    executor = client.get_executor(pure=False)
+    workerless_since: float | None = None
+
+    def size() -> int:
+        nonlocal workerless_since
+        if client.status != "running":
+            raise SimulatorError(f"lost the scheduler at {address}")
+        if threads := sum(client.nthreads().values()):
+            workerless_since = None
+        elif workerless_since is None:
+            workerless_since = time.monotonic()
+            notify(f"{address} has no workers; waiting up to {WORKERLESS_SECONDS} s for one")
+        elif time.monotonic() - workerless_since > WORKERLESS_SECONDS:
+            raise SimulatorError(f"{address} has had no workers for {WORKERLESS_SECONDS} s")
+        return int(threads)
+
+    try:
+        yield Crew(lambda job: executor.submit(_on_worker, job), size)
+    except distributed.KilledWorker as error:
+        raise SimulatorError(f"one run took down several workers in turn: {error}") from None
+    finally:
+        client.close(timeout=CONNECT_SECONDS)
+
+
+def _on_worker(job: Job) -> Outcome:
+    import distributed
+
+    return trial.attempt_elsewhere(job, Path(distributed.get_worker().local_directory))
