@@ -1,10 +1,10 @@
 """What a converter tells its controller."""
 
-from typing import final
+from typing import Final, final
 
 from mypy_extensions import i64
 
-CURRENT_LIMIT = 1.5
+CURRENT_LIMIT: Final = 1.5
 
 
 @final

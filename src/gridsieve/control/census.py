@@ -1,0 +1,187 @@
+"""The census: each node's signed readings, passed from neighbor to neighbor across the island.
+
+Epochs lie on a calendar that all nodes share, so the readings of one census are of the same
+rounds. Most epochs pass unused. A node opens one when its readings have moved, when a link has
+come or gone, and at each heartbeat; every node that hears of it adds its own reading. A relay
+can hold a reading back, but cannot alter it.
+"""
+
+from math import sqrt
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.ballot import Ballot
+from gridsieve.control.message import MOST_AHEAD
+from gridsieve.control.packet import Packet
+from gridsieve.control.reading import PINNED, WHOLE, Reading, sign_reading
+from gridsieve.control.sample import Sample
+from gridsieve.control.seal import verify_signature
+from gridsieve.control.site import Keys, Site
+from gridsieve.control.tally import Tally
+from gridsieve.control.windows import MEMORY, WIDTH, Window, Windows
+
+_SAMPLE_WAIT: Final = 3  # rounds after an epoch for which its last sample is awaited
+_SETTLED: Final = 2  # rounds without a new reading, once all the expected ones are in
+_GIVE_UP: Final = 24  # rounds without a new reading, after which the missing count as gone
+_OLDEST_TALLY: Final = 180  # its readings must stay inside the range promise's 200 rounds
+_MOVED_SIGMAS: Final = 5.0
+_MOVED_LEAST: Final = 2e-4
+
+
+@final
+class Census:
+    def __init__(self, site: Site, keys: Keys, incarnation: i64) -> None:
+        self.site = site
+        self.keys = keys
+        self.incarnation = incarnation
+        self.windows = Windows(site.grid)
+        self.ballots: list[Ballot] = []  # oldest first; none is older than the tally
+        self.tally: Tally | None = None
+        self.mine: Window | None = None  # what this node put into the tally
+        self.wanted = True  # open the next epoch whatever the readings
+        self.signed: Window | None = None  # the latest that this node signed
+        self.closed: i64 = -1  # the latest epoch whose window is complete
+        self.checks_left: i64 = 0
+        self.budget: i64 = max(6, site.grid.size // 12)  # signatures checked in a round
+        # Pairs of differing readings signed for one epoch, for the screen to take.
+        self.twins: list[tuple[Reading, Reading]] = []
+        spread = _MOVED_SIGMAS * sqrt(2.0 / WIDTH)
+        self.voltage_step = spread * site.grid.accuracy.voltage_noise + _MOVED_LEAST / 10.0
+        self.share_step = spread * site.grid.accuracy.current_noise + _MOVED_LEAST
+
+    def begin(self) -> None:
+        self.checks_left = self.budget
+
+    def accept_receipts(self, slot: i64, packet: Packet) -> None:
+        for receipt in packet.receipts:
+            for ballot in self.ballots:
+                if ballot.epoch == receipt.epoch:
+                    ballot.accept_receipt(slot, receipt.origins)
+
+    def accept(self, slot: i64, reading: Reading, round: i64) -> bool:
+        """Take a relayed reading. False if it is forged, which no honest relay lets through."""
+        ballot = self._ballot(reading.epoch, round)
+        if ballot is None:
+            return True
+        ballot.receipt_due[slot] = True
+        ballot.delivered(slot, reading.origin)
+        held = ballot.readings[reading.origin]
+        if reading.origin == self.site.index or not self.checks_left:
+            return True
+        if held is not None:
+            if held.signed == reading.signed or ballot.compared[slot]:
+                return True
+            ballot.compared[slot] = True
+        self.checks_left -= 1
+        if not verify_signature(self.keys.public[reading.origin], reading.signed):
+            return False
+        if held is None:
+            ballot.add(reading, round)
+        else:
+            self.twins.append((held, reading))
+        return True
+
+    def start_over(self, slot: i64) -> None:
+        for ballot in self.ballots:
+            ballot.start_over(slot)
+
+    def advance(self, round: i64, sample_round: i64) -> bool:
+        """Sign what is due, and count what is complete. True if there is a new tally."""
+        epoch = self.windows.latest_epoch(min(round, max(sample_round, round - _SAMPLE_WAIT)))
+        if epoch > self.closed:
+            self.closed = epoch
+            self.ballots = [ballot for ballot in self.ballots if ballot.epoch >= round - MEMORY]
+            if self._worth_opening(epoch):
+                self._ballot(epoch, round)
+        ready: Ballot | None = None
+        for ballot in self.ballots:
+            if not ballot.answered and ballot.epoch <= self.closed:
+                self._answer(ballot, round)
+            if ballot.answered and ballot.count > ballot.tallied and self._ready(ballot, round):
+                ready = ballot
+        if ready is not None:
+            self._count(ready)
+        elif self.tally is not None and self.tally.epoch < round - _OLDEST_TALLY:
+            self.tally = self.mine = None
+        return ready is not None
+
+    def fill(self, packet: Packet, slot: i64, round: i64, room: i64) -> None:
+        for ballot in self.ballots:
+            room = ballot.add_receipt(packet, slot, room)
+        for ballot in self.ballots:
+            room = ballot.add_readings(packet, slot, round, room, False)
+        for ballot in self.ballots:
+            room = ballot.add_readings(packet, slot, round, room, True)
+
+    def sense(self, sample: Sample, pinned: bool) -> None:
+        self.windows.add(sample, pinned)
+
+    def _ballot(self, epoch: i64, round: i64) -> Ballot | None:
+        """The ballot of this epoch, opened if need be; None if no census can be held for it."""
+        place = 0
+        for ballot in self.ballots:
+            if ballot.epoch == epoch:
+                return ballot
+            if ballot.epoch < epoch:
+                place += 1
+        oldest = round - MEMORY if self.tally is None else max(round - MEMORY, self.tally.epoch)
+        if not oldest <= epoch <= round + MOST_AHEAD or self.windows.latest_epoch(epoch) != epoch:
+            return None
+        ballot = Ballot(self.site, epoch, round)
+        self.ballots.insert(place, ballot)
+        return ballot
+
+    def _worth_opening(self, epoch: i64) -> bool:
+        now, then = self.windows.find(epoch), self.signed
+        if now is None:
+            return False
+        return (
+            then is None
+            or self.wanted
+            or self.windows.is_heartbeat(epoch)
+            or now.pinned != then.pinned
+            or abs(now.share - then.share) > self.share_step
+            or abs(now.voltage - then.voltage) > self.voltage_step
+        )
+
+    def _answer(self, ballot: Ballot, round: i64) -> None:
+        ballot.answered = True
+        window = self.windows.find(ballot.epoch)
+        if window is None:
+            return
+        if window.reading is None:
+            window.reading = sign_reading(
+                self.keys.signing,
+                self.site.index,
+                (WHOLE if window.count == WIDTH else 0) | (PINNED if window.pinned else 0),
+                window.epoch,
+                self.incarnation,
+                window.voltage,
+                window.share,
+                window.lines,
+            )
+        ballot.add(window.reading, round)
+        if ballot.epoch == self.closed:
+            self.wanted = False
+        if self.signed is None or self.signed.epoch < window.epoch:
+            self.signed = window
+
+    def _ready(self, ballot: Ballot, round: i64) -> bool:
+        waited = round - ballot.grown_at
+        if ballot.count == ballot.size or waited >= _GIVE_UP:
+            return True
+        if waited < _SETTLED:
+            return False
+        for origin in range(ballot.size):
+            expected = self.tally is None or self.tally.readings[origin] is not None
+            if expected and ballot.readings[origin] is None and origin != self.site.index:
+                return False
+        return True
+
+    def _count(self, ballot: Ballot) -> None:
+        ballot.tallied = ballot.count
+        self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
+        self.tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:])
+        counted = ballot.readings[self.site.index] is not None
+        self.mine = self.windows.find(ballot.epoch) if counted else None

@@ -1,0 +1,228 @@
+"""One converter's controller: samples and datagrams in; datagrams, writes and a setpoint out."""
+
+from math import isnan
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.census import Census
+from gridsieve.control.fields import LARGEST
+from gridsieve.control.ledger import Ledger, Write
+from gridsieve.control.links import Change, Links
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.neighbor import NEVER, TIMELY
+from gridsieve.control.physics import at_limit, obeys_converter
+from gridsieve.control.policy import Policy
+from gridsieve.control.ranks import clip
+from gridsieve.control.sample import CURRENT_LIMIT, Sample
+from gridsieve.control.site import Keys, Site
+
+STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
+_OK: Final = 0
+_DEGRADED: Final = 1
+_JOINING: Final = 2
+_SENSOR_FAULT: Final = 3
+
+_FULL_SCALE: Final = 10.0  # per unit; readings are cut off here
+_FAULT_LINGERS: Final = 40  # rounds of good readings before a sensor counts as mended
+_DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
+_AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
+_AWAIT_AGREEMENT: Final = 120  # ... and for those that it hears, and its disk
+_AWAIT_JOINER: Final = 20  # rounds for which a neighbor that is joining too counts as company
+_VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
+
+
+@final
+class Controller:
+    def __init__(
+        self,
+        site: Site,
+        keys: Keys,
+        policy: Policy,
+        incarnation: int,
+        setpoint: float | None,
+        notices: list[bytes],
+    ) -> None:
+        self.site = site
+        self.keys = keys
+        self.policy = policy
+        self.incarnation: i64 = incarnation or 1  # an echo of 0 means "unheard"
+        self.ledger = Ledger(site, keys, setpoint, notices)
+        self.census = Census(site, keys, self.incarnation)
+        self.links = Links(site, keys, policy, self.ledger, self.census)
+        self.own = self.links.own
+        self.status: i64 = _JOINING
+        self.holding = False
+        self.serial: i64 = 0
+        self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
+        self.joining_since: i64 = -1
+        self.joined_at: i64 = NEVER
+        self.linked_since: i64 = -1
+        self.fault_at: i64 = NEVER
+        self.zeros: i64 = 0
+        self.clamped = False
+
+    @property
+    def est_voltage(self) -> float:
+        return self.own.est_voltage
+
+    @property
+    def est_share(self) -> float:
+        return self.own.est_share
+
+    @property
+    def setpoint(self) -> float:
+        return self.own.setpoint
+
+    @property
+    def committed(self) -> float:
+        return self.ledger.committed
+
+    @property
+    def heard(self) -> i64:
+        return self.links.heard
+
+    def step(self, round: i64, sample: Sample | None, datagrams: list[bytes]) -> list[bytes]:
+        """Run one round. Returns a datagram for each neighbor, by slot."""
+        own, links = self.own, self.links
+        if sample is not None and self.sample.round < sample.round <= round:
+            self._sense(sample)
+        blind = round - self.sample.round > TIMELY
+        if own.round < 0 or round - own.round > TIMELY or blind:
+            self._rejoin(round)
+        own.round = round
+        own.sensor_fault = round - self.fault_at < _FAULT_LINGERS
+
+        self.census.begin()
+        judging = self.status != _JOINING and not own.sensor_fault
+        for datagram in datagrams:
+            links.receive(datagram, judging)
+        links.review(round)
+        if links.screens:
+            self.census.advance(round, self.sample.round)
+            own.tally, own.counted = self.census.tally, self.census.mine
+
+        message = Message(self.site.index, self.incarnation, self.serial, round)
+        self.serial += 1
+        message.flags = SENSOR_FAULT if own.sensor_fault else 0
+        if self.status == _JOINING and not self._join(round):
+            message.flags |= JOINING
+        else:
+            self._estimate(message)
+            self._drive(message)
+        return links.send(message)
+
+    def take_write(self) -> Write | None:
+        """What must go to the disk now. The first round only shows what was found there."""
+        if self.serial <= 1 and not self.ledger.queue:
+            return None
+        return self.ledger.take_write(self.own.round, self.own.setpoint)
+
+    def confirm(self, round: i64, ok: bool) -> None:
+        notices = self.ledger.confirm(round, ok, self.holding)
+        for notice in notices:
+            self.links.enact(notice)
+        if notices:
+            self.links.review(round)
+
+    def order(self, round: i64, order: bytes) -> None:
+        self.links.reinstate(round, order)
+
+    def take_changes(self) -> list[Change]:
+        changes, self.links.changes = self.links.changes, []
+        return changes
+
+    def _sense(self, raw: Sample) -> None:
+        sample = Sample(
+            raw.round,
+            _on_scale(raw.voltage),
+            _on_scale(raw.share),
+            raw.reference,
+            raw.setpoint,
+            [_on_scale(current) for current in raw.lines],
+        )
+        self.sample = sample
+        if not self.links.screens:
+            return
+        grid = self.site.grid
+        dead = sample.share == 0.0 and grid.accuracy.current_noise > 0.0
+        self.zeros = self.zeros + 1 if dead else 0
+        if self.zeros >= _DEAD_AFTER or not obeys_converter(
+            grid, sample.voltage, sample.share, sample.reference
+        ):
+            self.fault_at = sample.round + TIMELY  # as long as this sample may be in use
+        if sample.round - self.fault_at >= _FAULT_LINGERS:
+            self.census.sense(sample, self.own.pinned)
+
+    def _rejoin(self, round: i64) -> None:
+        """After a start, a pause or a time without samples, nothing known is current."""
+        if self.own.round < 0:
+            self.links.started_at = round
+        self.status = _JOINING
+        self.holding = self.own.pinned = False
+        self.joining_since = round
+        self.linked_since = -1
+        self.census.wanted = True
+        self.own.est_voltage = self.own.est_share = 0.0
+
+    def _join(self, round: i64) -> bool:
+        own, links = self.own, self.links
+        if isnan(own.setpoint) and round - self.sample.round <= TIMELY:
+            own.setpoint = self.sample.setpoint
+        if round == self.joining_since:
+            return False  # one message must say so: the next does not continue from the last
+        if not links.linked:
+            self.linked_since = -1
+            if any(not neighbor.accused() for neighbor in links.neighbors):
+                return False
+        if self.linked_since < 0:
+            self.linked_since = round
+        ready = self.ledger.settled() and links.caught_up(round - self.joining_since < _AWAIT_ALL)
+        if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
+            return False
+        self.joined_at = round
+        own.est_voltage, own.est_share = self.sample.voltage, self.sample.share
+        return True
+
+    def _estimate(self, message: Message) -> None:
+        own, sample = self.own, self.sample
+        message.voltage = message.input_voltage = sample.voltage
+        message.low_voltage = message.high_voltage = sample.voltage
+        message.share = message.input_share = sample.share
+        message.low_share = message.high_share = sample.share
+        message.reference = sample.reference
+        message.last_voltage, message.last_share = own.est_voltage, own.est_share
+        for neighbor in own.neighbors:
+            if neighbor.usable:
+                theirs = neighbor.message
+                age = message.round - theirs.round
+                message.quote(neighbor.index, age, theirs.est_voltage, theirs.est_share)
+        self.policy.prepare(own, message)
+        voltage, share = self.policy.rule(message)
+        own.est_voltage = message.est_voltage = clip(voltage, -LARGEST, LARGEST)
+        own.est_share = message.est_share = clip(share, -LARGEST, LARGEST)
+        own.remember()
+
+    def _drive(self, message: Message) -> None:
+        own, round = self.own, message.round
+        self.holding = not self.links.usable and not (
+            round - self.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
+        )
+        frozen = self.ledger.overdue(round)
+        if self.holding:
+            if not isnan(self.ledger.committed):
+                own.setpoint = self.ledger.committed
+        elif not frozen:
+            span = _VOLTAGE_SPAN + CURRENT_LIMIT * self.site.grid.droop
+            wanted = self.policy.steer(own, message)
+            if isnan(wanted):
+                raise ValueError("the policy's setpoint is not a number")
+            own.setpoint = clip(wanted, 1.0 - span, 1.0 + span)
+            self.clamped = own.setpoint != wanted
+        limited = at_limit(self.site.grid.accuracy, self.sample.share)
+        own.pinned = self.holding or frozen or self.clamped or limited
+        self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
+
+
+def _on_scale(reading: float) -> float:
+    return 0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)

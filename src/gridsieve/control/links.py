@@ -1,0 +1,238 @@
+"""A controller's dealings with its neighbors: datagrams in, verdicts kept, datagrams out."""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control import proof
+from gridsieve.control.census import Census
+from gridsieve.control.courier import Courier
+from gridsieve.control.fields import Malformed
+from gridsieve.control.ledger import Ledger
+from gridsieve.control.message import JOINING, MOST_AHEAD, Message, claimed_round
+from gridsieve.control.neighbor import HIJACKED, TIMELY, Finding, Neighbor
+from gridsieve.control.notice import Notice, read_order, sign_notice
+from gridsieve.control.own import Own
+from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, Packet, decode_packet
+from gridsieve.control.policy import Policy
+from gridsieve.control.seal import TAG_BYTES, seal, unseal
+from gridsieve.control.site import Keys, Site
+
+_STARTING: Final = 17  # rounds after a start before silence counts
+
+
+@final
+class Change:
+    """A row of the verdicts table."""
+
+    def __init__(
+        self, round: i64, subject: i64, verdict: str, reason: str, synced_round: i64
+    ) -> None:
+        self.round = round
+        self.subject = subject
+        self.verdict = verdict
+        self.reason = reason
+        self.synced_round = synced_round
+
+
+@final
+class Links:
+    def __init__(
+        self, site: Site, keys: Keys, policy: Policy, ledger: Ledger, census: Census
+    ) -> None:
+        self.site = site
+        self.keys = keys
+        self.policy = policy
+        self.screens = policy.screens()
+        self.ledger = ledger
+        self.census = census
+        self.neighbors = [
+            Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)
+        ]
+        self.by_index: list[Neighbor | None] = [None] * 256
+        for neighbor in self.neighbors:
+            self.by_index[neighbor.index] = neighbor
+        self.couriers = [Courier(ledger.own, held) for held in ledger.held]
+        self.own = Own(self.neighbors)
+        self.changes: list[Change] = []
+        self.started_at: i64 = -1
+        self.heard: i64 = 0
+        self.usable: i64 = 0
+        self.linked: i64 = 0
+        self.notice_read = [-1] * len(self.neighbors)  # the last round, for each slot
+        for notice in ledger.own.notices.values():
+            self.enact(notice)
+
+    def receive(self, datagram: bytes, judging: bool) -> None:
+        neighbor = self.by_index[datagram[0]] if len(datagram) > TAG_BYTES else None
+        if neighbor is None:
+            return
+        body = unseal(neighbor.key, datagram)
+        if body is None:
+            return  # anybody can send that, so it is evidence of nothing
+        try:
+            packet = decode_packet(body, self.site.grid)
+        except Malformed:
+            if self._answerable(neighbor, claimed_round(body)):
+                self.accuse(neighbor, proof.MALFORMED, [body[: LARGEST_BODY + 1]])
+            return
+        message = packet.message
+        if self._answerable(neighbor, message.round):
+            self._screen(neighbor, packet)
+        if message.round > self.own.round + MOST_AHEAD:
+            return
+        if message.round > neighbor.message.round:
+            self._adopt(neighbor, packet, judging)
+        if message.incarnation == neighbor.message.incarnation and packet.receipts:
+            self.census.accept_receipts(neighbor.slot, packet)
+        if neighbor.hears_us and not neighbor.accused():
+            self._take_relayed(neighbor, packet)
+
+    def _answerable(self, neighbor: Neighbor, round: i64) -> bool:
+        """What a node sent before it was cleaned is not held against it again."""
+        if not self.screens or neighbor.accused():
+            return False
+        cleared = neighbor.cleared_at
+        return cleared < 0 or cleared <= round <= self.own.round + MOST_AHEAD
+
+    def _screen(self, neighbor: Neighbor, packet: Packet) -> None:
+        message, newest = packet.message, neighbor.message
+        if proof.wrong_result(message, self.policy):
+            self.accuse(neighbor, proof.WRONG_RESULT, [message.encode()])
+        elif proof.broken_rules(message, self.policy):
+            self.accuse(neighbor, proof.BROKEN_RULES, [message.encode()])
+        elif newest.round >= max(neighbor.cleared_at, 0) and proof.broken_chain(newest, message):
+            self.accuse(neighbor, proof.BROKEN_CHAIN, [newest.encode(), message.encode()])
+        elif packet.echo == self.census.incarnation:
+            quote = proof.quote_of(message, self.site.index)
+            round = message.round - message.quoted_ages[quote] if quote >= 0 else -1
+            if self.own.remembers(round):
+                voltage, share = self.own.said(round)
+                if proof.misquote(message, quote, voltage, share):
+                    said = proof.SAID.pack(round, voltage, share)
+                    self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
+
+    def _adopt(self, neighbor: Neighbor, packet: Packet, judging: bool) -> None:
+        message = packet.message
+        if message.incarnation != neighbor.message.incarnation:
+            self.census.start_over(neighbor.slot)
+        neighbor.previous, neighbor.message = neighbor.message, message
+        neighbor.hears_us = packet.echo == self.census.incarnation
+        courier = self.couriers[neighbor.slot]
+        courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
+        if not judging or message.flags or not neighbor.hears_us or neighbor.accused():
+            return
+        if self.own.round - message.round <= TIMELY or not self.screens:
+            finding = self.policy.judge(self.own, neighbor)
+            if finding is not None and finding.verdict == HIJACKED:
+                self.accuse(neighbor, finding.reason, [message.encode()])
+            else:
+                neighbor.doubt = finding
+
+    def _take_relayed(self, neighbor: Neighbor, packet: Packet) -> None:
+        round = self.own.round
+        if packet.readings and neighbor.linked:
+            for reading in packet.readings:
+                if not self.census.accept(neighbor.slot, reading, round):
+                    if self._answerable(neighbor, packet.message.round):
+                        self.accuse(neighbor, proof.FORGED_READING, [reading.signed])
+                    break
+            while self.census.twins:
+                first, second = self.census.twins.pop()
+                origin = self.by_index[first.origin]
+                if (
+                    origin is not None
+                    and self._answerable(origin, first.epoch)
+                    and proof.two_readings(first, second)
+                ):
+                    self.accuse(origin, proof.TWO_READINGS, [first.signed, second.signed])
+        if packet.notice and self.notice_read[neighbor.slot] < round:
+            self.notice_read[neighbor.slot] = round
+            try:
+                signed = self.couriers[neighbor.slot].assemble(packet.notice)
+                if signed is not None:
+                    self._file(Notice(signed, self.keys.public, self.keys.operator))
+            except Malformed:
+                return
+
+    def accuse(self, neighbor: Neighbor, reason: str, evidence: list[bytes]) -> None:
+        standing = self.ledger.intended.notices.get(neighbor.index)
+        order = b"" if standing is None else standing.order
+        me, round = self.site.index, self.own.round
+        self._file(sign_notice(self.keys, me, neighbor.index, True, round, order, reason, evidence))
+
+    def reinstate(self, round: i64, order: bytes) -> None:
+        subject = read_order(order, self.keys.operator)[0]
+        me = self.site.index
+        self._file(sign_notice(self.keys, me, subject, False, round, order, "reinstated", []))
+
+    def _file(self, notice: Notice) -> None:
+        if self.ledger.file(notice) and notice.observer == self.site.index:
+            neighbor = self._subject(notice)
+            neighbor.cleared_at = notice.since
+            neighbor.syncing = notice.isolated or neighbor.accused()
+
+    def enact(self, notice: Notice) -> None:
+        """Let a notice that is on disk take effect."""
+        neighbor = self._subject(notice)
+        latest = self.ledger.intended.notices[notice.subject]
+        neighbor.isolation = Finding(HIJACKED, notice.reason) if notice.isolated else None
+        neighbor.syncing = latest.rank > notice.rank
+        neighbor.cleared_at = latest.since
+        neighbor.doubt = None
+
+    def _subject(self, notice: Notice) -> Neighbor:
+        return self.neighbors[self.site.neighbors.index(notice.subject)]
+
+    def review(self, round: i64) -> None:
+        """Bring every verdict up to date."""
+        self.heard = self.usable = self.linked = 0
+        for neighbor in self.neighbors:
+            if self.own.round - neighbor.message.round <= TIMELY:
+                neighbor.timely_at = self.own.round
+                self.heard += 1
+            if neighbor.review(self.own.round, round - self.started_at < _STARTING):
+                holds = neighbor.holds
+                synced = round if holds.verdict == HIJACKED else -1
+                self.changes.append(
+                    Change(round, neighbor.index, holds.verdict, holds.reason, synced)
+                )
+                self.census.wanted = True
+            if neighbor.usable:
+                self.usable += 1
+            if neighbor.linked and not neighbor.accused():
+                self.linked += 1
+
+    def caught_up(self, patient: bool) -> bool:
+        """Whether the neighbors have handed back all they keep; if ``patient``, all of them."""
+        for neighbor in self.neighbors:
+            if neighbor.accused():
+                continue
+            if not (self.couriers[neighbor.slot].agreed() if neighbor.linked else not patient):
+                return False
+        return True
+
+    def awaits_joiner(self) -> bool:
+        return any(
+            neighbor.linked and not neighbor.accused() and neighbor.message.flags == JOINING
+            for neighbor in self.neighbors
+        )
+
+    def send(self, message: Message) -> list[bytes]:
+        """One datagram for each neighbor, an isolated one too.
+
+        Its converter is still on the grid, and does least harm if it can follow the others.
+        """
+        encoded = message.encode()
+        datagrams = []
+        for neighbor in self.neighbors:
+            packet = Packet(message)
+            if neighbor.audible(message.round):
+                packet.echo = neighbor.message.incarnation
+            deliver = neighbor.linked and neighbor.isolation is None
+            self.couriers[neighbor.slot].fill(packet, deliver)
+            if neighbor.linked:
+                room = LARGEST_BODY - len(encoded) - LINK_BYTES - len(packet.notice)
+                self.census.fill(packet, neighbor.slot, message.round, room)
+            datagrams.append(seal(neighbor.key, packet.encode(encoded)))
+        return datagrams

@@ -1,0 +1,105 @@
+"""What a controller holds of one neighbor, and the one table that decides the verdict.
+
+A verdict is never stepped from the one before. Each round it is read off the facts, first
+match wins, so no sequence of losses and restarts can leave a wrong one standing:
+
+    fact                                       verdict    ends when
+    a notice on it is being written            suspect    the disk confirms
+    an isolation is on disk                    hijacked   the operator reinstates the node
+    its newest message is over 16 rounds old   stale      a timely one arrives
+    it reports a broken sensor                 faulty     it no longer does
+    it does not hear this node                 stale      it does
+    it is catching up                          stale      it has
+    the policy doubts its values               suspect    the policy is content
+    none of these                              trusted
+
+Timing appears only in the rows that say ``stale``.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.message import JOINING, OLDEST_QUOTE, SENSOR_FAULT, Message
+
+TRUSTED: Final = "trusted"
+STALE: Final = "stale"
+SUSPECT: Final = "suspect"
+FAULTY: Final = "faulty"
+HIJACKED: Final = "hijacked"
+
+TIMELY: Final = 10  # the oldest message, in rounds, that counts as heard
+NEVER: Final = -1_000_000
+
+
+@final
+class Finding:
+    """A verdict with its reason and, for ``hijacked``, the bytes that show it."""
+
+    def __init__(self, verdict: str, reason: str, evidence: list[bytes] | None = None) -> None:
+        self.verdict = verdict
+        self.reason = reason
+        self.evidence = evidence or []
+
+
+UNKNOWN: Final = Finding("", "")
+_TRUSTED: Final = Finding(TRUSTED, "in order")
+_SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
+_SILENT: Final = Finding(STALE, "late or missing")
+_BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
+_DEAF: Final = Finding(STALE, "it does not hear this node")
+_JOINING: Final = Finding(STALE, "catching up")
+
+
+@final
+class Neighbor:
+    def __init__(self, index: i64, slot: i64, key: bytes) -> None:
+        self.index = index
+        self.slot = slot
+        self.key = key
+        self.message = Message(index, 0, 0, NEVER)  # its newest
+        self.previous = self.message  # the one before that
+        self.timely_at: i64 = NEVER  # the last round in which it counted as heard
+        self.hears_us = False
+        self.isolation: Finding | None = None
+        self.syncing = False
+        self.doubt: Finding | None = None
+        self.cleared_at: i64 = -1  # the round of its latest reinstatement
+        self.holds = UNKNOWN
+        self.linked = False  # messages pass in time, both ways
+        self.usable = False
+
+    def audible(self, round: i64) -> bool:
+        return round - self.timely_at <= OLDEST_QUOTE - TIMELY
+
+    def accused(self) -> bool:
+        return self.isolation is not None or self.syncing
+
+    def read_off(self, round: i64) -> Finding:
+        if self.syncing:
+            return _SYNCING
+        if self.isolation is not None:
+            return self.isolation
+        if not self.audible(round):
+            return _SILENT
+        if self.message.flags & SENSOR_FAULT:
+            return _BROKEN
+        if not self.hears_us:
+            return _DEAF
+        if self.message.flags & JOINING:
+            return _JOINING
+        return self.doubt or _TRUSTED
+
+    def review(self, round: i64, starting: bool) -> bool:
+        """Bring the verdict up to date, and tell whether it changed.
+
+        While this node is ``starting``, silence says nothing yet about a neighbor.
+        """
+        found = self.read_off(round)
+        self.linked = self.hears_us and self.audible(round)
+        self.usable = found is _TRUSTED
+        if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):
+            return False
+        changed = found.verdict != self.holds.verdict
+        self.holds = found
+        return changed

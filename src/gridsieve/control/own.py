@@ -1,0 +1,48 @@
+"""What a controller knows of itself. Policies read it."""
+
+from math import nan
+from typing import Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.tally import Tally
+from gridsieve.control.windows import Window
+
+_HISTORY: Final = 64  # rounds
+
+
+@final
+class Own:
+    def __init__(self, neighbors: list[Neighbor]) -> None:
+        self.neighbors = neighbors
+        self.round: i64 = -1
+        self.est_voltage = 0.0
+        self.est_share = 0.0
+        self.setpoint = nan
+        self.sensor_fault = False
+        self.pinned = False  # the converter cannot follow the others just now
+        self.tally: Tally | None = None  # the latest census
+        self.counted: Window | None = None  # this node's part in it
+        self._rounds = vec[i64]([-1] * _HISTORY)
+        self._voltages = vec[float]([0.0] * _HISTORY)
+        self._shares = vec[float]([0.0] * _HISTORY)
+
+    def remember(self) -> None:
+        at = self.round % _HISTORY
+        self._rounds[at] = self.round
+        self._voltages[at] = self.est_voltage
+        self._shares[at] = self.est_share
+
+    def forget(self, round: i64) -> None:
+        self._rounds[round % _HISTORY] = -1
+
+    def remembers(self, round: i64) -> bool:
+        return round >= 0 and self._rounds[round % _HISTORY] == round
+
+    def said(self, round: i64) -> tuple[float, float]:
+        """The voltage and share estimates of that round if remembered, else the latest."""
+        if not self.remembers(round):
+            return self.est_voltage, self.est_share
+        return self._voltages[round % _HISTORY], self._shares[round % _HISTORY]

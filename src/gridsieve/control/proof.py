@@ -1,0 +1,127 @@
+"""Proofs of a hijack: things that no controller running this code ever sends.
+
+Each is a pure function of a few authenticated bytes, which are stored as the evidence. None
+depends on when a message came, on a sensor of the observer, or on a third node's word. The
+same functions serve the screen and ``gridsieve explain``.
+"""
+
+import struct
+from typing import Final
+
+from gridsieve.control.fields import Malformed
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message, decode_message
+from gridsieve.control.notice import Notice
+from gridsieve.control.packet import decode_packet
+from gridsieve.control.physics import obeys_converter
+from gridsieve.control.policy import Policy
+from gridsieve.control.reading import Reading, decode_reading
+from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
+
+# Reasons, each with the evidence that goes with it.
+WRONG_RESULT: Final = "wrong result"  # the message
+BROKEN_RULES: Final = "impossible inputs"  # the message
+BROKEN_CHAIN: Final = "break with its own past"  # the earlier message, the later one
+MISQUOTE: Final = "misquoted this node"  # the message, SAID
+MALFORMED: Final = "malformed datagram"  # the body, up to one byte over the limit
+FORGED_READING: Final = "relayed a forged reading"  # the reading
+TWO_READINGS: Final = "signed two readings for one census"  # both
+
+SAID: Final = struct.Struct("<qdd")  # a round, and the estimates that the observer sent in it
+
+
+def wrong_result(message: Message, policy: Policy) -> bool:
+    if message.flags & JOINING:
+        return message.est_voltage != 0.0 or message.est_share != 0.0
+    voltage, share = policy.rule(message)
+    return voltage != message.est_voltage or share != message.est_share
+
+
+def broken_rules(message: Message, policy: Policy) -> bool:
+    """Bounds that leave out its own readings, a hidden sensor fault, or quotes of strangers."""
+    if message.flags & JOINING:
+        return False
+    grid = policy.site.grid
+    if not (
+        message.low_voltage <= message.voltage <= message.high_voltage
+        and message.low_share <= message.share <= message.high_share
+    ):
+        return True
+    if not message.flags & SENSOR_FAULT and not obeys_converter(
+        grid, message.voltage, message.share, message.reference
+    ):
+        return True
+    matched = 0  # quotes come in the order of the sender's links, each at most once
+    for node in grid.links[message.sender]:
+        if matched < len(message.quoted) and message.quoted[matched] == node:
+            matched += 1
+    return matched < len(message.quoted)
+
+
+def broken_chain(earlier: Message, later: Message) -> bool:
+    if earlier.incarnation != later.incarnation:
+        return False
+    if earlier.serial == later.serial:
+        return earlier.est_voltage != later.est_voltage or earlier.est_share != later.est_share
+    if earlier.serial + 1 != later.serial or (earlier.flags | later.flags) & JOINING:
+        return False
+    return earlier.est_voltage != later.last_voltage or earlier.est_share != later.last_share
+
+
+def quote_of(message: Message, node: int) -> int:
+    """Where the message quotes ``node``, or -1."""
+    for i in range(len(message.quoted)):
+        if message.quoted[i] == node:
+            return i
+    return -1
+
+
+def misquote(message: Message, quote: int, voltage: float, share: float) -> bool:
+    return message.quoted_voltages[quote] != voltage or message.quoted_shares[quote] != share
+
+
+def two_readings(first: Reading, second: Reading) -> bool:
+    """For two readings whose signatures are good."""
+    return (
+        first.origin == second.origin
+        and first.epoch == second.epoch
+        and first.incarnation == second.incarnation
+        and first.signed[SIGNATURE_BYTES:] != second.signed[SIGNATURE_BYTES:]
+    )
+
+
+def recheck(notice: Notice, policy: Policy, public: list[bytes]) -> bool | None:
+    """Whether an isolation's evidence proves what it says. None if its reason is no proof."""
+    grid = policy.site.grid
+    reason, evidence = notice.reason, notice.evidence
+    try:
+        if reason == MALFORMED:
+            try:
+                decode_packet(evidence[0], grid)
+            except Malformed:
+                return evidence[0][0] == notice.subject
+            return False
+        if reason in (FORGED_READING, TWO_READINGS):
+            readings = [decode_reading(part, 0, grid) for part in evidence]
+            signed = [verify_signature(public[each.origin], each.signed) for each in readings]
+            if reason == FORGED_READING:
+                return not signed[0]
+            ours = readings[0].origin == notice.subject
+            return ours and all(signed) and two_readings(readings[0], readings[1])
+        if reason not in (WRONG_RESULT, BROKEN_RULES, BROKEN_CHAIN, MISQUOTE):
+            return None
+        message = decode_message(evidence[0])
+        if message.sender != notice.subject:
+            return False
+        if reason == WRONG_RESULT:
+            return wrong_result(message, policy)
+        if reason == BROKEN_RULES:
+            return broken_rules(message, policy)
+        if reason == BROKEN_CHAIN:
+            return broken_chain(message, decode_message(evidence[1]))
+        round, voltage, share = SAID.unpack(evidence[1])
+        quote = quote_of(message, notice.observer)
+        if quote < 0 or message.round - message.quoted_ages[quote] != round:
+            return False
+        return misquote(message, quote, voltage, share)
+    except (Malformed, IndexError, struct.error):
+        return False

@@ -1,0 +1,171 @@
+"""The policy that gridsieve is about: average neighbors only as far as a value is backed.
+
+An estimate never leaves the span of three things: the node's own reading, what more than
+``f`` neighbors read, and the census fence. Each end of that span was sensed lately by some
+healthy node, so the range promise holds whatever the screen has or has not caught.
+"""
+
+from math import isnan, nan
+from typing import Any, Final
+
+from librt.vecs import append, vec
+from mypy_extensions import i64, mypyc_attr
+
+from gridsieve.control.balance import Balance
+from gridsieve.control.message import Message
+from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
+from gridsieve.control.own import Own
+from gridsieve.control.physics import at_limit
+from gridsieve.control.policy import Policy
+from gridsieve.control.ranks import clip, widen
+from gridsieve.control.site import Site
+from gridsieve.control.tally import Tally
+
+_INPUT_WEIGHT: Final = 0.2
+_BAND: Final = 0.04  # a node that the census found further than this from the mean share ...
+_SHARE_GAP: Final = 0.096  # ... enters no more than that, so honest estimates stay within this
+_VOLTAGE_GAP: Final = 0.010
+_JUMP_DOUBT: Final = 10.0
+_ENOUGH_DOUBT: Final = 30.0  # rounds apart
+_MOST_DOUBT: Final = 45.0
+
+_PULL: Final = 0.35  # toward the census's target, each round
+_SHARE_GAIN: Final = 0.6  # times the droop
+_VOLTAGE_GAIN: Final = 0.15
+
+_APART: Final = Finding(SUSPECT, "its estimates stay far from this node's")
+_REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
+
+
+def backed_mean(last: float, own_input: float, quoted: vec[float], f: i64) -> float:
+    low, high = widen(min(last, own_input), max(last, own_input), quoted, f)
+    total = last
+    for value in quoted:
+        total += clip(value, low, high)
+    return (1.0 - _INPUT_WEIGHT) * total / float(len(quoted) + 1) + _INPUT_WEIGHT * own_input
+
+
+@mypyc_attr(allow_interpreted_subclasses=True)
+class Screened(Policy):
+    def __init__(self, site: Site, options: dict[str, Any]) -> None:
+        super().__init__(site, options)
+        accuracy = site.grid.accuracy
+        slots = len(site.neighbors)
+        self._voltage_gap = _VOLTAGE_GAP + 4.0 * accuracy.voltage_noise
+        self._share_gap = _SHARE_GAP + 4.0 * accuracy.current_noise
+        self._doubt = vec[float]([0.0] * slots)
+        self._gap = vec[float]([0.0] * slots)
+        self._apart = [False] * slots
+        self._balance = Balance(site)
+        self._tally: Tally | None = None  # that the target comes from
+        self._target = nan
+        self._steered: i64 = -1
+        self._offset = 0.0  # of the target from the island's mean setpoint
+
+    def screens(self) -> bool:
+        return True
+
+    def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
+        """Doubt a neighbor whose sums are right but whose values cannot be.
+
+        Estimates are compared round for round, so delay adds nothing to the gap.
+        """
+        message, slot = neighbor.message, neighbor.slot
+        voltage, share = own.said(message.round)
+        gap = max(
+            abs(message.est_voltage - voltage) / self._voltage_gap,
+            abs(message.est_share - share) / self._share_gap,
+        )
+        rounds = float(min(message.round - neighbor.previous.round, 4))
+        doubt = self._doubt[slot] + (rounds if gap > 1.0 else -0.5 * rounds)
+        if abs(gap - self._gap[slot]) > 1.0:
+            doubt += _JUMP_DOUBT
+        self._gap[slot] = gap
+        self._doubt[slot] = clip(doubt, 0.0, _MOST_DOUBT)
+        self._apart[slot] = doubt >= _ENOUGH_DOUBT or (self._apart[slot] and doubt > _JUMP_DOUBT)
+        if self._apart[slot]:
+            return _APART
+        if own.tally is not None and own.tally.refutes(neighbor.index, self.site.index):
+            return _REFUTED
+        return None
+
+    def prepare(self, own: Own, message: Message) -> None:
+        voltages, shares = vec[float](), vec[float]()
+        for neighbor in own.neighbors:
+            if neighbor.usable:
+                voltages = append(voltages, neighbor.message.voltage)
+                shares = append(shares, neighbor.message.share)
+        f = self.site.grid.f
+        low_voltage, high_voltage = widen(message.voltage, message.voltage, voltages, f)
+        low_share, high_share = widen(message.share, message.share, shares, f)
+        tally, counted = own.tally, own.counted
+        if tally is not None:
+            low_voltage = min(low_voltage, tally.low_voltage)
+            high_voltage = max(high_voltage, tally.high_voltage)
+            low_share = min(low_share, tally.low_share)
+            high_share = max(high_share, tally.high_share)
+            message.input_voltage = clip(tally.voltage, tally.low_voltage, tally.high_voltage)
+            if counted is not None and not own.sensor_fault:
+                message.input_voltage += message.voltage - counted.voltage
+            if own.pinned or own.sensor_fault:
+                message.input_share = tally.share
+            elif counted is None or abs(counted.share - tally.share) > _BAND:
+                message.input_share = clip(message.share, tally.share - _BAND, tally.share + _BAND)
+        message.low_voltage, message.high_voltage = low_voltage, high_voltage
+        message.low_share, message.high_share = low_share, high_share
+
+    def rule(self, message: Message) -> tuple[float, float]:
+        f = self.site.grid.f
+        voltage = backed_mean(
+            message.last_voltage, message.input_voltage, message.quoted_voltages, f
+        )
+        share = backed_mean(message.last_share, message.input_share, message.quoted_shares, f)
+        return (
+            clip(voltage, message.low_voltage, message.high_voltage),
+            clip(share, message.low_share, message.high_share),
+        )
+
+    def steer(self, own: Own, message: Message) -> float:
+        """Head for the census's target, and lean on the estimates for what has happened since."""
+        if isnan(self._target) or own.round - self._steered > 20:
+            self._target = own.setpoint
+        self._steered = own.round
+        tally = own.tally
+        if tally is not None and tally is not self._tally:
+            self._tally = tally
+            self._retarget(own, tally)
+        setpoint = own.setpoint + _PULL * (self._target - own.setpoint)
+        if own.sensor_fault:
+            return setpoint
+        grid = self.site.grid
+        setpoint += _SHARE_GAIN * grid.droop * self._share_error(own, message)
+        if tally is not None and tally.majority:
+            error = 1.0 - message.est_voltage
+            noise = 2.0 * grid.accuracy.voltage_noise
+            setpoint += _VOLTAGE_GAIN * (error - clip(error, -noise, noise))
+        return setpoint
+
+    def _share_error(self, own: Own, message: Message) -> float:
+        """How far the neighbors' estimates lie above this node's of the same rounds."""
+        gaps = vec[float]()
+        for i in range(len(message.quoted)):
+            said = own.said(message.round - message.quoted_ages[i])[1]
+            gaps = append(gaps, message.quoted_shares[i] - said)
+        low, high = widen(0.0, 0.0, gaps, self.site.grid.f)
+        total = 0.0
+        for i in range(len(gaps)):
+            total += clip(gaps[i], low, high) / float(max(message.quoted_ages[i], 1))
+        return total / float(len(gaps) + 1)
+
+    def _retarget(self, own: Own, tally: Tally) -> None:
+        grid = self.site.grid
+        level = (1.0 if tally.majority else tally.voltage) + grid.droop * tally.share
+        counted = own.counted
+        if counted is not None and counted.reading is not None:
+            reference = counted.reference
+            if at_limit(grid.accuracy, counted.share):
+                reference = counted.voltage + grid.droop * counted.share
+            self._target = reference + self._balance.correction(tally, counted.reading)
+            self._offset = self._target - level
+        elif own.sensor_fault:
+            self._target = level + self._offset  # blind, it keeps its place among the others
