@@ -1,0 +1,73 @@
+"""The attacks that replace the outgoing estimates and do nothing to hide it."""
+
+from collections import deque
+
+from gridsieve.attacks.attack import Attack
+from gridsieve.control.message import JOINING, Message, decode_message
+from gridsieve.control.packet import Packet
+
+
+class Constant(Attack):
+    def tamper(self, slot: int, packet: Packet) -> None:
+        if self.event.voltage is not None:
+            packet.message.est_voltage = self.event.voltage
+        if self.event.share is not None:
+            packet.message.est_share = self.event.share
+
+
+class Offset(Attack):
+    def factor(self, slot: int) -> int:
+        return 1
+
+    def tamper(self, slot: int, packet: Packet) -> None:
+        packet.message.est_voltage += self.factor(slot) * (self.event.voltage or 0.0)
+        packet.message.est_share += self.factor(slot) * (self.event.share or 0.0)
+
+
+class Ramp(Offset):
+    def factor(self, slot: int) -> int:
+        return self.round - self.event.at
+
+
+class TwoFaced(Offset):
+    def start(self) -> None:
+        self.first = self.random.randrange(2)
+
+    def factor(self, slot: int) -> int:
+        return 1 if slot % 2 == self.first else -1
+
+
+class Plausible(Attack):
+    """Random values that a working grid could have, fresh for each neighbor and round."""
+
+    def tamper(self, slot: int, packet: Packet) -> None:
+        packet.message.est_voltage = self.random.uniform(0.97, 1.03)
+        packet.message.est_share = self.random.uniform(0.1, 0.9)
+
+
+class Replay(Attack):
+    """Old estimates, alone or with the whole message that bore them out.
+
+    Until it has a message of ``age`` rounds ago, it plays the oldest that it has.
+    """
+
+    def start(self) -> None:
+        self.whole = self.variant("whole", (False, True))
+        self.age = self.event.age or 1
+        self.tape: deque[Message] = deque()
+
+    def watch(self, truth: Message) -> None:
+        if self.round >= self.event.at - self.age and not truth.flags & JOINING:
+            self.tape.append(truth)
+        while len(self.tape) > 1 and self.tape[1].round <= self.round - self.age:
+            self.tape.popleft()
+
+    def tamper(self, slot: int, packet: Packet) -> None:
+        if not self.tape:
+            return
+        now, old = packet.message, self.tape[0]
+        if self.whole and (old.est_voltage, old.est_share) != (now.est_voltage, now.est_share):
+            packet.message = decode_message(old.encode())
+            packet.message.serial, packet.message.round = now.serial, now.round
+        else:
+            now.est_voltage, now.est_share = old.est_voltage, old.est_share
