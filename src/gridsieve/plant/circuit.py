@@ -85,7 +85,7 @@ class Circuit:
         )
         self._start = vec[i64]([a for a, _ in ends])
         self._end = vec[i64]([b for _, b in ends])
-        self._conductance = vec[float](conductance)
+        self.conductance = vec[float](conductance)
         self._mesh = Mesh(len(buses), ends, conductance)
         self._surplus = zeros(len(buses))  # the current that enters a bus and does not leave
         self._slope = zeros(len(buses))  # each bus's incremental conductance to ground
@@ -127,14 +127,26 @@ class Circuit:
             "do not balance"
         )
 
+    def load(self, bus: i64) -> tuple[float, float]:
+        """What a bus's loads draw at its present voltage, and the slope of that."""
+        level, scale, shunt = self.voltage[bus], self.scale[bus], self._shunt[bus]
+        drawn, rise = _demand(scale * self._power[bus], scale * self._current[bus], level)
+        return drawn + scale * shunt * level, rise + scale * shunt
+
+    def nominal_load(self) -> float:
+        """The island's net load at nominal voltage, as a fraction of its ratings."""
+        total = 0.0
+        for bus in range(i64(len(self.scale))):
+            total += self.scale[bus] * (self._power[bus] + self._current[bus] + self._shunt[bus])
+        return total / sum(self.rating)
+
     def _balance(self) -> None:
         """Work out every current from the present voltages."""
         voltage, surplus, slope = self.voltage, self._surplus, self._slope
         for bus in range(i64(len(voltage))):
-            level, scale, shunt = voltage[bus], self.scale[bus], self._shunt[bus]
-            drawn, rise = _demand(scale * self._power[bus], scale * self._current[bus], level)
-            surplus[bus] = -drawn - scale * shunt * level
-            slope[bus] = rise + scale * shunt
+            drawn, rise = self.load(bus)
+            surplus[bus] = -drawn
+            slope[bus] = rise
         stiffness = 1.0 / self.droop
         limit = CURRENT_LIMIT
         for bus in range(i64(len(self.rating))):
@@ -153,7 +165,7 @@ class Circuit:
             surplus[bus] += self.rating[bus] * share
         for line in range(i64(len(self.flow))):
             start, end = self._start[line], self._end[line]
-            flow = self._conductance[line] * (voltage[start] - voltage[end])
+            flow = self.conductance[line] * (voltage[start] - voltage[end])
             self.flow[line] = flow
             surplus[start] -= flow
             surplus[end] += flow

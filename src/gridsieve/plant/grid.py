@@ -37,7 +37,7 @@ class Plant:
         self._island = island
         self._ohms = true_ohms(scenario, island)
         self._circuit = Circuit(island, self._ohms)
-        self._loads = Loads(island, [(event, event.nodes) for event in scenario.events])
+        self._loads = Loads(island, scenario.events)
         self._loads_proven = False  # that the present loads can be carried
         self._lag = math.exp(-scenario.round_ms / LAG_MS)
         self._round: i64 = -1

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from copy import copy
 from typing import TYPE_CHECKING, final
 
 from librt.vecs import vec
@@ -12,16 +13,27 @@ if TYPE_CHECKING:
     from gridsieve.scenario.model import Event, Island, Scenario
 
 
-def events_by_island(scenario: Scenario) -> dict[str, list[tuple[Event, list[str]]]]:
-    """For each island, the events that name buses of it, with those buses' full names."""
-    found: dict[str, list[tuple[Event, list[str]]]] = {one.name: [] for one in scenario.islands}
+def events_by_island(scenario: Scenario) -> dict[str, list[Event]]:
+    """For each island, its part of each event that touches it. One pass serves a whole fleet."""
+    found: dict[str, list[Event]] = {island.name: [] for island in scenario.islands}
     for event in scenario.events:
-        named: dict[str, list[str]] = {}
+        parts: dict[str, Event] = {}
         for node in event.nodes:
-            named.setdefault(node.partition("/")[0], []).append(node)
-        for island, nodes in named.items():
-            found[island].append((event, nodes))
+            _part(parts, event, node).nodes.append(node)
+        for link in event.links:
+            _part(parts, event, link[0]).links.append(link)
+        for island, part in parts.items():
+            found[island].append(part)
     return found
+
+
+def _part(parts: dict[str, Event], event: Event, node: str) -> Event:
+    island = node.partition("/")[0]
+    if island not in parts:
+        part = parts[island] = copy(event)
+        part.nodes = []
+        part.links = []
+    return parts[island]
 
 
 def places(island: Island) -> dict[str, int]:
@@ -33,13 +45,13 @@ def places(island: Island) -> dict[str, int]:
 class Loads:
     """Sets each bus's multiple of its starting loads. Within a round, the later event wins."""
 
-    def __init__(self, island: Island, events: list[tuple[Event, list[str]]]) -> None:
+    def __init__(self, island: Island, events: list[Event]) -> None:
         place = places(island)
         self._changes: dict[int, dict[int, float]] = {0: {}}
-        for event, nodes in events:
+        for event in events:
             if event.do == "load" and event.scale is not None:
                 change = self._changes.setdefault(event.at, {})
-                for node in nodes:
+                for node in event.nodes:
                     if node in place:
                         change[place[node]] = event.scale
         self.rounds = sorted(self._changes)  # round 0, and each round with a load event
