@@ -130,5 +130,5 @@ def _write(out: Path, name: str, rows: Iterable[_Row]) -> None:
     remaining = iter(rows)
     with pq.ParquetWriter(out / f"{name}.parquet", schema) as writer:
         while batch := list(islice(remaining, _BATCH)):
-            columns = dict(zip(schema.names, zip(*batch, strict=True), strict=True))
+            columns = {name: [row[i] for row in batch] for i, name in enumerate(schema.names)}
             writer.write_table(pa.Table.from_pydict(columns, schema))

@@ -66,14 +66,14 @@ class Node:
             self._controller: Any = (build or Controller)(
                 kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
             )
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._blame(error, [scenario.control.policy]) from error
         self._attacks = [event.attack or "" for event in kit.events() if event.do == "hijack"]
         self._malware: Malware | None = None
         if self._attacks:
             try:
                 self._malware = Malware(scenario, scenario.islands[0], self._controller)
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 raise self._blame(error, self._attacks) from error
 
     def step(
@@ -87,7 +87,7 @@ class Node:
             while self._orders and self._orders[0][0] <= round:
                 controller.order(round, self._orders.pop(0)[1])
             outgoing: list[bytes] = controller.step(round, sample, inbox)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._blame(error, [self._kit.scenario.control.policy]) from error
         self.setpoint = controller.setpoint
 
@@ -128,7 +128,7 @@ class Node:
         self._writing = self.isolating = False
         try:
             self._controller.confirm(round, synced)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._blame(error, [self._kit.scenario.control.policy]) from error
         self._record_changes(True)
         return synced
@@ -160,7 +160,7 @@ class Node:
         """Lies are recorded before they leave, so that no crash can hide one that arrived."""
         try:
             tampered = malware.intercept(round, inbox, outgoing)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
         for slot, datagram, event in tampered:
             if len(datagram) <= _UDP_LIMIT:
@@ -175,7 +175,7 @@ class Node:
             self._lies.add((stage, event, slot))
             self._notes.lie(round, self._kit.place, self._kit.neighbors[slot], stage, event)
 
-    def _blame(self, error: Exception, specs: list[str]) -> SimulatorError:
+    def _blame(self, error: BaseException, specs: list[str]) -> SimulatorError:
         """The error to end the run with, naming the policy or attack that was running."""
         if isinstance(error, SimulatorError):
             return SimulatorError(f"{self._kit.name}: {error}")

@@ -150,6 +150,7 @@ class Store:
         self._end = survey.end  # the first page after the synced notices
         self._touched = self._end  # a failed write may have left pages up to here
         self._size = len(image)
+        self._goal = -(-self._size // PAGE) * PAGE  # the size to grow to, even after a failure
         self._staged: tuple[float, list[bytes], int] = (self._setpoint, [], self._end)
 
         # A full disk must not keep a controller from starting. The next write will report it.
@@ -201,7 +202,8 @@ class Store:
         return pages
 
     def _reserve(self, pages: int) -> None:
-        if self._size <= _SLOTS * PAGE or self._size < pages * PAGE or self._size % PAGE:
-            size = max(min(pages + _GROWTH, MAX_PAGES), -(-self._size // PAGE)) * PAGE
-            self._file.write(self._size, bytes(size - self._size))
-            self._size = size
+        if self._goal < pages * PAGE:
+            self._goal = min(pages + _GROWTH, MAX_PAGES) * PAGE
+        if self._size < self._goal:
+            self._file.write(self._size, bytes(self._goal - self._size))
+            self._size = self._goal
