@@ -6,7 +6,7 @@
 'held'
 """
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from gridsieve.errors import InputError, SimulatorError
 
@@ -17,7 +17,7 @@ __version__ = "0.1.0"
 __all__ = ["InputError", "Run", "SimulatorError", "build", "load", "open_run", "run", "save"]
 
 
-def __getattr__(name: str) -> object:
+def __getattr__(name: str) -> Any:
     # Every controller's process imports this package, and must not pay for the API's libraries.
     if name not in __all__:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -5,19 +5,21 @@ The heavy libraries are imported where they are first needed, so that bad input 
 
 from __future__ import annotations
 
-import json
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, Unpack
+
+import msgspec
 
 from gridsieve import folders
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.scenario import from_dict as build
 from gridsieve.scenario import load
+from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
 
 if TYPE_CHECKING:
@@ -28,7 +30,9 @@ if TYPE_CHECKING:
     from gridsieve.engine.progress import Progress
     from gridsieve.judge.verdict import Verdict
 
-__all__ = ["Run", "build", "conclude", "load", "open_run", "precheck", "record", "run", "save"]
+__all__ = ["Run", "build", "load", "open_run", "run", "save"]
+
+Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
 ENGINES = ("live", "virtual")
 TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
@@ -78,13 +82,21 @@ class Run:
         return report.write(self.folder, self.verdict, figures=target, format=format)
 
 
+def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
+    """Any form of a scenario, checked. A `Scenario` is checked again: it may have been edited."""
+    if isinstance(source, str | Path):
+        return load(source, **options)
+    tables = msgspec.to_builtins(source) if isinstance(source, Scenario) else source
+    return build(tables, **options)
+
+
 def save(scenario: Scenario, path: str | Path) -> None:
     """Write a scenario to a new file, with every island and every drawn node spelled out."""
     folders.write_new(Path(path), scenarios.dumps(scenario))
 
 
 def run(
-    scenario: Scenario | str | Path,
+    scenario: Source,
     out: str | Path,
     *,
     engine: str = "live",
@@ -93,11 +105,14 @@ def run(
     report: bool = True,
     progress: Progress | None = None,
 ) -> Run:
-    """Run a scenario, a file or a bundled name into the new folder ``out``, and judge it."""
-    if not isinstance(scenario, Scenario):
-        scenario = load(scenario)
+    """Run a scenario into the new folder ``out``, and judge it."""
     record(
-        scenario, Path(out), engine=engine, slowdown=slowdown, workers=workers, progress=progress
+        resolve(scenario),
+        Path(out),
+        engine=engine,
+        slowdown=slowdown,
+        workers=workers,
+        progress=progress,
     )
     result = conclude(Path(out), workers=workers)
     if report:
@@ -124,6 +139,7 @@ def record(
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
     precheck(scenario, source or scenario.name)
+    load_plug_ins(scenario)
     with _claim(scenario, out, hosts):
         if engine == "virtual":
             from gridsieve.engine import virtual
@@ -138,7 +154,7 @@ def record(
 
 
 def _was_interrupted(out: Path) -> bool:
-    return bool(json.loads((out / "run.json").read_bytes())["interrupted"])
+    return bool(msgspec.json.decode((out / "run.json").read_bytes())["interrupted"])
 
 
 def precheck(scenario: Scenario, source: str) -> None:
@@ -149,6 +165,13 @@ def precheck(scenario: Scenario, source: str) -> None:
         plant.precheck(scenario)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
+
+
+def load_plug_ins(scenario: Scenario) -> None:
+    """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
+    from gridsieve import plugins
+
+    plugins.policy(scenario)
 
 
 def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContextManager[None]:

@@ -1,6 +1,7 @@
 """Scenario keys as they are written on a command line: ``network.loss=0,0.05``."""
 
 import json
+import re
 import tomllib
 from collections.abc import Iterable, Mapping
 
@@ -19,7 +20,8 @@ def parse_many(option: str, given: Iterable[str]) -> dict[str, list[object]]:
 
 def spell(value: object) -> str:
     """The text that `parse_one` reads back as this value."""
-    return value if isinstance(value, str) and _value(value) == value else _toml(value)
+    bare = isinstance(value, str) and value != "" and _value(value.strip()) == value
+    return str(value) if bare else _toml(value)
 
 
 def _toml(value: object) -> str:
@@ -47,7 +49,7 @@ def _value(text: str) -> object:
         value: object = tomllib.loads(f"value = {text}")["value"]
         json.dumps(value)  # no key takes a date, so one that looks like it is a word
     except (ValueError, TypeError, RecursionError):
-        return text
+        return float(text) if re.fullmatch(r"[-+]?(\.[0-9]+|[0-9]+\.)", text) else text
     return value
 
 

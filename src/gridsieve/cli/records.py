@@ -13,9 +13,9 @@ from gridsieve.cli.shell import Answer
 @shell.folder_argument
 @click.argument("node")
 def explain(folder: Path, node: str) -> Answer:
-    """Say who isolated NODE, when and on what evidence, and check that evidence again.
+    """Say who isolated a node, when, and on what evidence.
 
-    Exits with status 1 if the evidence does not stand.
+    Checks that evidence again, and exits with status 1 if it does not stand.
     """
     from gridsieve import explain
 
@@ -44,7 +44,7 @@ def report(folder: Path, figures: Path | None, format: str, outside: Path | None
 @shell.folder_argument
 @click.option("--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default: DIR/export]")
 def export(folder: Path, out: Path | None) -> Answer:
-    """Write a run's tables as CSV, and a labelled data set for training detectors."""
+    """Write a run's tables as CSV, and a labelled data set."""
     from gridsieve import export
 
     files = export.export(folder, out or folder / "export")

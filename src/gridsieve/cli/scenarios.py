@@ -13,7 +13,7 @@ from gridsieve.cli.shell import Answer
 @shell.command
 @click.argument("file", type=shell.PATH, default="scenario.toml")
 def init(file: Path) -> Answer:
-    """Write a commented starter scenario to FILE (default: scenario.toml)."""
+    """Write a commented starter scenario. FILE is scenario.toml unless named."""
     folders.write_new(file, scenarios.starter())
     return _written(file)
 
@@ -23,7 +23,7 @@ def init(file: Path) -> Answer:
 @click.option("--out", type=shell.PATH, required=True, metavar="FILE", help="A new file.")
 @shell.overrides
 def expand(source: str, out: Path, overrides: dict[str, object]) -> Answer:
-    """Write a scenario out for editing, with every generated bus, line, link and drawn node."""
+    """Write a scenario out for editing. Every generated bus and drawn node is spelled out."""
     api.save(api.load(source, overrides=overrides, notify=terminal.note), out)
     return _written(out)
 
@@ -37,7 +37,7 @@ def _written(file: Path) -> Answer:
 @shell.scenario_argument
 @shell.overrides
 def check(source: str, overrides: dict[str, object]) -> Answer:
-    """Validate a scenario, and say what each island's graph can and cannot withstand."""
+    """Validate a scenario, and say what each island can withstand."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     api.precheck(scenario, source)
     from gridsieve import check

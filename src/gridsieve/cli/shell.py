@@ -38,7 +38,7 @@ def command(body: Callable[..., Answer]) -> click.Command:
     def answer(json: bool, **options: Any) -> None:
         try:
             data, words, status = body(**options)
-        except (Exception, KeyboardInterrupt) as error:
+        except BaseException as error:  # a plug-in's sys.exit() is a failure like any other
             cause, status = _cause(error)
             terminal.complain(cause)
             data, words = {"error": cause, "exit_code": status}, ""

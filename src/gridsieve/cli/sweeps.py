@@ -61,7 +61,7 @@ def sweep(
     workers: int | None,
     scheduler: str | None,
 ) -> Answer:
-    """Make many virtual runs, over seeds and varied keys, for one table and its figures."""
+    """Compare many virtual runs over seeds and varied keys."""
     from gridsieve import sweep
 
     with Bar("run") as bar:
@@ -142,7 +142,7 @@ def _number(value: float) -> str:
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.workers_option
 def fuzz(seeds: int, start: int, out: Path | None, workers: int | None) -> Answer:
-    """Look for a broken promise in random scenarios that stay inside the assumptions."""
+    """Look for a broken promise in seeded random scenarios."""
     from gridsieve import fuzz
 
     done = itertools.count(1)

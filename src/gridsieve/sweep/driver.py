@@ -9,10 +9,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from gridsieve.api import Source
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.sweep import crews
 from gridsieve.sweep.ledger import open_ledger
-from gridsieve.sweep.plan import Cell, Plan, Source
+from gridsieve.sweep.plan import Cell, Plan
 from gridsieve.sweep.trial import Outcome
 from gridsieve.workers import cores
 

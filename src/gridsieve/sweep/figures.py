@@ -52,7 +52,7 @@ STYLE: dict[Any, Any] = {
     "svg.hashsalt": "gridsieve",
     "text.parse_math": False,  # a $ in a user's name is a $
 }
-NOTE = {"fontsize": 6, "color": "0.35"}
+NOTE: dict[str, Any] = {"fontsize": 6, "color": "0.35"}
 
 
 class Panel(NamedTuple):

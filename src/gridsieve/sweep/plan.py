@@ -6,7 +6,7 @@ import math
 import shlex
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,8 +20,6 @@ from gridsieve.sweep.trial import Job, plug_in_files
 FORMAT = 1
 MOST_VARIANTS = 1_000
 MOST_RUNS = 1_000_000
-
-Source = str | Path | Scenario | Mapping[str, Any]
 
 
 class Cell(NamedTuple):
@@ -44,7 +42,7 @@ class Plan:
 
     def __init__(
         self,
-        source: Source,
+        source: api.Source,
         seeds: int,
         vary: Mapping[str, Iterable[object]],
         overrides: Mapping[str, object],
@@ -64,6 +62,7 @@ class Plan:
         for variant in self.variants:
             scenario = self._load(variant, notes.append)
             api.precheck(scenario, str(source) if self._is_file else scenario.name)
+            api.load_plug_ins(scenario)
             digest.update(scenarios.dumps(scenario).encode())
             for file in plug_in_files(scenario):
                 digest.update(self._plug_ins.setdefault(file, read_bytes(Path(file))))
@@ -109,12 +108,7 @@ class Plan:
     def _load(
         self, changes: Mapping[str, object], notify: Callable[[str], None] | None = None
     ) -> Scenario:
-        source, overrides = self._source, {**self._overrides, **changes}
-        if isinstance(source, Scenario):
-            return scenarios.loads(scenarios.dumps(source), overrides=overrides, notify=notify)
-        if isinstance(source, Mapping):
-            return scenarios.from_dict(source, overrides=overrides, notify=notify)
-        return scenarios.load(source, overrides=overrides, notify=notify)
+        return api.resolve(self._source, overrides={**self._overrides, **changes}, notify=notify)
 
 
 def _plain(key: str, value: object) -> object:
