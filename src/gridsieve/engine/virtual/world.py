@@ -33,7 +33,7 @@ class Host:
     def __init__(self, kit: Kit, announce: Callable[[int, str, str, str], object]) -> None:
         self.kit = kit
         self.drive = Drive.simulated()
-        self.log = RoundLog(0)
+        self.log = RoundLog(1)
         self.node: Node | None = None
         self.paused = False
         self.inbox: list[bytes] = []
