@@ -1,13 +1,39 @@
 """The verdict on a run: the content of ``summary.json``."""
 
-from typing import Final, Literal
+from collections.abc import Iterable
+from typing import Annotated, Final, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 FORMAT: Final = 1
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
+
+_RANKS: Final[list[Status]] = ["not_exercised", "held", "inconclusive", "broken"]
+_Round = Annotated[int, Meta(ge=0, le=10**9)]
+_Amount = Annotated[float, Meta(ge=0, le=1e11)]
+
+
+def worst(statuses: Iterable[Status]) -> Status:
+    """The status of a whole: broken outranks inconclusive, which outranks held."""
+    return max([_RANKS[0], *statuses], key=_RANKS.index)
+
+
+class OutsideFault(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A fault that no scenario event caused: one ``[[fault]]`` of ``outside.toml``."""
+
+    do: Literal["partition", "pause", "power_loss", "network", "disk", "clock"]
+    hosts: list[str | int] = []  # by name or by index
+    nodes: list[str] = []
+    at: _Round | None = None
+    until: _Round | None = None
+    at_unix: _Amount | None = None
+    until_unix: _Amount | None = None
+    slack_s: Annotated[float, Meta(ge=0, le=3600)] | None = None  # how far off those may be
+    one_way: bool = False
+    loss: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    delay_ms: _Amount | None = None
 
 
 class Violation(Struct, kw_only=True):
@@ -47,7 +73,7 @@ class Finding(Struct, kw_only=True):
 class Departure(Struct, kw_only=True):
     """A stretch of rounds in which an island was outside an assumption."""
 
-    assumption: str  # neighbors, minority, size, span, load or steady_state
+    assumption: str  # neighbors, minority, size, span, load, steady_state or plant
     start: int
     until: int
     promises: list[str]  # those that rest on it
@@ -169,6 +195,7 @@ class Verdict(Struct, kw_only=True):
     link_rounds: int  # directed: an honest observer's rounds, times its neighbors
     hosts_lost: list[str]
     outside_faults: list[str]  # in words
+    outside: list[OutsideFault] = []  # the same, as told
     attacks: dict[str, Tally]
     liars: list[Liar]
     islands: list[IslandVerdict]

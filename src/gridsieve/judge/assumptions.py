@@ -1,0 +1,110 @@
+"""The stretches of rounds in which an island was outside what a promise assumes."""
+
+from collections.abc import Iterator
+from itertools import groupby
+
+import numpy as np
+
+from gridsieve.judge.case import Case
+from gridsieve.judge.graph import Graph
+from gridsieve.judge.steady import Circuit
+from gridsieve.judge.terms import QUIET, Array
+from gridsieve.judge.timeline import Timeline
+from gridsieve.judge.verdict import Departure
+
+VOLTAGE_LIMIT = 0.05
+SHARE_LIMIT = 1.0
+_CONTROLLERS = 64
+_HOPS = 8
+_LOADING = 0.9
+_MAJORITY = ["range", "agreement", "caught", "safe"]
+_RESTS_ON = {
+    "neighbors": _MAJORITY,
+    "minority": _MAJORITY,
+    "plant": _MAJORITY,
+    "size": ["agreement"],
+    "span": ["agreement"],
+    "load": ["agreement", "safe"],
+    "steady_state": ["safe"],
+}
+# What liars did while they had the upper hand takes this long to leave estimates and voltages.
+_AFTERMATH = {"range": QUIET, "safe": QUIET}
+
+_Found = Iterator[tuple[str, int, int, str]]
+
+
+class Assumptions:
+    def __init__(self, case: Case, graph: Graph, timeline: Timeline) -> None:
+        self.left: list[Departure] = []
+        found = [*_shape(case, graph), *_compromise(case, graph, timeline), *_loads(case)]
+        for name, start, until, words in sorted(found):
+            last = self.left[-1] if self.left else None
+            if last and (last.assumption, last.until) == (name, start):
+                last.until = until
+            else:
+                self.left.append(
+                    Departure(
+                        assumption=name,
+                        start=start,
+                        until=until,
+                        promises=_RESTS_ON[name],
+                        words=words,
+                    )
+                )
+        self.left.sort(key=lambda departure: departure.start)
+
+    def excuse(self, promise: str, first: int, stop: int) -> Array:
+        """For each of these rounds, whether the promise does not bind in it."""
+        excused = np.zeros(stop - first, bool)
+        for departure in self.left:
+            if promise in departure.promises:
+                until = departure.until + _AFTERMATH.get(promise, 0)
+                excused[max(departure.start - first, 0) : max(until - first, 0)] = True
+        return excused
+
+
+def _shape(case: Case, graph: Graph) -> _Found:
+    if graph.size > _CONTROLLERS:
+        yield "size", 0, case.rounds, f"it has {graph.size} controllers, more than {_CONTROLLERS}"
+    if not graph.within(np.ones(graph.edges, bool), _HOPS).all():
+        yield "span", 0, case.rounds, f"its links span more than {_HOPS} hops"
+
+
+def _compromise(case: Case, graph: Graph, timeline: Timeline) -> _Found:
+    f = case.settings.control.f
+    for stretch, healthy in enumerate(timeline.healthy):
+        span = int(timeline.starts[stretch]), int(timeline.ends[stretch])
+        if (blind := timeline.blind[stretch]).any():
+            yield "plant", *span, f"{graph.names[blind.argmax()]} is cut off from its plant"
+        if healthy.all():
+            continue
+        bad = np.bincount(graph.observer, ~healthy[graph.subject], graph.size) * healthy
+        if bad.max() > f:
+            name = graph.names[bad.argmax()]
+            yield "neighbors", *span, f"{name} has {bad.max():.0f} compromised neighbors; f is {f}"
+        for usable in (timeline.connects[stretch], timeline.in_reach[stretch]):
+            piece = graph.pieces(usable)
+            good, size = np.bincount(piece, healthy), np.bincount(piece)
+            if (lost := (good > 0) & (2 * good <= size)).any() or not healthy.any():
+                at = lost.argmax()
+                count = f"{size[at] - good[at]:.0f} of the {size[at]} nodes"
+                yield "minority", *span, f"{count} in reach of {graph.names[at]} are compromised"
+                break
+
+
+def _loads(case: Case) -> _Found:
+    circuit = Circuit(case.island, case.settings.sensors.line_error)
+    hits = (hit for hit in case.hits if hit.event.do == "load" and hit.node in circuit.place)
+    steps = {0: []} | {start: list(same) for start, same in groupby(hits, lambda hit: hit.start)}
+    scale = np.ones(len(circuit.place))
+    for (start, changes), until in zip(steps.items(), [*steps, case.rounds][1:], strict=True):
+        for hit in changes:
+            scale[circuit.place[hit.node]] = 1.0 if hit.event.scale is None else hit.event.scale
+        if (loading := circuit.loading(scale)) > _LOADING + 1e-9:
+            yield "load", start, until, f"its load is {loading:.2f} of its ratings, over {_LOADING}"
+        voltage, share = circuit.rest(scale)
+        if np.isnan(voltage):
+            yield "steady_state", start, until, "it has no steady state at equal shares"
+        elif voltage > VOLTAGE_LIMIT or share > SHARE_LIMIT:
+            words = f"at rest a voltage may be {voltage:.3f} from nominal, at share {share:.2f}"
+            yield "steady_state", start, until, words

@@ -1,0 +1,54 @@
+"""An island's links as directed edges. On each, an observer listens to a subject."""
+
+import numpy as np
+
+from gridsieve.judge.terms import Array
+from gridsieve.scenario.model import Island
+
+
+class Graph:
+    def __init__(self, island: Island) -> None:
+        self.names = island.nodes
+        self.index = {name: node for node, name in enumerate(self.names)}
+        self.size = len(self.names)
+        pairs = [(node, other) for node, row in enumerate(island.neighbors()) for other in row]
+        self.edges = len(pairs)
+        self.observer, self.subject = np.array(pairs, np.int64).reshape(-1, 2).T
+        self.edge = np.full((self.size, self.size), -1)  # by observer and subject
+        self.edge[self.observer, self.subject] = np.arange(self.edges)
+        self.back = self.edge[self.subject, self.observer]  # the same link, the other way
+        self.degree = np.bincount(self.observer, minlength=self.size)
+
+    def listening(self, node: int) -> list[int]:
+        """The edges on which this node is the observer."""
+        return [int(edge) for edge in np.flatnonzero(self.observer == node)]
+
+    def watching(self, node: int) -> list[int]:
+        """The edges on which this node is the subject."""
+        return [int(edge) for edge in np.flatnonzero(self.subject == node)]
+
+    def ends(self, edge: int) -> tuple[str, str]:
+        """The full names of an edge's observer and subject."""
+        return self.names[self.observer[edge]], self.names[self.subject[edge]]
+
+    def by_observer(self, combine: np.ufunc, values: Array, alone: float) -> Array:
+        """Reduce rounds by edges to rounds by nodes. A node without links gets ``alone``."""
+        result = np.full((len(values), self.size), alone, values.dtype)
+        linked = self.degree > 0
+        if self.edges:
+            starts = (np.cumsum(self.degree) - self.degree)[linked]
+            result[:, linked] = combine.reduceat(values, starts, axis=1)
+        return result
+
+    def within(self, usable: Array, hops: int) -> Array:
+        """Which pairs are this near over the usable edges. ``hops`` rounds up to a power of 2."""
+        near = np.eye(self.size, dtype=np.float32)
+        near[self.observer[usable], self.subject[usable]] = 1
+        for _ in range((hops - 1).bit_length()):
+            near = np.sign(near @ near)
+        return near > 0
+
+    def pieces(self, usable: Array) -> Array:
+        """For each node, the lowest node that it is joined to over the usable edges."""
+        result: Array = self.within(usable, self.size).argmax(axis=1)
+        return result

@@ -1,0 +1,126 @@
+"""The liars of an island, what each neighbor was told, and how soon it shut them out."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge.case import Hit
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import DEGRADED, HIJACKED, LEFT_OUT, NEVER, NOTICE, OK, PHYSICS
+from gridsieve.judge.verdict import Liar
+from gridsieve.judge.watch import Wait, Watch
+
+PLAIN = ("constant", "offset", "ramp", "random", "replay", "two_faced", "garbage")
+_PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
+_CHANCES = 3  # a hijack that had this many chances to lie, and never did, did not happen
+
+
+class Told(NamedTuple):
+    """A neighbor that a lie got through to."""
+
+    edge: int
+    delay: int  # from the liar's first lie until this neighbor can have read one
+    isolated: Wait
+    left_out: Wait
+
+
+@dataclass
+class Hijack:
+    node: int
+    hit: Hit
+    limit: int  # the rounds that its kind of lie may go unnoticed
+    told: list[Told]
+    must_catch: bool
+    chances: int = 0  # rounds in which it was due to lie, and had estimates to lie about
+
+
+class Liars:
+    def __init__(self, setting: Setting) -> None:
+        self._setting = setting
+        self._watch = Watch()
+        self.hijacks = [self._hijack(node, hit) for node, hit in setting.hits("hijack")]
+
+    def see(self, chunk: Chunk) -> None:
+        self._watch.see(chunk)
+        for hijack in self.hijacks:
+            hit = hijack.hit
+            if hit.first_lie is None:
+                rounds, status = chunk.rounds[chunk.new], chunk.status[chunk.new, hijack.node]
+                due = (rounds >= hit.start) & (rounds < hit.until)
+                due &= (rounds - hit.event.at) % hit.event.every == 0
+                hijack.chances += int((due & np.isin(status, (OK, DEGRADED))).sum())
+
+    def problems(self) -> list[str]:
+        return [
+            f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
+            for hijack in self.hijacks
+            if hijack.chances >= _CHANCES
+            and hijack.hit.event.attack != "frame"
+            and self._setting.graph.degree[hijack.node]
+        ]
+
+    def figures(self) -> tuple[list[Liar], list[int]]:
+        """Each liar, and the rounds to isolation of those that were not isolated already."""
+        liars, times = [], []
+        for hijack in self.hijacks:
+            hit = hijack.hit
+            if hit.first_lie is None:
+                continue
+            counted = [told for told in hijack.told if self._in_reach(hijack, told)]
+            met = [told.isolated.met for told in counted if told.isolated.met is not None]
+            took = max(met) - hit.first_lie if met and len(met) == len(counted) else None
+            if took:
+                times.append(took)
+            liars.append(
+                Liar(
+                    island=self._setting.case.island.name,
+                    node=hit.node,
+                    event=hit.number,
+                    attack=hit.event.attack or "",
+                    first_lie=hit.first_lie,
+                    must_catch=hijack.must_catch,
+                    neighbors=len(counted),
+                    isolated_by=len(met),
+                    left_out_by=sum(told.left_out.met is not None for told in counted),
+                    rounds_to_isolation=took,
+                )
+            )
+        return liars, times
+
+    def _hijack(self, node: int, hit: Hit) -> Hijack:
+        case, graph = self._setting.case, self._setting.graph
+        limit = NOTICE if hit.event.attack in PLAIN else PHYSICS
+        limit += _PER_GAP * hit.event.every if hit.event.every > 1 else 0
+        hijack = Hijack(node, hit, limit, [], hit.event.attack in PLAIN)
+        if hit.first_lie is None:
+            return hijack
+        lies = case.lies.get((hit.number, hit.node))
+        for edge in graph.watching(node):
+            delay = 1
+            if lies:
+                lie = lies.get(graph.ends(edge)[0])
+                if lie is None or lie.delivered is None:
+                    continue
+                delay += lie.delivered - min(other.sent for other in lies.values())
+            waits = (self._watch.add(edge, hit.first_lie, w, NEVER) for w in (HIJACKED, LEFT_OUT))
+            hijack.told.append(Told(edge, delay, *waits))
+        return hijack
+
+    def _in_reach(self, hijack: Hijack, told: Told) -> bool:
+        """Whether a neighbor was honest, running and in reach from the first lie on.
+
+        It has to stay so until it isolates the liar, or for as long as the promise gives it.
+        """
+        timeline, first_lie = self._setting.timeline, told.isolated.start
+        if first_lie + told.delay >= timeline.rounds:
+            return False
+        last = (
+            first_lie + max(hijack.limit, told.delay)
+            if told.isolated.met is None
+            else told.isolated.met
+        )
+        there = timeline.honest[:, self._setting.graph.observer[told.edge]]
+        there = there & timeline.in_reach[:, told.edge]
+        return bool(there[timeline.during(first_lie, last)].all())

@@ -1,0 +1,46 @@
+"""``run.json``: what the engine says of how the run went."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from gridsieve.errors import InputError
+from gridsieve.judge.tables import reading
+
+_FORMAT = 1
+
+
+class Host(msgspec.Struct):
+    name: str
+    lost: bool = False
+    nodes: list[str] = []
+    islands: list[str] = []  # those whose plant it ran
+
+
+class Manifest(msgspec.Struct, kw_only=True):
+    format: int = _FORMAT
+    engine: str
+    slowdown: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    rounds_run: Annotated[int, msgspec.Meta(ge=0)] = 0
+    cpu_seconds: float = 0.0
+    started_unix: float | None = None  # when round 0 was due
+    interrupted: bool = False
+    failures: list[str] = []
+    hosts: list[Host] = []
+
+    @property
+    def live(self) -> bool:
+        """Whether rounds followed a wall clock, so that kills and starts are not exact."""
+        return self.engine != "virtual"
+
+
+def read(folder: Path, problems: list[str]) -> Manifest:
+    path = folder / "run.json"
+    manifest = Manifest(engine="unknown")
+    with reading(path, folder, problems):
+        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+    if manifest.format != _FORMAT:
+        raise InputError(f"{path}: format: is {manifest.format}; this version reads {_FORMAT}")
+    problems += [f"the simulator failed: {failure}" for failure in manifest.failures]
+    return manifest

@@ -1,0 +1,150 @@
+"""The half of promise 5 that is about setpoints: committed in time, and begun from again."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.faults import Restart
+from gridsieve.judge.ledger import Ledger, standing
+from gridsieve.judge.promises.hold import moved
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SENSOR_FAULT, STATUS_NAMES
+
+ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
+
+
+class Memory(NamedTuple):
+    """A node's last row, and the span of the setpoints that may be on its disk."""
+
+    round: int = -1
+    setpoint: float = math.nan
+    committed: float = math.nan
+    low: float = math.nan
+    high: float = math.nan
+
+    def allows(self, stored: float) -> bool:
+        return math.isnan(self.committed) or self.low - ONE_STEP <= stored <= self.high + ONE_STEP
+
+
+class Start(NamedTuple):
+    """A node's first row after one or more crashes."""
+
+    node: int
+    reset: int  # the round in which the first of those crashes ended
+    round: int
+    intact: bool
+    doubtful: bool
+
+
+class Commits:
+    def __init__(self, setting: Setting, ledger: Ledger) -> None:
+        self.starts: list[Start] = []
+        self.memories = [Memory()] * setting.graph.size
+        self._setting = setting
+        self._names = setting.graph.names
+        self._ledger = ledger
+        self._waiting: dict[int, list[Restart]] = {}
+        for restart in setting.faults.restarts:
+            self._waiting.setdefault(restart.node, []).append(restart)
+
+    def see(self, chunk: Chunk) -> None:
+        self._period(chunk)
+        self._joining(chunk)
+        for node, waiting in self._waiting.items():
+            while waiting:
+                ran = np.flatnonzero(chunk.present[:, node] & (chunk.rounds >= waiting[0].round))
+                if not len(ran):
+                    break
+                over = [restart for restart in waiting if restart.round <= chunk.rounds[ran[0]]]
+                del waiting[: len(over)]
+                self._restart(chunk, node, int(ran[0]), over)
+        self.memories = [self._recall(chunk, node, None) for node in range(len(self._names))]
+
+    def _period(self, chunk: Chunk) -> None:
+        setpoint, committed = chunk.setpoint, chunk.committed
+        before = windows.last_known(committed)
+        fresh = ~np.isnan(committed) & (committed != before)
+        hindered = self._setting.timeline.disk[chunk.stretch] > COMMIT / 2
+        settled = fresh | (setpoint == committed) | ~chunk.running | hindered | ~chunk.honest
+        moves = np.abs(setpoint - windows.last_known(setpoint)) > 0
+        owing = windows.streak(windows.latest(moves) > windows.latest(settled))
+
+        def describe_wait(row: int, node: int) -> tuple[str, str]:
+            return self._names[
+                node
+            ], f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
+
+        self._ledger.gauge(
+            chunk,
+            "rounds between commits",
+            np.where(chunk.present & (owing > 0), owing + 1, -1),
+            (COMMIT, "rounds"),
+            describe_wait,
+            doubtful=chunk.murky,
+        )
+
+        def describe_value(row: int, node: int) -> tuple[str, str]:
+            value = f"{committed[row, node]:.6f}"
+            return self._names[
+                node
+            ], f"it committed {value}, which was no recent setpoint of its own"
+
+        # A restart brings back an older value, and a slow disk confirms one.
+        steady = chunk.present & chunk.honest & ~hindered
+        fresh &= windows.streak(steady) > np.minimum(chunk.rounds, QUIET)[:, None]
+        low, high = (windows.trailing(extreme, setpoint, QUIET) for extreme in (np.fmin, np.fmax))
+        foreign = fresh & ~((low <= committed) & (committed <= high))
+        self._ledger.sweep(chunk, "what is committed was the setpoint", foreign, describe_value)
+
+    def _joining(self, chunk: Chunk) -> None:
+        joining = chunk.honest & (chunk.status == JOINING)
+        if not joining.any():
+            return
+
+        def describe(row: int, node: int) -> tuple[str, str]:
+            return self._names[node], "it moved its setpoint while it was joining"
+
+        own, converter = moved(chunk, joining)
+        self._ledger.sweep(chunk, "a joining node moves nothing", own | converter, describe)
+
+    def _restart(self, chunk: Chunk, node: int, row: int, over: list[Restart]) -> None:
+        round, name = chunk.first + row, self._names[node]
+        doubtful = bool(chunk.murky[row] or (chunk.due & ~chunk.present)[max(row - 1, 0), node])
+        intact = all(restart.intact for restart in over)
+        self.starts.append(Start(node, over[0].round, round, intact, doubtful))
+        if not chunk.honest[row, node]:
+            return
+        self._ledger.exercised = True
+
+        def fail(clause: str, words: str) -> None:
+            self._ledger.fail(clause, round, name, words, standing(False, doubtful))
+
+        memory = self._recall(chunk, node, row)
+        status, committed = chunk.status[row, node], chunk.committed[row, node]
+        if intact and not memory.allows(committed):
+            words = f"it had committed {memory.committed:.6f}, and restarted with {committed:.6f}"
+            fail("a restart reloads the setpoint", words)
+        broken = status == SENSOR_FAULT and not chunk.healthy[row, node]
+        if not intact and status != JOINING and not broken:
+            fail(
+                "a lost disk means joining", f"it is {STATUS_NAMES[status]} at once on a lost disk"
+            )
+
+        known = [memory.setpoint, chunk.followed[row, node], committed if intact else math.nan]
+        distance = np.fmin.reduce(np.abs(chunk.setpoint[row, node] - np.array(known)))
+        if distance > (0 if status == JOINING else ONE_STEP):
+            words = f"it left off at {memory.setpoint:.6f}, and began at {chunk.setpoint[row, node]:.6f}"
+            fail("a restart begins from the last setpoint", words)
+
+    def _recall(self, chunk: Chunk, node: int, before: int | None) -> Memory:
+        ran = np.flatnonzero(chunk.present[:before, node])
+        if not len(ran) or chunk.first + ran[-1] <= self.memories[node].round:
+            return self.memories[node]
+        last = int(ran[-1])
+        committed = chunk.committed[last, node]
+        recent = np.append(chunk.setpoint[max(last - COMMIT, 0) : last + 1, node], committed)
+        low, high = np.fmin.reduce(recent), np.fmax.reduce(recent)
+        return Memory(chunk.first + last, chunk.setpoint[last, node], committed, low, high)

@@ -1,0 +1,81 @@
+"""Promise 3: a node that hears no usable neighbor says so, and holds its committed setpoint."""
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.promises.check import Check
+from gridsieve.judge.terms import COMMIT, DEGRADED, JOINING, NOTICE, OK, TIMELY, TRUSTED, Array
+
+
+def moved(chunk: Chunk, still: Array) -> tuple[Array, Array]:
+    """Where a setpoint, and where its converter, moved although the node was to keep still."""
+    kept = windows.streak(still)
+    before = windows.previous(chunk.setpoint, np.nan)
+    own = (kept > 1) & (np.abs(chunk.setpoint - before) > 0)
+    # A real converter may take up its last command some rounds late, but no other.
+    drifted = np.abs(chunk.followed - windows.previous(chunk.followed, np.nan)) > 0
+    return own, (kept > TIMELY) & drifted & (chunk.followed != before)
+
+
+class Hold(Check):
+    promise = "hold"
+
+    def see(self, chunk: Chunk) -> None:
+        alone = self._alone(chunk)
+        unsure = not chunk.verdicts_intact
+
+        def describe_late(row: int, node: int) -> tuple[str, str]:
+            return self.names[node], f"it is ok {alone[row, node]} rounds after its last neighbor"
+
+        cut_off = chunk.honest & ((alone >= NOTICE) | (chunk.status == DEGRADED))
+        waiting = chunk.honest & (chunk.status == OK) & (alone > 0)
+        self.ledger.gauge(
+            chunk,
+            "rounds until degraded",
+            np.where(waiting, alone + 1, -1),
+            (NOTICE, "rounds"),
+            describe_late,
+            doubtful=unsure,
+        )
+        if cut_off[chunk.new].any():
+            self.ledger.exercised = True
+            self._holding(chunk, cut_off & (chunk.status != OK), unsure)
+
+    def _alone(self, chunk: Chunk) -> Array:
+        """The least number of rounds since each node heard a neighbor that it does not leave out."""
+        unusable = np.maximum(chunk.silence, windows.streak(chunk.held != TRUSTED) - 1)
+        alone = self.graph.by_observer(np.minimum, unusable, len(chunk.rounds))
+        return np.minimum(alone, chunk.awake)
+
+    def _holding(self, chunk: Chunk, holding: Array, unsure: bool) -> None:
+        setpoint, committed = chunk.setpoint, chunk.committed
+
+        def describe_move(row: int, node: int) -> tuple[str, str]:
+            return self.names[node], (
+                f"cut off, it moved its setpoint from {setpoint[row - 1, node]:.6f}"
+                f" to {setpoint[row, node]:.6f}"
+            )
+
+        def describe_converter(row: int, node: int) -> tuple[str, str]:
+            return self.names[node], (
+                f"cut off at setpoint {setpoint[row, node]:.6f},"
+                f" its converter moved to {chunk.followed[row, node]:.6f}"
+            )
+
+        def describe_gap(row: int, node: int) -> tuple[str, str]:
+            return self.names[node], (
+                f"cut off, it holds {setpoint[row, node]:.6f}"
+                f" but has committed {committed[row, node]:.6f}"
+            )
+
+        own, converter = moved(chunk, holding)
+        self.ledger.sweep(chunk, "the setpoint stays", own, describe_move, doubtful=unsure)
+        self.ledger.sweep(
+            chunk, "the converter stays", converter, describe_converter, doubtful=chunk.murky
+        )
+        # No node can make the two equal while its disk does not take writes, nor just after.
+        troubled = self.timeline.disk[chunk.stretch] > 0
+        can_write = windows.count(troubled, COMMIT) == 0
+        apart = holding & (chunk.status != JOINING) & (setpoint != committed) & can_write
+        self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap, doubtful=unsure)

@@ -1,0 +1,110 @@
+"""Promise 4: no honest node is isolated, and a late or missing one is merely stale."""
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.promises.check import Check
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.tables import UNKNOWN
+from gridsieve.judge.terms import (
+    FAULTY,
+    HIJACKED,
+    NOTICE,
+    PHYSICS,
+    QUIET,
+    STALE,
+    SUSPECT,
+    TRUSTED,
+    VERDICT_NAMES,
+)
+
+
+class Stale(Check):
+    promise = "stale"
+
+    def __init__(self, setting: Setting) -> None:
+        super().__init__(setting)
+        self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
+        tested = setting.case.hits or setting.faults.effects or self.timeline.rough.any()
+        self.ledger.exercised = bool(tested) and self.graph.edges > 0
+
+    def see(self, chunk: Chunk) -> None:
+        self._isolations(chunk)
+        self._silence(chunk)
+        self._blame(chunk)
+
+    def _isolations(self, chunk: Chunk) -> None:
+        rows = chunk.changes
+        for at in np.flatnonzero(rows["verdict"] == HIJACKED):
+            round, observer, subject = (
+                int(rows[key][at]) for key in ("round", "observer", "subject")
+            )
+            honest = chunk.honest[round - chunk.first]
+            if not honest[observer]:
+                continue
+            if subject == UNKNOWN:
+                name = "a node that is not in its island"
+            elif honest[subject] and not self._order_pending(round, observer, subject):
+                name = f"{self.names[subject]}, which is honest,"
+            else:
+                continue
+            self.falsely_isolated.add((observer, subject))
+            words = f"it marked {name} hijacked"
+            self.ledger.fail("no honest node is isolated", round, self.names[observer], words)
+
+    def _order_pending(self, round: int, observer: int, subject: int) -> bool:
+        """Whether the subject was a liar, and the observer may not have its reinstatement yet."""
+        timeline = self.timeline
+        if timeline.honest[timeline.during(0, round), subject].all():
+            return False
+        recent = timeline.during(round - PHYSICS - int(timeline.flight.max(initial=0)), round)
+        settled = timeline.honest[:, subject] & timeline.running[:, observer]
+        return not (settled & (timeline.disk[:, observer] == 0))[recent].all()
+
+    def _silence(self, chunk: Chunk) -> None:
+        graph, held = self.graph, chunk.held
+        watched = (chunk.silence > 0) & chunk.honest[:, graph.observer]
+        if not watched.any():
+            return
+        # A neighbor that is broken or hijacked as well may be left out for that.
+        only_silent = (windows.streak(chunk.healthy) > NOTICE)[:, graph.subject]
+        unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
+
+        def describe(row: int, edge: int) -> tuple[str, str]:
+            observer, subject = graph.ends(edge)
+            return observer, (
+                f"it holds {subject} {VERDICT_NAMES[held[row, edge]]}, not stale,"
+                f" {chunk.silence[row, edge]} rounds after its last timely message"
+            )
+
+        self.ledger.gauge(
+            chunk,
+            "rounds until stale",
+            np.where(watched & unmarked, chunk.silence + 1, -1),
+            (NOTICE, "rounds"),
+            describe,
+            doubtful=not chunk.verdicts_intact,
+        )
+
+    def _blame(self, chunk: Chunk) -> None:
+        """With no liar, broken sensor or load step about, only the network can be the cause."""
+        graph, rows = self.graph, chunk.changes
+        blaming = (rows["verdict"] == SUSPECT) | (rows["verdict"] == FAULTY)
+        edges = graph.edge[rows["observer"], rows["subject"]]
+        blaming &= (rows["subject"] != UNKNOWN) & (edges >= 0)
+        if not blaming.any():
+            return
+        clean = windows.streak(chunk.healthy.all(axis=1)) > QUIET
+        clean &= chunk.since(self.setting.faults.loads) >= QUIET
+        blamed = np.zeros(chunk.held.shape, np.int8)
+        blamed[rows["round"][blaming] - chunk.first, edges[blaming]] = rows["verdict"][blaming]
+        rough = windows.count(self.timeline.rough[chunk.stretch], NOTICE) > 0
+
+        def describe(row: int, edge: int) -> tuple[str, str]:
+            observer, subject = graph.ends(edge)
+            verdict = VERDICT_NAMES[blamed[row, edge]]
+            return observer, f"it marked {subject} {verdict}, which was only late or missing"
+
+        bad = (blamed != 0) & clean[:, None] & rough
+        self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)

@@ -1,0 +1,51 @@
+"""How long an island takes to settle after each load step."""
+
+from bisect import bisect_right
+
+import numpy as np
+
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import QUIET, Array
+from gridsieve.judge.verdict import Step
+
+_SHORTEST = 20  # a step that the next event follows sooner than this says nothing
+
+
+class Stopwatch:
+    """A step has settled after the last bad round before the island's next event."""
+
+    def __init__(self, setting: Setting) -> None:
+        self._setting = setting
+        marks = [*map(int, setting.faults.marks), setting.case.rounds]
+        starts = sorted({hit.start for hit in setting.case.hits if hit.event.do == "load"})
+        spans = [(start, marks[bisect_right(marks, start)]) for start in starts]
+        self._spans = np.array([span for span in spans if span[1] - span[0] >= _SHORTEST], np.int64)
+        self._spans = self._spans.reshape(-1, 2)
+        self._last_bad = np.full((2, len(self._spans)), -1)
+
+    def see(self, chunk: Chunk, disagree: Array, wrong: Array) -> None:
+        reached = np.minimum(self._spans[:, 1], chunk.stop)
+        for last_bad, bad in zip(self._last_bad, (disagree, wrong), strict=True):
+            rounds = np.append(-1, chunk.rounds[bad])
+            np.maximum(last_bad, rounds[np.searchsorted(rounds, reached) - 1], out=last_bad)
+
+    def steps(self) -> tuple[list[Step], int]:
+        """The steps, and how many of them did not settle in all the time that is promised."""
+        timeline = self._setting.timeline
+        steps, unsettled = [], 0
+        for (start, end), last_bad in zip(self._spans.tolist(), self._last_bad.T, strict=True):
+            agree, right = (
+                None if last == end - 1 else max(int(last) + 1 - start, 0) for last in last_bad
+            )
+            unsettled += end - start >= QUIET and None in (agree, right)
+            steps.append(
+                Step(
+                    island=self._setting.case.island.name,
+                    round=start,
+                    watched=end - start,
+                    estimates_agree=agree,
+                    grid_right=right if timeline.whole[timeline.at(start)] else None,
+                )
+            )
+        return steps, unsettled

@@ -1,0 +1,39 @@
+"""The numbers and words that the promises are stated in. Times are in rounds."""
+
+from typing import Any, Final
+
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+
+NEVER: Final = 1 << 30
+
+QUIET: Final = 200  # after start-up or an event, until an island counts as quiet
+NOTICE: Final = 20  # to notice silence, or a plain lie
+PHYSICS: Final = 50  # to notice a reading that physics contradicts
+COMMIT: Final = 100  # at most, between two commits of a moving setpoint
+TIMELY: Final = 10  # a message older than this is late
+START_UP: Final = 20  # what a real process may take to start or wake
+MISSING: Final = 0.05  # the share of rounds that may lack a record
+
+# What a node holds of a neighbor, as bits, so that a set of verdicts is a mask.
+TRUSTED: Final = 1
+STALE: Final = 2
+SUSPECT: Final = 4
+FAULTY: Final = 8
+HIJACKED: Final = 16
+LEFT_OUT: Final = SUSPECT | FAULTY | HIJACKED
+VERDICTS: Final = {
+    "trusted": TRUSTED,
+    "stale": STALE,
+    "suspect": SUSPECT,
+    "faulty": FAULTY,
+    "hijacked": HIJACKED,
+}
+VERDICT_NAMES: Final = {bit: name for name, bit in VERDICTS.items()}
+
+OK: Final = 0
+DEGRADED: Final = 1
+JOINING: Final = 2
+SENSOR_FAULT: Final = 3
+STATUS_NAMES: Final = ("ok", "degraded", "joining", "sensor_fault")

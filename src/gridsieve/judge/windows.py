@@ -1,0 +1,62 @@
+"""Look-backs over arrays whose first axis is consecutive rounds."""
+
+import numpy as np
+
+from gridsieve.judge.terms import Array
+
+
+def trailing(extreme: np.ufunc, values: Array, before: int) -> Array:
+    """``np.fmin`` or ``np.fmax`` over each row and the ``before`` rows ahead of it."""
+    result = values.copy()
+    covered = 1
+    while covered <= before:
+        step = min(covered, before + 1 - covered)
+        result[step:] = extreme(result[step:], result[:-step])
+        covered += step
+    return result
+
+
+def count(mask: Array, before: int) -> Array:
+    """How often the mask is true in each row and the ``before`` rows ahead of it."""
+    total = np.cumsum(mask, axis=0, dtype=np.int32)
+    total[before + 1 :] -= total[: -before - 1].copy()
+    return total
+
+
+def latest(mask: Array) -> Array:
+    """The last row, up to and with each, in which the mask is true; -1 if there is none."""
+    result: Array = np.maximum.accumulate(np.where(mask, _rows(mask), np.int32(-1)), axis=0)
+    return result
+
+
+def streak(mask: Array) -> Array:
+    """For how many rows in a row, up to and with each, the mask has been true."""
+    result: Array = _rows(mask) - latest(~mask)
+    return result
+
+
+def previous(values: Array, first: float) -> Array:
+    """Each row's predecessor, with ``first`` ahead of the first row."""
+    result = np.empty_like(values)
+    result[:1] = first
+    result[1:] = values[:-1]
+    return result
+
+
+def last_known(values: Array) -> Array:
+    """The last number in any earlier row of each column; NaN if there is none."""
+    shifted = previous(values, np.nan)
+    gaps = np.isnan(shifted)
+    if not gaps[1:].any():
+        return shifted
+    return np.take_along_axis(shifted, np.maximum(latest(~gaps), 0), axis=0)
+
+
+def spread(values: Array) -> Array:
+    """The greatest minus the least of each row, NaN aside."""
+    result: Array = np.fmax.reduce(values, axis=1) - np.fmin.reduce(values, axis=1)
+    return result
+
+
+def _rows(like: Array) -> Array:
+    return np.arange(len(like), dtype=np.int32).reshape(-1, *[1] * (like.ndim - 1))
