@@ -20,6 +20,7 @@ class Manifest(msgspec.Struct, kw_only=True):
     format: int = FORMAT
     engine: str
     slowdown: float = 1.0
+    started_unix: float | None = None  # when round 0 of a live run was due
     rounds_run: int = 0
     cpu_seconds: float = 0.0
     interrupted: bool = True

@@ -65,7 +65,7 @@ class ThreadWriter(Writer):
 
     def __init__(self, kit: Kit, drive: Drive, slowdown: float) -> None:
         super().__init__(kit, drive)
-        self._slowdown = slowdown
+        self.slowdown = slowdown
         self._writes: SimpleQueue[tuple[int, float, list[bytes]]] = SimpleQueue()
         self._results: SimpleQueue[bool] = SimpleQueue()
         Thread(target=self._serve, name="store", daemon=True).start()
@@ -84,5 +84,5 @@ class ThreadWriter(Writer):
             round, setpoint, notices = self._writes.get()
             written = self._write(round, setpoint, notices)
             if delay_ms := self._delay_ms(round):
-                time.sleep(delay_ms * self._slowdown / 1000)
+                time.sleep(delay_ms * self.slowdown / 1000)
             self._results.put(written and self._sync())
