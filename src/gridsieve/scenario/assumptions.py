@@ -12,6 +12,7 @@ from gridsieve.scenario import graph
 from gridsieve.scenario.model import Event, Island, Settings
 
 COMPROMISING = ("hijack", "sensor")
+DISRUPTING = ("crash", "pause", "cut", "link")
 CONNECTING_LOSS = 0.2
 CONNECTING_DELAY_ROUNDS = 5
 
@@ -58,7 +59,7 @@ class Standing:
         exposed = outnumbered = stranded = splits = 0
         for round in turning_points(hits):
             bad = compromised(hits, round)
-            links, running = self._reach(hits, round)
+            links, running = self.reach(hits, round)
             exposed += graph.exposed(self.links, bad, self.f).bit_count()
             for piece in graph.pieces(links, running):
                 if 2 * (piece & bad).bit_count() >= piece.bit_count():
@@ -67,7 +68,7 @@ class Standing:
             splits += max(0, len(graph.pieces(links, running & ~bad)) - 1)
         return Strain(exposed, outnumbered, stranded, splits)
 
-    def _reach(self, hits: Sequence[Hit], round: int) -> tuple[graph.Graph, int]:
+    def reach(self, hits: Sequence[Hit], round: int) -> tuple[graph.Graph, int]:
         """The links that connect in a round, and the nodes that run."""
         links, running = self.links.copy(), self.everyone
         for hit in hits:
@@ -96,8 +97,9 @@ def turning_points(hits: Sequence[Hit]) -> list[int]:
 
 
 def compromised(hits: Sequence[Hit], round: int) -> int:
-    nodes = 0
-    for hit in hits:
-        if hit.compromises(round):
-            nodes |= hit.nodes
-    return nodes
+    return graph.union(hit.nodes for hit in hits if hit.compromises(round))
+
+
+def occupied(hits: Sequence[Hit], during: Event) -> int:
+    """The nodes that `hits` hit at some time while another event lasts."""
+    return graph.union(hit.nodes for hit in hits if hit.event.overlaps(during))

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from gridsieve.scenario import islands
-from gridsieve.scenario.model import Event, Island
+from gridsieve.scenario.model import Event, Island, without_defaults
 from gridsieve.scenario.place import Place, shown
 
 _VALUES = ("share", "voltage")
@@ -67,7 +67,7 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
     event = place.convert({key: table[key] for key in table if key not in asked}, Event)
 
     what, own = _own_keys(event, base, place)
-    for key in table:
+    for key in without_defaults(table, Event):
         if key not in ("at", "do", "nodes", *asked, *own):
             takes = f"; it takes {', '.join(own)}" if own else ""
             raise (place / key).error(f"{what} has no {key}{takes}")
@@ -109,10 +109,8 @@ def _complete(
                 raise (place / group[0]).error(f"missing; {what} needs {' or '.join(group)}")
         if "direction" in own and event.direction is None:
             event.direction = 1
-    if event.fault == "slow" and "delay_ms" not in table:
+    if event.fault == "slow" and not event.delay_ms:
         event.delay_ms = SLOW_DISK_MS
-    if event.fault == "slow" and event.delay_ms == 0:
-        raise (place / "delay_ms").error("a slow disk needs a delay above 0")
     if event.do == "sensor":
         (place / "sensor").choose("sensor", event.sensor, SENSORS)
     (place / "disk").choose("disk", event.disk, CRASH_DISKS)

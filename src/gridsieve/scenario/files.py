@@ -8,7 +8,7 @@ from typing import Any, TypedDict, Unpack
 
 import msgspec
 
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
 from gridsieve.scenario.place import Place, read_text
 from gridsieve.scenario.resolve import check_resolved, resolve
 
@@ -73,7 +73,13 @@ def read_resolved(path: str | Path) -> Scenario:
 
 def dumps(scenario: Scenario) -> str:
     """The scenario as a file, with every island and node written out."""
-    return msgspec.toml.encode(scenario).decode()
+    data = msgspec.to_builtins(scenario)
+    for island in data["island"]:
+        island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
+    data["event"] = [without_defaults(event, Event) for event in data["event"]]
+    # Empty ones are left out, so that an [[event]] can be appended to the text.
+    data["control"] = {key: value for key, value in data["control"].items() if value != {}}
+    return msgspec.toml.encode({key: data[key] for key in data if data[key] != []}).decode()
 
 
 def _parse(text: str, place: Place) -> dict[str, Any]:

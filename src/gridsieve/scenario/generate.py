@@ -146,12 +146,18 @@ def worst_drop(island: Island, swing: float) -> float:
     ratings = np.array([bus.rating_kw or 0.0 for bus in island.buses])
     amps = np.array([1000 * nominal_kw(bus, island.volts) / island.volts for bus in island.buses])
     # Column j: the voltages when load j alone is on, fed by all converters in proportion.
-    voltages = np.linalg.solve(conductance, np.outer(ratings / ratings.sum(), amps) - np.diag(amps))
+    system = np.hstack([conductance, np.outer(ratings / ratings.sum(), amps) - np.diag(amps)])
+    for bus in range(len(index)):  # not LAPACK: on a busy machine its threads took 0.5 s an island
+        pivot = system[bus] / system[bus, bus]
+        rows = np.flatnonzero(system[:, bus])
+        system[rows] -= np.outer(system[rows, bus], pivot)
+        system[bus] = pivot
+    voltages = system[:, len(index) :]
     voltages -= voltages[ratings > 0].mean(axis=0)
     worst = np.abs(voltages.sum(axis=1)) + swing * np.abs(voltages).sum(axis=1)
     return float(worst.max()) / island.volts
 
 
 def _rounded(value: float) -> float:
-    """Three digits: easy to edit once written out, and the same on any linear algebra library."""
+    """Three digits, so that a fleet is easy to edit once it is written out."""
     return float(f"{value:.3g}")

@@ -5,6 +5,8 @@ microseconds, which keeps a fleet of 10,000 controllers quick to load.
 """
 
 from collections.abc import Iterable, Iterator
+from functools import reduce
+from operator import or_
 
 Graph = list[int]
 Edge = tuple[int, int]
@@ -20,6 +22,10 @@ def from_edges(size: int, edges: Iterable[Edge]) -> Graph:
 
 def mask(nodes: Iterable[int]) -> int:
     return sum(1 << node for node in set(nodes))
+
+
+def union(masks: Iterable[int]) -> int:
+    return reduce(or_, masks, 0)
 
 
 def members(nodes: int) -> Iterator[int]:

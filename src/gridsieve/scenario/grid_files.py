@@ -86,8 +86,7 @@ class GridFiles:
         for column in extra:
             if near := difflib.get_close_matches(plain(column), absent, n=1, cutoff=0.7):
                 raise table.place.unknown("column", column, [absent[near[0]]])
-        if extra:
-            self._notify(f"{table.place.file}: ignored the columns {', '.join(map(shown, extra))}")
+        table.ignore(extra, self._notify)
         self._places[key] = [row.place for row in table.rows]
         return table
 

@@ -2,7 +2,7 @@
 
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,26 @@ _WRITTEN_KEYS = ("buses", "lines", "links")
 _SHARED_KEYS = ("name", "count", "volts", "droop")
 
 Locate = Callable[[str, int], Place]  # where the n-th of the buses, lines or links was written
+
+
+class Fleet(Mapping[str, Island]):
+    """The islands by name. Each is generated when first asked for, so mistakes surface early."""
+
+    def __init__(self, planned: dict[str, Recipe | Island], seed: int) -> None:
+        self.recipes = {name: plan for name, plan in planned.items() if isinstance(plan, Recipe)}
+        self._islands, self._seed = dict(planned), seed
+
+    def __getitem__(self, name: str) -> Island:
+        island = self._islands[name]
+        if isinstance(island, Recipe):
+            island = self._islands[name] = generate.island(island, name, self._seed)
+        return island
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._islands)
+
+    def __len__(self) -> int:
+        return len(self._islands)
 
 
 def plan(
@@ -125,18 +145,13 @@ def _check_crowding(pairs: list[tuple[str, str]], limit: int, key: str, place: P
 
 def _check_name(name: str, place: Place) -> None:
     """Names become folder names under the run folder, and ``/`` joins them into full names."""
-    if name.strip() in ("", ".", "..") or "/" in name or "\\" in name:
+    if not name.strip():
+        raise place.error("missing")
+    if name.strip() in (".", "..") or "/" in name or "\\" in name:
         raise place.error(
             f"{shown(name)} cannot name a folder inside the run folder: "
-            "a name has no / or \\, and is not empty, . or .."
+            "a name has no / or \\, and is not . or .."
         )
     if not name.isprintable() and any(unicodedata.category(c) in ("Cc", "Cs") for c in name):
         raise place.error(f"{shown(name)} has a control character")
     place.at_most(len(name.encode()), limits.NAME_BYTES, "bytes in the name")
-
-
-def build(planned: dict[str, Recipe | Island], seed: int) -> dict[str, Island]:
-    return {
-        name: generate.island(source, name, seed) if isinstance(source, Recipe) else source
-        for name, source in planned.items()
-    }

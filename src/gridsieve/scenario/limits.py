@@ -8,5 +8,6 @@ LINKS_PER_NODE = 32
 LINES_PER_BUS = 32
 ROUNDS = 100_000_000
 EVENTS = 100_000
+COMPROMISED_DRAWS = 500  # in one island, over the whole run
 NAME_BYTES = 200  # island and bus names become folder names
 MAGNITUDE = 1e12  # of any physical quantity

@@ -3,9 +3,11 @@
 This is what the engines run and what a run folder's ``scenario.toml`` holds.
 """
 
+from collections.abc import Mapping
+from functools import cache
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, field, structs
 
 from gridsieve.scenario import limits
 
@@ -116,6 +118,9 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
     def active(self, round: int) -> bool:
         return self.at <= round and (self.until is None or round < self.until)
 
+    def overlaps(self, other: "Event") -> bool:
+        return self.active(other.at) or other.active(self.at)
+
     @property
     def named(self) -> list[str]:
         """Every full name that the event mentions, the ends of its links included."""
@@ -137,3 +142,17 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
 class Scenario(Settings, kw_only=True):
     islands: list[Island] = field(name="island")
     events: list[Event] = field(name="event", default_factory=list)
+
+
+def without_defaults(table: Mapping[str, Any], kind: type[Struct]) -> dict[str, Any]:
+    """A table less the keys that say nothing.
+
+    ``omit_defaults`` goes by identity, so it misses the defaults of a copied or unpickled struct.
+    """
+    defaults = _defaults(kind)
+    return {key: value for key, value in table.items() if defaults.get(key, ...) != value}
+
+
+@cache
+def _defaults(kind: type[Struct]) -> dict[str, Any]:
+    return {field.encode_name: field.default for field in structs.fields(kind)}

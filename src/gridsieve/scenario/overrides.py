@@ -12,6 +12,8 @@ def apply(data: Mapping[str, Any], overrides: Mapping[str, object], place: Place
     result = dict(data)
     for key, value in overrides.items():
         steps = re.sub(r"\[(\d+)\]", r".\1", key).split(".")
+        if steps[0] in ("island", "event", "profile") and steps[1:] and not result.get(steps[0]):
+            raise (place / key).error(f"the scenario has no [[{steps[0]}]] to set this in")
         result = _with(result, steps, value, place / key)
     return result
 

@@ -43,7 +43,7 @@ def expand(
     (place / "unit").choose("unit", profile.unit, ("scale", "kw"))
     chosen = [islands[name] for name in draw.matching(profile.island, islands, place / "island")]
     table = Table(base / profile.file, ["time"], dict.fromkeys(_SECONDS_IN, "time"))
-    targets = _targets(table, chosen)
+    targets = _targets(table, chosen, notify)
     rounds = [
         profile.at + round(min(1000 * seconds / profile.compress / settings.round_ms, 1e18))
         for seconds in _elapsed(table, profile)
@@ -63,7 +63,7 @@ def expand(
     events, current = [], dict[str, float]()
     for at, scales in steps.items():
         by_scale: dict[float, list[str]] = {}
-        for node, scale in scales.items():
+        for node, scale in sorted(scales.items()):
             if current.get(node, 1.0) != scale:
                 by_scale.setdefault(scale, []).append(node)
         current |= scales
@@ -72,7 +72,9 @@ def expand(
     return events
 
 
-def _targets(table: Table, chosen: list[Island]) -> dict[str, dict[str, float]]:
+def _targets(
+    table: Table, chosen: list[Island], notify: Callable[[str], None]
+) -> dict[str, dict[str, float]]:
     """For each column, the buses that it drives with their starting loads in kW."""
     by_heading: dict[str, dict[str, float]] = {}
     everything = {}
@@ -82,19 +84,22 @@ def _targets(table: Table, chosen: list[Island]) -> dict[str, dict[str, float]]:
             everything[node] = nominal_kw(bus, island.volts)
             for heading in (bus.name, node):
                 by_heading.setdefault(heading, {})[node] = everything[node]
-    targets, rest = {}, []
+    targets, rest, remarks = {}, [], []
     for column in table.columns:
         if (heading := spelled(column, by_heading)) in by_heading and column != "time":
             targets[column] = by_heading[heading]
         elif plain(column) == _EVERY_BUS:
             rest.append(column)
         elif column not in ("", "time"):
-            raise table.place.unknown("bus in the header:", column, [*by_heading, _EVERY_BUS])
+            if table.has_numbers(column):
+                raise table.place.unknown("bus in the header:", column, [*by_heading, _EVERY_BUS])
+            remarks.append(column)
+    table.ignore(remarks, notify)
     taken = {node for loads in targets.values() for node in loads}
     for column in rest:
         targets[column] = {node: kw for node, kw in everything.items() if node not in taken}
-    if not targets or not table.rows:
-        raise table.place.error("a profile needs a column for a bus, and at least one row")
+    if not targets:
+        raise table.place.error("a profile needs a column for at least one bus")
     return targets
 
 

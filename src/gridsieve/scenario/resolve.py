@@ -50,10 +50,10 @@ def resolve(
             draws[number] = wanted
 
     planned = islands.plan(document.island, base, place / "island", notify)
-    built = islands.build(planned, document.seed)
+    built = islands.Fleet(planned, document.seed)
     for number, event in enumerate(listed):
         events.check_names(event, built, place / "event" / number)
-    draw.fill(listed, draws, built, planned, document, place / "event")
+    draw.fill(listed, draws, built, document, place / "event")
     events.check_reinstatements(listed, place / "event")
 
     settings = {key: getattr(document, key) for key in Settings.__struct_fields__}

@@ -7,7 +7,7 @@ titles above it do no harm. A number that could be read in two ways is refused, 
 import csv
 import io
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
@@ -46,11 +46,13 @@ class Table:
         text = read_text(path)
         try:
             separator, skipped, self.columns = self._header(text, needed, aliases)
-            reader = _reader(text, separator)
+            reader = _reader(text, separator, strict=True)
             self.headings = [cell.strip() for cell in list(islice(reader, skipped))[-1]]
             self.rows = self._rows(reader, separator)
         except csv.Error as error:
-            raise self.place.error(f"not a CSV table: {error}") from None
+            raise self.place.error(f"not a CSV table: {error}; check its double quotes") from None
+        if not self.rows:
+            raise self.place.error("the table has a header but no rows")
         cells = {_tidy(cell) for row in self.rows for cell in row.cells.values()}
         marks = {marks[0] for cell in cells if len(marks := _marks(cell)) == 1}
         self._marks = marks or {"," if separator == ";" else "."}
@@ -73,6 +75,13 @@ class Table:
                 raise (row.place / column).error(cause)
         grouping = "., '".replace(mark, "")
         return float(text.translate(str.maketrans(mark, ".", grouping)))
+
+    def has_numbers(self, column: str) -> bool:
+        return any(_marks(_tidy(row.cells[column]).rstrip("%kw ")) for row in self.rows)
+
+    def ignore(self, columns: Collection[str], notify: Callable[[str], None]) -> None:
+        if columns:
+            notify(f"{self.place.file}: ignored the columns {', '.join(map(shown, columns))}")
 
     def _header(
         self, text: str, needed: Collection[str], aliases: Mapping[str, str]
@@ -135,8 +144,9 @@ def spelled(name: str, known: Collection[str]) -> str:
     return alike[0] if len(alike) == 1 else name
 
 
-def _reader(text: str, separator: str) -> "Reader":
-    return csv.reader(io.StringIO(text, newline=""), delimiter=separator, skipinitialspace=True)
+def _reader(text: str, separator: str, strict: bool = False) -> "Reader":
+    lines = io.StringIO(text, newline="")
+    return csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=strict)
 
 
 def _tidy(cell: str) -> str:
