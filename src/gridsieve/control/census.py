@@ -43,7 +43,7 @@ class Census:
         self.signed: Window | None = None  # the latest that this node signed
         self.closed: i64 = -1  # the latest epoch whose window is complete
         self.checks_left: i64 = 0
-        self.budget: i64 = max(6, site.grid.size // 12)  # signatures checked in a round
+        self.budget: i64 = max(5, site.grid.size // 24)  # signatures checked in a round
         # Pairs of differing readings signed for one epoch, for the screen to take.
         self.twins: list[tuple[Reading, Reading]] = []
         spread = _MOVED_SIGMAS * sqrt(2.0 / WIDTH)

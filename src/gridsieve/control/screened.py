@@ -29,7 +29,7 @@ _JUMP_DOUBT: Final = 10.0
 _ENOUGH_DOUBT: Final = 30.0  # rounds apart
 _MOST_DOUBT: Final = 45.0
 
-_PULL: Final = 0.35  # toward the census's target, each round
+_PULL: Final = 0.4  # toward the census's target, each round
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.15
 
@@ -77,7 +77,9 @@ class Screened(Policy):
             abs(message.est_share - share) / self._share_gap,
         )
         rounds = float(min(message.round - neighbor.previous.round, 4))
-        doubt = self._doubt[slot] + (rounds if gap > 1.0 else -0.5 * rounds)
+        # Until the census of a load step is in, honest estimates can lie apart too.
+        moving = own.counted is None or abs(share - own.counted.share) > _BAND
+        doubt = self._doubt[slot] + rounds * (-0.5 if gap <= 1.0 else 0.5 if moving else 1.0)
         if abs(gap - self._gap[slot]) > 1.0:
             doubt += _JUMP_DOUBT
         self._gap[slot] = gap
@@ -140,7 +142,8 @@ class Screened(Policy):
         grid = self.site.grid
         setpoint += _SHARE_GAIN * grid.droop * self._share_error(own, message)
         if tally is not None and tally.majority:
-            error = 1.0 - message.est_voltage
+            fenced = clip(tally.voltage, tally.low_voltage, tally.high_voltage)
+            error = 1.0 - message.est_voltage - (tally.voltage - fenced)
             noise = 2.0 * grid.accuracy.voltage_noise
             setpoint += _VOLTAGE_GAIN * (error - clip(error, -noise, noise))
         return setpoint

@@ -14,6 +14,7 @@ from gridsieve.control.reading import PINNED, WHOLE, Reading
 from gridsieve.control.site import Grid
 
 _LEEWAY: Final = 0.002  # a bus voltage may lie this far, plus the fence's width, outside it
+_SHARE_REACH: Final = 2.0
 
 
 def fence(grid: Grid, present: list[bool], ranked: list[tuple[float, int]]) -> float:
@@ -54,6 +55,7 @@ class Tally:
     def __init__(self, grid: Grid, epoch: i64, readings: list[Reading | None]) -> None:
         self.epoch = epoch
         self.readings = readings
+        self._share_noise = grid.accuracy.current_noise
         held = [reading for reading in readings if reading is not None]
         present = [reading is not None for reading in readings]
         # At most one part of a split island has this, so no two fight over the voltage.
@@ -120,7 +122,9 @@ class Tally:
         return clip(total / rating, self.low_share, self.high_share)
 
     def fenced_share(self, reading: Reading) -> float:
-        return clip(reading.share, self.low_share, self.high_share)
+        """A share as the balance takes it: within the fence at rest, and further when it is wide."""
+        reach = _SHARE_REACH * max(0.0, self.high_share - self.low_share - self._share_noise)
+        return clip(reading.share, self.low_share - reach, self.high_share + reach)
 
     def refutes(self, node: i64, witness: i64) -> bool:
         """Whether ``witness`` and another line neighbor contradict a node, and none backs it."""

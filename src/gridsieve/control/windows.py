@@ -14,9 +14,9 @@ MEMORY: Final = 150  # rounds for which a census can still be joined
 
 
 def epoch_spacing(size: i64) -> i64:
-    """Rounds between censuses of a disturbed island: about two signatures to check in each."""
+    """Rounds between censuses of a disturbed island: up to three signatures to check in each."""
     for spacing in (12, 16, 24, 32):
-        if size <= 2 * spacing:
+        if size <= 3 * spacing:
             return spacing
     return 48
 
