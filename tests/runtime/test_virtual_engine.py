@@ -2,20 +2,23 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
 import pytest
 from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
 
+import gridsieve
 from gridsieve import scenario
 from gridsieve.control.controller import Controller
 from gridsieve.engine.progress import Silent
-from gridsieve.engine.virtual.world import SOCKET_BUFFER
+from gridsieve.engine.virtual import world
 from gridsieve.errors import SimulatorError
 
 TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies"]
@@ -81,6 +84,20 @@ def test_a_seed_gives_the_same_bytes_on_any_number_of_cores_and_any_hash_seed(tm
     assert other["rounds.parquet/00000.parquet"] != here["rounds.parquet/00000.parquet"]
 
 
+@pytest.mark.skipif(world.__file__.endswith(".py"), reason="the package is not compiled")
+def test_compiled_and_interpreted_code_give_the_same_bytes(tmp_path):
+    package, source = Path(gridsieve.__file__).parent, tmp_path / "source"
+    shutil.copytree(
+        package, source / "gridsieve", ignore=shutil.ignore_patterns("*.so", "__pycache__")
+    )
+    env = {**os.environ, "PYTHONPATH": str(source), "PYTHONDONTWRITEBYTECODE": ""}
+    with launch(fleet(1, 400), tmp_path / "interpreted", 1, env=env) as process:
+        errors = process.communicate()[1]
+    assert process.returncode == 0, errors
+    assert list(source.glob("gridsieve/control/__pycache__/controller.*"))
+    assert files(tmp_path / "interpreted") == files(run(fleet(1, 400), tmp_path / "compiled"))
+
+
 def test_an_island_does_not_notice_the_others(tmp_path):
     whole = fleet(count=2)
     alone = scenario.loads(scenario.dumps(whole))
@@ -143,7 +160,7 @@ def test_a_paused_node_finds_the_oldest_datagrams_and_a_restarted_one_finds_none
 
     run(five(*events, rounds=130), tmp_path, build=build, tap=tap)
     assert sorted(heard) == [*range(10), *range(100, 110), *range(125, 130)]
-    assert heard[100] == sent[:SOCKET_BUFFER]
+    assert heard[100] == sent[: world.SOCKET_BUFFER]
     assert (len(heard[125]), len(heard[126])) == (0, 4)
 
 

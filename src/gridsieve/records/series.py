@@ -28,6 +28,8 @@ _ROW = np.dtype(
     ]
 )
 _PLANT_COLUMNS = ["voltage", "share", "sensed_voltage", "sensed_share", "setpoint"]
+_REPETITIVE = ["round", "node", "status", "heard", "committed"]
+_STATUSES = pa.array(STATUSES, pa.string())
 _TEXT = pa.dictionary(pa.int32(), pa.string())
 _ROUNDS = pa.schema(
     {
@@ -57,7 +59,6 @@ class Series:
 
     def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
         self._nodes = pa.array(nodes, pa.string())
-        self._statuses = pa.array(list(STATUSES), pa.string())
         self._rounds = _open(out / "rounds.parquet", number, _ROUNDS)
         self._plant = _open(out / "plant.parquet", number, _PLANT)
 
@@ -77,7 +78,7 @@ class Series:
         arrays = [
             _array(column["round"].astype(np.int64) - 1),
             _text(np.nonzero(ran)[1], self._nodes),
-            _text(status, self._statuses),
+            _text(status, _STATUSES),
             _array(column["est_voltage"], joining),
             _array(column["est_share"], joining),
             _array(column["setpoint"], np.isnan(column["setpoint"])),
@@ -151,8 +152,9 @@ def _open(folder: Path, number: int, schema: pa.Schema) -> pq.ParquetWriter:
         folder / f"{number:05d}.parquet",
         schema,
         store_schema=False,  # so that readers see plain strings
-        use_dictionary=["round", "node", "status", "heard", "committed"],
-        compression="none",
+        use_dictionary=_REPETITIVE,
+        use_byte_stream_split=[name for name in schema.names if name not in _REPETITIVE],
+        compression="snappy",
         write_statistics=["round"],
     )
 
