@@ -1,14 +1,13 @@
 """The stretches of rounds in which an island was outside what a promise assumes."""
 
 from collections.abc import Iterator
-from itertools import groupby
 
 import numpy as np
 
-from gridsieve.judge.case import Case
+from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.steady import Circuit
-from gridsieve.judge.terms import QUIET, Array
+from gridsieve.judge.terms import COMMIT, QUIET, Array
 from gridsieve.judge.timeline import Timeline
 from gridsieve.judge.verdict import Departure
 
@@ -22,6 +21,7 @@ _RESTS_ON = {
     "neighbors": _MAJORITY,
     "minority": _MAJORITY,
     "plant": _MAJORITY,
+    "disk": ["agreement", "safe"],  # of agreement, only that the grid is right
     "size": ["agreement"],
     "span": ["agreement"],
     "load": ["agreement", "safe"],
@@ -53,11 +53,14 @@ class Assumptions:
                 )
         self.left.sort(key=lambda departure: departure.start)
 
-    def excuse(self, promise: str, first: int, stop: int) -> Array:
-        """For each of these rounds, whether the promise does not bind in it."""
+    def excuse(self, promise: str, first: int, stop: int, *, setpoints: bool = True) -> Array:
+        """For each of these rounds, whether the promise does not bind in it.
+
+        ``setpoints`` is false for a clause that does not need them to be free to move.
+        """
         excused = np.zeros(stop - first, bool)
         for departure in self.left:
-            if promise in departure.promises:
+            if promise in departure.promises and (setpoints or departure.assumption != "disk"):
                 until = departure.until + _AFTERMATH.get(promise, 0)
                 excused[max(departure.start - first, 0) : max(until - first, 0)] = True
         return excused
@@ -76,6 +79,9 @@ def _compromise(case: Case, graph: Graph, timeline: Timeline) -> _Found:
         span = int(timeline.starts[stretch]), int(timeline.ends[stretch])
         if (blind := timeline.blind[stretch]).any():
             yield "plant", *span, f"{graph.names[blind.argmax()]} is cut off from its plant"
+        if (stuck := timeline.disk[stretch] > COMMIT / 2).any():
+            name = graph.names[stuck.argmax()]
+            yield "disk", *span, f"{name} cannot commit its setpoint in time, so must not move it"
         if healthy.all():
             continue
         bad = np.bincount(graph.observer, ~healthy[graph.subject], graph.size) * healthy
@@ -95,7 +101,9 @@ def _compromise(case: Case, graph: Graph, timeline: Timeline) -> _Found:
 def _loads(case: Case) -> _Found:
     circuit = Circuit(case.island, case.settings.sensors.line_error)
     hits = (hit for hit in case.hits if hit.event.do == "load" and hit.node in circuit.place)
-    steps = {0: []} | {start: list(same) for start, same in groupby(hits, lambda hit: hit.start)}
+    steps: dict[int, list[Hit]] = {0: []}
+    for hit in hits:
+        steps.setdefault(hit.start, []).append(hit)
     scale = np.ones(len(circuit.place))
     for (start, changes), until in zip(steps.items(), [*steps, case.rounds][1:], strict=True):
         for hit in changes:

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from gridsieve.judge import tables
+from gridsieve.judge import stores, tables
 from gridsieve.judge.manifest import Manifest
 from gridsieve.judge.outside import Placed
 from gridsieve.judge.tables import Group
@@ -49,6 +49,7 @@ class Case:
     rounds: int
     outside: list[Placed]
     groups: dict[str, list[Group]]
+    keys: dict[str, bytes]
     verdicts_intact: bool
     lies_intact: bool = True
     hits: list[Hit] = field(default_factory=list)
@@ -60,13 +61,14 @@ def split(
 ) -> list[Case]:
     """The islands' cases; none if there is no telling which events happened."""
     rounds = min(manifest.rounds_run or scenario.rounds, scenario.rounds)
-    if manifest.interrupted or rounds < scenario.rounds:
+    if stopped := manifest.interrupted or rounds < scenario.rounds:
         problems.append(f"the run stopped after {manifest.rounds_run} of {scenario.rounds} rounds")
     names = [island.name for island in scenario.islands]
     groups = {
         table: tables.locate(folder / f"{table}.parquet", "node", names, problems)
         for table in ("rounds", "plant")
     }
+    keys = stores.public_keys(folder, problems)
     known = len(problems)
     groups["verdicts"] = tables.locate(folder / "verdicts.parquet", "observer", names, problems)
     settings = replace(scenario, islands=[], events=[])
@@ -80,6 +82,7 @@ def split(
             rounds=rounds,
             outside=outside,
             groups={table: found[number] for table, found in groups.items()},
+            keys={node: keys[node] for node in island.nodes if node in keys},
             verdicts_intact=len(problems) == known,
         )
         for number, island in enumerate(scenario.islands)
@@ -93,7 +96,8 @@ def split(
     for hit in hits:
         if (case := cases.get(_island(hit.node))) and hit.start < rounds:
             case.hits.append(hit)
-    problems += _absent(scenario, hits, rounds)
+    if not stopped:
+        problems += _absent(scenario, hits, rounds)
     return list(cases.values())
 
 

@@ -31,7 +31,7 @@ _PLANT_COLUMNS = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoin
 
 
 class Chunk:
-    """Rounds ``first`` to ``stop``, of which those from ``start`` are new. Absent values are NaN."""
+    """Rounds ``first`` to ``stop``, new from ``start`` on. Absent values are NaN."""
 
     held: Array  # each edge's verdict at the end of each round
     changes: Rows  # the new rounds' rows of verdicts.parquet

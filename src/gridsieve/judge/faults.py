@@ -143,7 +143,7 @@ class Faults:
         gaps = [(0, 0)] * graph.size
         for first in range(0, case.rounds, _SEARCH):
             rows = cursor.between(first, first + _SEARCH)
-            for node in np.flatnonzero(inside):
+            for node in np.flatnonzero(inside).tolist():
                 ran = np.append(last[node], np.sort(rows["round"][rows["node"] == node]))
                 if first + _SEARCH >= case.rounds:
                     ran = np.append(ran, NEVER)

@@ -96,7 +96,7 @@ class Ledger:
             (Standing.FIRM, binding & ~(new & doubtful)),
         ):
             cells = bad & rows[:, None]
-            firsts = [(int(cells[:, at].argmax()), int(at)) for at in cells.any(0).nonzero()[0]]
+            firsts = [(int(cells[:, at].argmax()), int(at)) for at in np.flatnonzero(cells.any(0))]
             for row, column in sorted(firsts)[:KEPT]:
                 self.fail(clause, chunk.first + row, *describe(row, column), kind)
             self._counts[kind] += int(cells.sum()) - len(firsts[:KEPT])

@@ -42,5 +42,6 @@ def read(folder: Path, problems: list[str]) -> Manifest:
         manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
     if manifest.format != _FORMAT:
         raise InputError(f"{path}: format: is {manifest.format}; this version reads {_FORMAT}")
-    problems += [f"the simulator failed: {failure}" for failure in manifest.failures]
+    for failure in manifest.failures:
+        problems.append("the simulator failed: " + failure.partition("\n")[0])
     return manifest

@@ -146,7 +146,7 @@ def _select(rows: Rows, wanted: Array) -> Rows:
     return rows if wanted.all() else {name: values[wanted] for name, values in rows.items()}
 
 
-def _codes(column: pa.ChunkedArray, codes: Mapping[str, int]) -> Array:
+def _codes(column: Any, codes: Mapping[str, int]) -> Array:
     parts = [np.empty(0, np.int64)]
     for chunk in column.chunks:
         if not len(chunk):

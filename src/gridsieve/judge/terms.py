@@ -12,6 +12,7 @@ QUIET: Final = 200  # after start-up or an event, until an island counts as quie
 NOTICE: Final = 20  # to notice silence, or a plain lie
 PHYSICS: Final = 50  # to notice a reading that physics contradicts
 COMMIT: Final = 100  # at most, between two commits of a moving setpoint
+ORDER: Final = 50  # to carry out an operator's order
 TIMELY: Final = 10  # a message older than this is late
 START_UP: Final = 20  # what a real process may take to start or wake
 MISSING: Final = 0.05  # the share of rounds that may lack a record

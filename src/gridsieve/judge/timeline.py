@@ -75,6 +75,9 @@ class Timeline:
         """The stretches that touch the rounds from ``start`` to ``last``."""
         return slice(int(self.at(max(start, 0))), int(self.at(last)) + 1)
 
+    def is_honest(self, node: int, round: int) -> bool:
+        return bool(self.honest[self.at(round), node])
+
     def spells(self, mask: Array, since: int = 0) -> list[tuple[int, int]]:
         """The start and end of each span of rounds, from ``since`` on, that the mask covers."""
         change = np.diff(mask.astype(np.int8), prepend=0, append=0)

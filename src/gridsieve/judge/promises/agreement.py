@@ -97,7 +97,7 @@ class Agreement(Check):
             judged,
             (limit, "pu"),
             describe,
-            excused=self.excused(chunk.first, chunk.stop),
+            excused=self.excused(chunk.first, chunk.stop, setpoints=figure != "estimates"),
             doubtful=chunk.murky,
         )
         worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
@@ -106,7 +106,7 @@ class Agreement(Check):
         return np.asarray((values > limit).any(axis=1))
 
     def _trust(self, chunk: Chunk, quiet: Array) -> None:
-        graph, excused = self.graph, self.excused(chunk.first, chunk.stop)
+        graph, excused = self.graph, self.excused(chunk.first, chunk.stop, setpoints=False)
         accompanied = graph.by_observer(np.logical_or, self._mates, False)[chunk.stretch]
 
         def describe_status(row: int, node: int) -> tuple[str, str]:

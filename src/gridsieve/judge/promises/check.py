@@ -24,6 +24,6 @@ class Check(ABC):
     @abstractmethod
     def see(self, chunk: Chunk) -> None: ...
 
-    def excused(self, first: int, stop: int) -> Array:
+    def excused(self, first: int, stop: int, *, setpoints: bool = True) -> Array:
         """For each of these rounds, whether the island was outside this promise's assumptions."""
-        return self.setting.assumptions.excuse(self.promise, first, stop)
+        return self.setting.assumptions.excuse(self.promise, first, stop, setpoints=setpoints)

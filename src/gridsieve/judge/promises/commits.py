@@ -24,6 +24,7 @@ class Memory(NamedTuple):
     committed: float = math.nan
     low: float = math.nan
     high: float = math.nan
+    final: bool = False  # whether the run ended, or the node was stopped, right after that row
 
     def allows(self, stored: float) -> bool:
         return math.isnan(self.committed) or self.low - ONE_STEP <= stored <= self.high + ONE_STEP
@@ -124,7 +125,7 @@ class Commits:
 
         memory = self._recall(chunk, node, row)
         status, committed = chunk.status[row, node], chunk.committed[row, node]
-        if intact and not memory.allows(committed):
+        if intact and memory.final and not memory.allows(committed):
             words = f"it had committed {memory.committed:.6f}, and restarted with {committed:.6f}"
             fail("a restart reloads the setpoint", words)
         broken = status == SENSOR_FAULT and not chunk.healthy[row, node]
@@ -134,9 +135,10 @@ class Commits:
             )
 
         known = [memory.setpoint, chunk.followed[row, node], committed if intact else math.nan]
-        distance = np.fmin.reduce(np.abs(chunk.setpoint[row, node] - np.array(known)))
+        setpoint = chunk.setpoint[row, node]
+        distance = np.fmin.reduce(np.abs(setpoint - np.array(known)))
         if distance > (0 if status == JOINING else ONE_STEP):
-            words = f"it left off at {memory.setpoint:.6f}, and began at {chunk.setpoint[row, node]:.6f}"
+            words = f"it left off at {memory.setpoint:.6f}, and began at {setpoint:.6f}"
             fail("a restart begins from the last setpoint", words)
 
     def _recall(self, chunk: Chunk, node: int, before: int | None) -> Memory:
@@ -147,4 +149,6 @@ class Commits:
         committed = chunk.committed[last, node]
         recent = np.append(chunk.setpoint[max(last - COMMIT, 0) : last + 1, node], committed)
         low, high = np.fmin.reduce(recent), np.fmax.reduce(recent)
-        return Memory(chunk.first + last, chunk.setpoint[last, node], committed, low, high)
+        round, timeline = chunk.first + last, self._setting.timeline
+        final = round + 1 == timeline.rounds or not timeline.running[timeline.at(round + 1), node]
+        return Memory(round, chunk.setpoint[last, node], committed, low, high, final)

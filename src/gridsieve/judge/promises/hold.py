@@ -43,7 +43,7 @@ class Hold(Check):
             self._holding(chunk, cut_off & (chunk.status != OK), unsure)
 
     def _alone(self, chunk: Chunk) -> Array:
-        """The least number of rounds since each node heard a neighbor that it does not leave out."""
+        """The least number of rounds since each node heard a neighbor that it can use."""
         unusable = np.maximum(chunk.silence, windows.streak(chunk.held != TRUSTED) - 1)
         alone = self.graph.by_observer(np.minimum, unusable, len(chunk.rounds))
         return np.minimum(alone, chunk.awake)

@@ -11,7 +11,7 @@ from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     NOTICE,
-    PHYSICS,
+    ORDER,
     QUIET,
     STALE,
     SUSPECT,
@@ -58,7 +58,7 @@ class Stale(Check):
         timeline = self.timeline
         if timeline.honest[timeline.during(0, round), subject].all():
             return False
-        recent = timeline.during(round - PHYSICS - int(timeline.flight.max(initial=0)), round)
+        recent = timeline.during(round - ORDER - int(timeline.flight.max(initial=0)), round)
         settled = timeline.honest[:, subject] & timeline.running[:, observer]
         return not (settled & (timeline.disk[:, observer] == 0))[recent].all()
 
@@ -95,7 +95,7 @@ class Stale(Check):
         blaming &= (rows["subject"] != UNKNOWN) & (edges >= 0)
         if not blaming.any():
             return
-        clean = windows.streak(chunk.healthy.all(axis=1)) > QUIET
+        clean = windows.streak(np.asarray(chunk.healthy.all(axis=1))) > QUIET
         clean &= chunk.since(self.setting.faults.loads) >= QUIET
         blamed = np.zeros(chunk.held.shape, np.int8)
         blamed[rows["round"][blaming] - chunk.first, edges[blaming]] = rows["verdict"][blaming]

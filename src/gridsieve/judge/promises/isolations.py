@@ -1,0 +1,186 @@
+"""The half of promise 5 that is about isolations: synced first, kept, and got back."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.ledger import Ledger, standing
+from gridsieve.judge.promises.commits import Start
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import HIJACKED, NEVER, ORDER
+
+TOLD = 50  # rounds of connection after which a neighbor has heard of an isolation
+HANDED_BACK = 100  # rounds of connection in which it must hand that back
+
+
+class Spell(NamedTuple):
+    """Rounds in which an observer held a subject hijacked."""
+
+    start: int
+    until: int = NEVER
+
+
+class Isolations:
+    def __init__(self, setting: Setting, ledger: Ledger) -> None:
+        self._setting = setting
+        self._graph = setting.graph
+        self._timeline = setting.timeline
+        self._ledger = ledger
+        self._spells: list[list[Spell]] = [[] for _ in range(self._graph.edges)]
+        self._intact = True
+
+    def see(self, chunk: Chunk) -> None:
+        self._intact = chunk.verdicts_intact
+        self._synced(chunk)
+        isolated = chunk.held == HIJACKED
+        if not isolated.any():
+            return
+        flips = isolated != windows.previous(isolated, False)
+        for row, edge in np.argwhere(flips[chunk.new]).tolist():
+            spells = self._spells[edge]
+            if isolated[chunk.new][row, edge]:
+                spells.append(Spell(chunk.start + row))
+            else:
+                spells[-1] = Spell(spells[-1].start, chunk.start + row)
+        if any(self._setting.faults.reinstated):
+            self._overdue(chunk)
+
+    def close(self, starts: list[Start]) -> None:
+        for edge, spells in enumerate(self._spells):
+            for spell in spells:
+                if spell.until < NEVER:
+                    self._ended(edge, spell.until)
+        for start in starts:
+            for edge in self._graph.listening(start.node):
+                if self._spells[edge] and self._timeline.is_honest(start.node, start.round):
+                    (self._reloaded if start.intact else self._handed_back)(start, edge)
+
+    def must_hold(self, edge: int, round: int, last: int) -> bool:
+        """Whether the subject was isolated in this round, and no order lifts that by ``last``."""
+        spell = self._spell(edge, round)
+        if spell is None or self._orders(edge, spell.start - ORDER, last):
+            return False
+        subject = int(self._graph.subject[edge])
+        return not (self._orders(edge, -1, round) and self._timeline.is_honest(subject, round))
+
+    def lifted(self, edge: int, round: int) -> bool:
+        """Whether an order has by now ended the last isolation of a subject that stays clean."""
+        ends = [spell.until for spell in self._spells[edge] if spell.start <= round]
+        if not ends or ends[-1] > round or ends[-1] in self._restarts(edge):
+            return False
+        since = self._timeline.during(ends[-1], self._timeline.rounds)
+        clean = self._timeline.honest[since, self._graph.subject[edge]].all()
+        return bool(clean) and self._orders(edge, -1, ends[-1])
+
+    def _synced(self, chunk: Chunk) -> None:
+        rows = chunk.changes
+        for at in np.flatnonzero(rows["verdict"] == HIJACKED):
+            round, observer = int(rows["round"][at]), int(rows["observer"][at])
+            if not chunk.honest[round - chunk.first, observer]:
+                continue
+            self._ledger.exercised = True
+            synced = float(rows["synced_round"][at])
+            # What was read back from the disk at a restart needs no write.
+            if 0 <= synced <= round or (math.isnan(synced) and self._starting(observer, round)):
+                continue
+            when = f"confirmed only in round {synced:.0f}" if synced >= 0 else "never confirmed"
+            words = f"it reported an isolation whose write was {when}"
+            name = self._graph.names[observer]
+            self._ledger.fail("synced before it takes effect", round, name, words)
+
+    def _overdue(self, chunk: Chunk) -> None:
+        graph = self._graph
+        orders = [min(rounds, default=NEVER) for rounds in self._setting.faults.reinstated]
+        clean = chunk.honest & (chunk.rounds[:, None] >= orders)
+        able = chunk.honest & chunk.present & (self._timeline.disk[chunk.stretch] == 0)
+        overdue = (chunk.held == HIJACKED) & clean[:, graph.subject] & able[:, graph.observer]
+
+        def describe(_: int, edge: int) -> tuple[str, str]:
+            observer, subject = graph.ends(edge)
+            return observer, f"it still holds {subject} hijacked, which an operator has reinstated"
+
+        self._ledger.gauge(
+            chunk,
+            "rounds until a reinstatement",
+            np.where(overdue, windows.streak(overdue), -1),
+            (ORDER, "rounds"),
+            describe,
+            doubtful=chunk.murky,
+        )
+
+    def _ended(self, edge: int, round: int) -> None:
+        """An isolation may end with its observer's process, or on an operator's order."""
+        observer, subject = int(self._graph.observer[edge]), int(self._graph.subject[edge])
+        restarts = self._restarts(edge)
+        if round in restarts or not self._timeline.is_honest(observer, round):
+            return
+        # An order lifts one isolation, and that again whenever a lost disk brings it back.
+        ends = [spell.until for spell in self._spells[edge] if spell.until not in restarts]
+        unused = self._orders(edge, max((end for end in ends if end < round), default=-1), round)
+        again = self._timeline.is_honest(subject, round) or self._starting(observer, round)
+        if not (unused or (again and self._orders(edge, -1, round))):
+            words = f"it dropped its isolation of {self._graph.names[subject]} without an order"
+            self._fail("an isolation stays", edge, round, words)
+
+    def _reloaded(self, start: Start, edge: int) -> None:
+        subject = self._graph.ends(edge)[1]
+        held = self._spell(edge, start.round) is not None
+        if not held and self.must_hold(edge, start.reset - 1, start.round):
+            words = f"it restarted on its disk without its isolation of {subject}"
+            self._fail("a restart reloads isolations", edge, start.round, words, start.doubtful)
+        if held and self.lifted(edge, start.reset - 1):
+            words = f"it restarted with an isolation of {subject} that it had lifted"
+            self._fail("a reinstatement stays", edge, start.round, words, start.doubtful)
+
+    def _handed_back(self, start: Start, edge: int) -> None:
+        timeline, graph = self._timeline, self._graph
+        fit = timeline.honest & (timeline.disk == 0)
+        for link in graph.listening(start.node):
+            witness = int(graph.subject[link])
+            joined = timeline.connects[:, link] & fit[:, witness] & fit[:, start.node]
+            since = timeline.first_spell(joined, start.round, HANDED_BACK)
+            if link == edge or since is None:
+                continue
+            deadline = since + HANDED_BACK
+            if any(one.start <= deadline and one.until > start.reset for one in self._spells[edge]):
+                continue
+            restarts = self._setting.faults.restarts
+            wiped = [one.round for one in restarts if one.node == witness and not one.intact]
+            remembers = max((round for round in wiped if round <= deadline), default=0)
+            for spell in self._spells[edge]:
+                told = timeline.first_spell(joined, max(spell.start, remembers), TOLD)
+                if (
+                    told is not None
+                    and told + TOLD < min(spell.until, start.reset)
+                    and timeline.honest[timeline.during(told, deadline), witness].all()
+                    and self.must_hold(edge, spell.start, deadline)
+                ):
+                    words = (
+                        f"it lost its disk, and did not get back its isolation of"
+                        f" {graph.ends(edge)[1]}, which {graph.names[witness]} had heard of"
+                    )
+                    self._fail("isolations come back", edge, deadline, words, start.doubtful)
+                    return
+
+    def _fail(self, clause: str, edge: int, round: int, words: str, doubtful: bool = False) -> None:
+        kind = standing(False, doubtful or not self._intact)
+        self._ledger.fail(clause, round, self._graph.ends(edge)[0], words, kind)
+
+    def _spell(self, edge: int, round: int) -> Spell | None:
+        return next((one for one in self._spells[edge] if one.start <= round < one.until), None)
+
+    def _restarts(self, edge: int) -> list[int]:
+        observer = self._graph.observer[edge]
+        return [one.round for one in self._setting.faults.restarts if one.node == observer]
+
+    def _starting(self, node: int, round: int) -> bool:
+        recent = self._timeline.during(round - ORDER, round)
+        return not self._timeline.running[recent, node].all()
+
+    def _orders(self, edge: int, after: int, last: int) -> bool:
+        """Whether the edge's subject was reinstated in these rounds."""
+        rounds = self._setting.faults.reinstated[self._graph.subject[edge]]
+        return any(after < round <= last for round in rounds)
