@@ -3,7 +3,7 @@
 from glob import glob
 
 from mypyc.build import mypycify
-from setuptools import setup
+from setuptools import Extension, setup
 
 COMPILED = [
     "plant/[!_]*.py",
@@ -12,6 +12,9 @@ COMPILED = [
     "runtime/weather.py",
     "records/logs.py",
     "engine/virtual/world.py",
+    "engine/live/panel.py",
+    "engine/live/rounds.py",
+    "engine/live/wires.py",
 ]
 
 sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))
@@ -24,4 +27,6 @@ for extension in extensions:
     # Neighbors redo each other's arithmetic bit for bit, so no machine may fuse a multiply-add.
     extension.extra_compile_args = [*extension.extra_compile_args, "-ffp-contract=off"]
 
-setup(ext_modules=extensions)
+udp = Extension("gridsieve.engine.live.udp", ["src/gridsieve/engine/live/udp.c"])
+siphash = Extension("gridsieve.control.siphash", ["src/gridsieve/control/siphash.c"])
+setup(ext_modules=[*extensions, siphash, udp])

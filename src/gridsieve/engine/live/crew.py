@@ -1,0 +1,154 @@
+"""The launcher's handle on this machine's processes."""
+
+import fcntl
+import os
+import pickle
+import select
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+import gridsieve
+from gridsieve.engine.live import news, panel
+from gridsieve.engine.live.briefs import Briefs
+from gridsieve.engine.live.members import Fittings
+from gridsieve.engine.live.nursery import Child, Orders
+from gridsieve.engine.live.panel import COST, DONE, EPOCH, PERIOD, STAGE, Panel
+from gridsieve.engine.live.part import Part
+
+ENDING_S = 3.0
+_PIPE_BYTES = 1 << 20
+# Members compute little at a time, and a plug-in's NumPy would start a thread for each core.
+_ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+class Crew:
+    """Starts the nursery. It and its children die with the thread that makes this object."""
+
+    def __init__(
+        self, part: Part, briefs: Briefs, sockets: list[socket.socket], rejoining: bool
+    ) -> None:
+        self._controllers = len(part.layout.seats_on(part.host))
+        self._gates = [os.eventfd(0) for _ in ("rehearsal", "start", "end")]
+        self._news, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        with suppress(OSError):  # above the user's allowance, the usual size will do
+            fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+        with ExitStack() as handed:
+            pages = panel.create(max(1, len(sockets)))
+            handed.callback(os.close, pages)
+            handed.callback(os.close, writer)
+            self._panel = Panel(pages, 0, max(1, len(sockets)))
+            self._panel.wipe()
+            told, ordered = (
+                handed.enter_context(open(os.memfd_create(f"gridsieve-{name}"), "r+b"))
+                for name in ("briefs", "orders")
+            )
+            children: list[Child] = []
+            for (name, brief, steps), own in zip(briefs, sockets, strict=True):
+                offset = told.tell()
+                extent = told.write(pickle.dumps(brief)), offset
+                vital = len(children) >= self._controllers
+                children.append(Child(name, own.fileno(), extent, brief.phase, steps, vital))
+            self._names = [child.name for child in children]
+            orders = Orders(
+                scenario=replace(part.scenario, islands=[], events=[]),
+                folder=part.folder,
+                life=part.life,
+                children=children,
+                fittings=Fittings(pages, writer, *self._gates[:2]),
+                end_gate=self._gates[2],
+                briefs=told.fileno(),
+                rejoining=rejoining,
+            )
+            pickle.dump(orders, ordered)
+            told.flush()
+            ordered.seek(0)
+            passed = [*orders.fittings, orders.end_gate, orders.briefs, ordered.fileno()]
+            self._nursery = subprocess.Popen(
+                [*python("nursery"), str(os.getpid()), str(ordered.fileno())],
+                stdin=subprocess.DEVNULL,
+                stdout=2,  # what a plug-in prints must not spoil --json
+                pass_fds=[*passed, *(own.fileno() for own in sockets)],
+                env=_ONE_THREAD | environment(),
+            )
+        for own in sockets:
+            own.close()
+
+    def missing(self, stage: float) -> list[str]:
+        """The members that have not come this far."""
+        reached = zip(self._names, self._panel.column(STAGE), strict=False)
+        return [name for name, at in reached if at < stage]
+
+    def cost(self) -> float:
+        """The CPU seconds that a rehearsed round took."""
+        return sum(self._panel.column(COST))
+
+    def plant_rounds(self) -> int | None:
+        """The rounds that all of this machine's plants have recorded, if it has any."""
+        done = self._panel.column(DONE)[self._controllers : len(self._names)]
+        return int(min(done)) if done else None
+
+    def rehearse(self, epoch: float, period: float) -> None:
+        self._open(0, epoch, period)
+
+    def start(self, epoch: float, period: float) -> None:
+        self._panel.wipe()
+        self._open(1, epoch, period)
+
+    def set_epoch(self, epoch: float) -> None:
+        if self._panel.get(0, EPOCH) != epoch:
+            self._panel.fill(EPOCH, epoch)
+
+    def _open(self, gate: int, epoch: float, period: float) -> None:
+        self._panel.fill(PERIOD, period)
+        self._panel.fill(EPOCH, epoch)
+        os.eventfd_write(self._gates[gate], 1)
+
+    def listen(self, wait_s: float) -> list[news.News]:
+        """The news so far, waiting that long for the first."""
+        poll = select.poll()
+        poll.register(self._news, select.POLLIN)
+        poll.poll(wait_s * 1000)
+        heard = self._read()
+        if self._nursery.poll() is not None:
+            text = f"the nursery ended early, with status {self._nursery.returncode}"
+            heard += self._read() or [news.Failed(text, True)]
+        return heard
+
+    def _read(self) -> list[news.News]:
+        try:
+            return list(news.parse(os.read(self._news, _PIPE_BYTES)))
+        except BlockingIOError:
+            return []
+
+    def dismiss(self) -> list[news.News]:
+        """End every process, and return the last news."""
+        os.eventfd_write(self._gates[2], 1)
+        try:
+            self._nursery.wait(ENDING_S)
+        except subprocess.TimeoutExpired:
+            self._nursery.kill()
+            self._nursery.wait()
+        return self._read()
+
+    def close(self) -> None:
+        self.dismiss()
+        self._panel.close()
+        for descriptor in (*self._gates, self._news):
+            os.close(descriptor)
+
+
+def python(module: str, interpreter: str = sys.executable) -> list[str]:
+    """The command that runs a module of this engine. -P keeps the user's folder off the path."""
+    return [interpreter, "-P", "-c", f"from {__package__}.{module} import main; main()"]
+
+
+def environment() -> dict[str, str]:
+    """This process's own, so that another interpreter finds the same modules as this one."""
+    paths = [str(Path(gridsieve.__file__).parents[1]), *filter(None, sys.path)]
+    ordered = sorted(dict.fromkeys(paths), key=lambda path: (sys.path + paths).index(path))
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(ordered)}

@@ -1,0 +1,142 @@
+"""The machines of a run, as the user names them."""
+
+import os
+import re
+import secrets
+import socket
+import tempfile
+from contextlib import suppress
+from dataclasses import dataclass
+from ipaddress import ip_address
+from pathlib import Path
+
+from gridsieve.errors import InputError
+
+SECRET_VARIABLE = "GRIDSIEVE_SECRET"
+SHORTEST_SECRET = 16
+MOST_HOSTS = 1024
+PART_FILE = "part.json"
+
+_NAME = re.compile(r"(\w[\w.-]*@)?\w[\w.-]*", re.ASCII)
+_GUEST_FOLDER = re.compile(r"host-[1-9]\d*")
+
+
+@dataclass(frozen=True)
+class Hosts:
+    """Which machines share a run, and which of them this one is."""
+
+    names: list[str]
+    index: int | None = None  # None: be host 0, and start the others through ssh
+    spread: bool = False
+    bind: str | None = None
+    port: int = 7400
+    secret_file: Path | None = None
+    ssh: str | None = None  # None: ``ssh``, and none for an address of this machine
+    remote_python: str | None = None
+    data: Path | None = None  # stands for --out on the guests
+    wait_s: float = 60.0
+
+    def __post_init__(self) -> None:
+        if not 1 <= len(self.names) <= MOST_HOSTS:
+            raise InputError(f"--hosts: name 1 to {MOST_HOSTS} machines")
+        for name in self.names:
+            if not _NAME.fullmatch(name):
+                raise InputError(f"--hosts: {name!r} is not a host name or an IPv4 address")
+        if self.index is not None and not 0 <= self.index < len(self.names):
+            raise InputError(f"--host-index: {self.index} is not in 0 to {len(self.names) - 1}")
+        if not 1 <= self.port <= 65535:
+            raise InputError(f"--port: {self.port} is not in 1 to 65535")
+        if not 0 < self.wait_s <= 86400:
+            raise InputError(f"--wait: {self.wait_s} is not between 0 and 86400 seconds")
+
+    @property
+    def here(self) -> int:
+        return self.index or 0
+
+    @property
+    def is_guest(self) -> bool:
+        """Whether this machine hands its records to host 0 and leaves the judging to it."""
+        return self.here > 0
+
+    def label(self, index: int) -> str:
+        return f"host {index} ({self.names[index]})"
+
+    def folder(self, out: Path) -> Path:
+        """Where this machine keeps its stores and logs until they are gathered."""
+        return (self.data or out) / f"host-{self.here}" if self.is_guest else out
+
+    def may_use(self, out: Path) -> bool:
+        """Whether ``out`` holds only other hosts' parts, or a run that host 0 can rejoin."""
+        if not out.is_dir():
+            return False
+        if (out / PART_FILE).exists():
+            return not (out / "summary.json").exists()
+        return all(_GUEST_FOLDER.fullmatch(entry.name) for entry in out.iterdir())
+
+    def addresses(self) -> list[str]:
+        """Each host's IPv4 address, with the one that this machine binds in its own place."""
+        found = [_resolve("--hosts", name.rpartition("@")[2]) for name in self.names]
+        far = [address for address in found if not ip_address(address).is_loopback]
+        if self.bind is not None:
+            found[self.here] = _resolve("--bind", self.bind)
+        elif far and ip_address(found[self.here]).is_loopback:
+            # Many systems map their own name to 127.0.1.1. Connecting a UDP socket sends nothing.
+            with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                try:
+                    probe.connect((far[0], self.port))
+                except OSError as error:
+                    raise InputError(f"--hosts: no route to {far[0]}: {error.strerror}") from None
+                found[self.here] = probe.getsockname()[0]
+        if not is_local(found[self.here]):
+            raise InputError(
+                f"this machine is to be {self.label(self.here)}, but {found[self.here]} is "
+                "not one of its addresses. Check --host-index, or name one with --bind"
+            )
+        return found
+
+    def secret(self) -> bytes:
+        """What the hosts prove to each other that they know."""
+        if self.secret_file is None and SECRET_VARIABLE in os.environ:
+            source, secret = SECRET_VARIABLE, os.fsencode(os.environ[SECRET_VARIABLE])
+        else:
+            try:
+                path = self.secret_file or _home_secret()
+                source, secret = str(path), path.read_bytes()
+            except OSError as error:
+                raise InputError(f"secret file {error.filename}: {error.strerror}") from None
+        if len(secret.strip()) < SHORTEST_SECRET:
+            raise InputError(
+                f"{source}: a secret needs at least {SHORTEST_SECRET} characters. "
+                "`openssl rand -hex 32` makes one"
+            )
+        return secret.strip()
+
+
+def is_local(address: str) -> bool:
+    """Whether this machine can bind the address."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((address, 0))
+        except OSError:
+            return False
+    return True
+
+
+def _resolve(option: str, name: str) -> str:
+    try:
+        return socket.gethostbyname(name)
+    except (OSError, UnicodeError):
+        raise InputError(f"{option}: {name!r} has no IPv4 address") from None
+
+
+def _home_secret() -> Path:
+    """The user's own secret, made on first use. Machines that share a home folder share it."""
+    path = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "gridsieve/secret"
+    if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile("w", dir=path.parent) as draft:
+            print(secrets.token_hex(32), file=draft, flush=True)
+            os.fsync(draft.fileno())
+            with suppress(FileExistsError):  # another host was quicker, and its secret stands
+                os.link(draft.name, path)
+    return path

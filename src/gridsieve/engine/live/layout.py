@@ -1,0 +1,104 @@
+"""Which machine runs which controller and plant, on which core, and when within a round.
+
+Plants are grouped into *bays* of a few islands. A bay is one process, and its islands share a
+phase. The bays' phases are spread over the round, so that every core is busy all the time
+instead of all cores at once. Every host computes the same layout from the scenario.
+"""
+
+import heapq
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import count, groupby
+from typing import NamedTuple
+
+BAY_SIZE = 64  # controllers; an island that is larger has a bay to itself
+SHIFT_SIZE = 8  # controllers that wake together on one core
+
+
+class Seat(NamedTuple):
+    """A controller's place in the run."""
+
+    island: int
+    place: int  # its index in the island
+    bay: int
+    host: int
+    member: int  # its number on that host: of its page, and of its port
+
+
+@dataclass
+class Bay:
+    islands: list[int]
+    host: int
+    member: int = 0
+    phase: float = 0.0  # as a part of a round
+
+
+class Layout:
+    def __init__(self, sizes: list[int], hosts: int, spread: bool) -> None:
+        """Lay out islands of these sizes. On each host, the controllers come before the bays."""
+        spread = spread and hosts > 1
+        # A spread island's controllers would all hold if their plant were lost with host 0.
+        self.bays = _bays(sizes, range(1 if spread else 0, hosts))
+        self.seats: list[list[Seat]] = [[] for _ in sizes]  # by island and index
+        self.members = [0] * hosts  # how many each host has
+        self._local: list[list[Seat]] = [[] for _ in range(hosts)]
+        turn = count()
+        for number, bay in enumerate(self.bays):
+            for island in bay.islands:
+                for place in range(sizes[island]):
+                    host = next(turn) % hosts if spread else bay.host
+                    seat = Seat(island, place, number, host, self._join(host))
+                    self.seats[island].append(seat)
+                    self._local[host].append(seat)
+        for number, bay in enumerate(self.bays):
+            bay.member, bay.phase = self._join(bay.host), number / len(self.bays)
+
+    def _join(self, host: int) -> int:
+        self.members[host] += 1
+        return self.members[host] - 1
+
+    def seats_on(self, host: int) -> list[Seat]:
+        """A host's controllers, by member number."""
+        return self._local[host]
+
+    def bays_on(self, host: int) -> list[Bay]:
+        return [bay for bay in self.bays if bay.host == host]
+
+    def plants_on(self, host: int) -> list[int]:
+        """The islands whose plants a host runs."""
+        return sorted(island for bay in self.bays_on(host) for island in bay.islands)
+
+    def terminals(self, bay: Bay) -> list[Seat]:
+        """The controllers that a bay serves, by terminal number."""
+        return [seat for island in bay.islands for seat in self.seats[island]]
+
+    def homes(self, host: int, cores: list[int]) -> list[int]:
+        """A core for each of a host's controllers. The least loaded takes the next shift."""
+        loads = [(0, core) for core in sorted(cores)]
+        homes: list[int] = []
+        for size in self._shifts(host):
+            load, core = loads[0]
+            heapq.heapreplace(loads, (load + size, core))
+            homes += [core] * size
+        return homes
+
+    def _shifts(self, host: int) -> Iterator[int]:
+        for _, seats in groupby(self._local[host], key=lambda seat: seat.bay):
+            size = len(list(seats))
+            shifts = -(-size // SHIFT_SIZE)
+            yield from ((size + shift) // shifts for shift in range(shifts))
+
+
+def _bays(sizes: list[int], hosts: range) -> list[Bay]:
+    """Give the largest island left to the least loaded host. The hosts' bays then take turns."""
+    loads = [(0, host) for host in hosts]
+    dealt: dict[int, list[Bay]] = {host: [] for host in hosts}
+    for island in sorted(range(len(sizes)), key=lambda island: -sizes[island]):
+        load, host = loads[0]
+        heapq.heapreplace(loads, (load + sizes[island], host))
+        bays = dealt[host]
+        if not bays or sum(sizes[other] for other in (*bays[-1].islands, island)) > BAY_SIZE:
+            bays.append(Bay([], host))
+        bays[-1].islands.append(island)
+    placed = [(turn / len(bays), bay) for bays in dealt.values() for turn, bay in enumerate(bays)]
+    return [bay for _, bay in sorted(placed, key=lambda pair: pair[0])]

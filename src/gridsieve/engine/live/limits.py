@@ -1,0 +1,119 @@
+"""What this machine allows: checked before a run starts, with the fix in the message."""
+
+import math
+import os
+import resource
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from gridsieve.errors import InputError
+
+MEMBER_BYTES = 5 << 20
+RAW_ROW_BYTES = 88  # a controller's row and its converter's, in the logs
+TABLE_ROW_BYTES = 80  # the same in Parquet
+STORE_BYTES = 64 << 10
+SPARE_DESCRIPTORS = 64
+BUSY_SHARE = 0.72  # of its cores, the most that a machine can fill and still keep every round
+
+_CGROUPS = Path("/sys/fs/cgroup")
+
+
+def check(members: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
+    """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough."""
+    _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
+    threads = 2 * members + 16
+    if os.geteuid() != 0:
+        _raise_limit(resource.RLIMIT_NPROC, threads, "processes and threads", "-u")
+    room = _cgroup_room("pids", "pids.max", "pids.current")
+    if room < threads:
+        raise InputError(
+            f"this run needs {threads} processes and threads, and the control group allows "
+            f"{room:.0f} more. Raise its pids.max (TasksMax in systemd, --pids-limit in Docker)"
+        )
+    limits = [*_cgroup("memory", "memory.max"), *_cgroup("memory", "memory.limit_in_bytes")]
+    memory = min([psutil.virtual_memory().available, *(_number(text) for text in limits)])
+    if memory < members * MEMBER_BYTES:
+        raise InputError(
+            f"this run needs about {_size(members * MEMBER_BYTES)} of memory, and {_size(memory)} "
+            "is available. Free some, add machines with --hosts, or use --engine virtual"
+        )
+    free = shutil.disk_usage(folder).free
+    if free < disk_bytes:
+        raise InputError(
+            f"{folder}: the records need about {_size(disk_bytes)}, and {_size(free)} is free. "
+            "Make room, choose a folder on another disk, or run fewer --rounds"
+        )
+
+
+def cores() -> float:
+    """How many cores this process can keep busy, under its affinity and any CPU quota."""
+    quotas = [text.split() for text in _cgroup("cpu", "cpu.max")]
+    old = zip(_cgroup("cpu", "cpu.cfs_quota_us"), _cgroup("cpu", "cpu.cfs_period_us"), strict=True)
+    shares = [_number(quota) / _number(period) for quota, period in [*quotas, *old]]
+    return min([len(os.sched_getaffinity(0)), *(share for share in shares if share > 0)])
+
+
+class Meter:
+    """Watches this process's cores from now on, for the load of other programs."""
+
+    def __init__(self) -> None:
+        self._cores = os.sched_getaffinity(0)
+        self._since, self._idle = time.monotonic(), self._idle_seconds()
+
+    def free_cores(self, own: float) -> float:
+        """What others have left, if the run itself kept ``own`` cores busy. At least half."""
+        idle = (self._idle_seconds() - self._idle) / (time.monotonic() - self._since)
+        return max(len(self._cores) / 2, idle + own)
+
+    def _idle_seconds(self) -> float:
+        times = enumerate(psutil.cpu_times(percpu=True))
+        return sum(spent.idle + spent.iowait for core, spent in times if core in self._cores)
+
+
+def least_slowdown(cpu_s_a_round: float, round_ms: float, cores: float) -> float:
+    """1 if these cores can hold real time, else the least slowdown, rounded up to two digits."""
+    needed = cpu_s_a_round / (round_ms / 1000) / (cores * BUSY_SHARE)
+    if needed <= 1:
+        return 1.0
+    digits = 1 - math.floor(math.log10(needed))
+    return round(math.ceil(needed * 10.0**digits) / 10.0**digits, digits)
+
+
+def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
+    soft, hard = resource.getrlimit(which)
+    if hard != resource.RLIM_INFINITY and hard < needed:
+        raise InputError(
+            f"this run needs {needed} {what}, and the hard limit is {hard}. Raise it with "
+            f"`ulimit {flag} {needed}` (as root, or in limits.conf), or use --engine virtual"
+        )
+    if soft != resource.RLIM_INFINITY and soft < 2 * needed:
+        ample = 2 * needed if hard == resource.RLIM_INFINITY else min(2 * needed, hard)
+        resource.setrlimit(which, (ample, hard))
+
+
+def _cgroup_room(controller: str, limit: str, used: str) -> float:
+    pairs = zip(_cgroup(controller, limit), _cgroup(controller, used), strict=False)
+    return min((_number(most) - _number(now) for most, now in pairs), default=math.inf)
+
+
+def _cgroup(controller: str, name: str) -> Iterator[str]:
+    """A setting of this process's control group, and of each one above it, in v1 or v2."""
+    for entry in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, group = entry.split(":", 2)
+        if controllers == "" or controller in controllers.split(","):
+            for level in (Path(group), *Path(group).parents):
+                with suppress(OSError):
+                    yield (_CGROUPS / controllers / level.relative_to("/") / name).read_text()
+
+
+def _number(text: str) -> float:
+    return math.inf if text.strip() == "max" else float(text)
+
+
+def _size(count: float) -> str:
+    return f"{count / (1 << 30):,.1f} GiB" if count >= 1 << 30 else f"{count / (1 << 20):.0f} MiB"

@@ -1,0 +1,206 @@
+"""The life of a forked process: read its brief, answer the roll call, rehearse, run.
+
+The rehearsal is a few rounds with throwaway controllers, plants and keys. It takes the page
+faults that follow a fork before round 0 and not in it, and it measures what a round costs.
+"""
+
+import os
+import secrets
+import select
+import struct
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gridsieve.control.site import Keys
+from gridsieve.engine.live import news
+from gridsieve.engine.live.panel import COST, PERIOD, READY, REHEARSED, STAGE, Panel
+from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
+from gridsieve.engine.live.udp import Port
+from gridsieve.engine.live.wires import Cable
+from gridsieve.plant.grid import Plant
+from gridsieve.records import logs
+from gridsieve.runtime.drive import Drive
+from gridsieve.runtime.kit import Kit
+from gridsieve.runtime.node import Node
+from gridsieve.runtime.writers import ThreadWriter, Writer
+from gridsieve.scenario.model import Scenario
+
+WARM_ROUNDS = 8
+REHEARSED_ROUNDS = 24
+
+Address = tuple[str, int]
+
+
+class Fittings(NamedTuple):
+    """The descriptors that every member inherits. A gate is readable once it is open."""
+
+    panel: int
+    news: int
+    rehearsal_gate: int
+    start_gate: int
+
+
+class Birth(NamedTuple):
+    """What the nursery tells a member."""
+
+    member: int
+    socket: int
+    folder: Path
+    first: int | None  # None: it is there from the start, and rehearses
+    disks: list[tuple[str, int]]  # what a crash did to its disk
+
+
+class CableKeys(NamedTuple):
+    terminal: int
+    real: bytes
+    rehearsal: bytes
+
+    def cable(self, rehearsal: bool) -> Cable:
+        return Cable(self.terminal, self.rehearsal if rehearsal else self.real)
+
+
+class ControllerBrief(NamedTuple):
+    kit: Kit
+    rehearsal_keys: Keys
+    island: int
+    phase: float
+    core: int
+    lines: int
+    addresses: list[Address]  # the neighbors by slot, then the bay if there is a cable
+    cable: CableKeys | None
+
+    def live(self, birth: Birth, fittings: Fittings) -> None:
+        kit = self.kit
+        page = Panel(fittings.panel, birth.member, 1)
+        os.close(fittings.panel)
+        port = Port(birth.socket, self.addresses)
+        folder = logs.island_folder(birth.folder, self.island)
+        rounds, notes = logs.open_node_logs(folder, kit.place)
+        drive = Drive.real(birth.folder, kit.name, folder / str(kit.place))
+        for disk, seed in birth.disks:
+            drive.crash(disk, seed)
+
+        def announce(round: int, subject: int, reason: str) -> None:
+            subject_name = kit.scenario.islands[0].nodes[subject]
+            news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
+
+        def pacer(rehearsal: bool) -> Pacer:
+            cable = self.cable.cable(rehearsal) if self.cable else None
+            return Pacer(page, port, self.phase, self.lines, cable, len(kit.neighbors))
+
+        writer = ThreadWriter(kit, drive, 1.0)
+        node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
+        if birth.first is None:
+            os.sched_setaffinity(0, {self.core})
+            self._rehearse(page, pacer(True), fittings)
+        real = pacer(False)
+        page.set(0, STAGE, REHEARSED)
+        _wait(fittings.start_gate)
+        writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
+        port.receive(0.0)  # what was sent while it was down is lost
+        first, end = birth.first or 0, kit.scenario.rounds
+        warm = min(first + WARM_ROUNDS, end)
+        real.run(node, first, warm)  # a restarted one takes its page faults on any idle core
+        os.sched_setaffinity(0, {self.core})
+        real.run(node, warm, end)
+
+    def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
+        kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
+        writer = Writer(kit, Drive.simulated())
+        node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
+        _rehearse(page, 0, fittings, lambda first, end: pacer.run(node, first, end))
+
+
+class Wiring(NamedTuple):
+    """How a bay reaches one controller."""
+
+    member: int
+    address: Address
+    cable: CableKeys | None
+
+
+class BayBrief(NamedTuple):
+    parts: dict[int, Scenario]  # by island number
+    phase: float
+    wirings: list[Wiring]  # by terminal number
+    members: int  # on this host
+
+    def live(self, birth: Birth, fittings: Fittings) -> None:
+        panel = Panel(fittings.panel, 0, self.members)
+        port = Port(birth.socket, [wiring.address for wiring in self.wirings])
+        folders = [logs.island_folder(birth.folder, number) for number in self.parts]
+        plant_logs = [logs.PlantLog(folder) for folder in folders]
+        parts = list(self.parts.values())
+
+        def bay(plants: list[Plant], rehearsal: bool) -> Bay:
+            outlets = [(plant, index) for plant in plants for index in range(len(plant.setpoints))]
+            terminals = [
+                Terminal(plant, index, member, keys.cable(rehearsal) if keys else None)
+                for (plant, index), (member, _, keys) in zip(outlets, self.wirings, strict=True)
+            ]
+            return Bay(panel, birth.member, port, self.phase, plants, terminals)
+
+        plants = [Plant(part, part.islands[0]) for part in parts]
+        first = 0
+        if birth.first is None:
+            understudy = bay([Plant(_calm(part), part.islands[0]) for part in parts], True)
+
+            def play(first: int, end: int) -> int:
+                understudy.run([], first, end)
+                return end - first
+
+            _rehearse(panel, birth.member, fittings, play)
+        else:
+            first = _replay(plants, folders)
+        panel.set(birth.member, STAGE, REHEARSED)
+        _wait(fittings.start_gate)
+        bay(plants, False).run(plant_logs, first, parts[0].rounds)
+
+
+def _calm(part: Scenario) -> Scenario:
+    return replace(part, events=[], rounds=REHEARSED_ROUNDS)
+
+
+def _rehearse(
+    panel: Panel, member: int, fittings: Fittings, play: Callable[[int, int], int]
+) -> None:
+    """``play`` runs a range of rounds, and says how many of them it did not skip."""
+    panel.set(member, STAGE, READY)
+    _wait(fittings.rehearsal_gate)
+    before = time.process_time()
+    played = play(0, WARM_ROUNDS)
+    warm = time.process_time()
+    if measured := play(WARM_ROUNDS, REHEARSED_ROUNDS):
+        before, played = warm, measured
+    panel.set(member, COST, (time.process_time() - before) / max(played, 1))
+
+
+def _replay(plants: list[Plant], folders: list[Path]) -> int:
+    """Bring a rejoining host's plants through the rounds that all of their logs hold."""
+    round = 0
+    files = [(folder / "plant").open("rb") for folder in folders]
+    while True:
+        followed = []
+        for plant, file in zip(plants, files, strict=True):
+            count = len(plant.setpoints)
+            size = logs.plant_size(count)
+            row = struct.unpack(f"<{size // 8}d", file.read(size).ljust(size, b"\0"))
+            if not row[0] == row[-1] == round + 1:
+                return round
+            followed.append(row[-1 - count : -1])
+        for plant, setpoints in zip(plants, followed, strict=True):
+            for index, setpoint in enumerate(setpoints):
+                plant.setpoints[index] = setpoint
+            plant.step(round)
+        round += 1
+
+
+def _wait(gate: int) -> None:
+    """The launcher keeps the deadline, and its end is this process's end."""
+    poll = select.poll()
+    poll.register(gate, select.POLLIN)
+    poll.poll()

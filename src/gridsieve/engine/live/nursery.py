@@ -1,0 +1,251 @@
+"""The small, warm parent of a machine's members. It forks them, breaks them and reaps them.
+
+It has one thread, loads neither NumPy nor PyArrow, and never reads a key: each member reads its
+own brief after the fork. It holds every member's socket, so that a crash does not free a port.
+"""
+
+import gc
+import os
+import pickle
+import select
+import signal
+import sys
+import time
+import traceback
+from collections import deque
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+from gridsieve import plugins
+from gridsieve.engine.live import news
+from gridsieve.engine.live.members import Birth, Fittings
+from gridsieve.engine.live.panel import DONE, Panel
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runtime.timeline import Step
+from gridsieve.scenario.model import Scenario
+from gridsieve.workers import die_with
+
+STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
+ACCOUNT_S = 2.0
+
+Disks = list[tuple[str, int]]
+
+
+class Child(NamedTuple):
+    name: str
+    socket: int
+    brief: tuple[int, int]  # size and offset in the file of briefs
+    phase: float
+    steps: list[Step]  # its crashes and pauses
+    vital: bool  # a bay, without which the run is pointless
+
+
+class Orders(NamedTuple):
+    """What the launcher hands to the nursery."""
+
+    scenario: Scenario  # without islands or events
+    folder: Path
+    life: str
+    children: list[Child]  # by member number
+    fittings: Fittings
+    end_gate: int
+    briefs: int
+    rejoining: bool
+
+
+class Nursery:
+    def __init__(self, orders: Orders) -> None:
+        self._orders = orders
+        self._children = orders.children
+        self._panel = Panel(orders.fittings.panel, 0, len(orders.children))
+        self._pids: dict[int, int] = {}  # by member, until it is reaped
+        self._killed: set[int] = set()  # members
+        self._starts: deque[tuple[int, Step]] = deque()
+        self._spent = 0.0  # by the reaped, less what everybody had spent before round 0
+
+    def serve(self) -> None:
+        orders = self._orders
+        if not orders.rejoining:
+            for member in range(len(self._children)):
+                self._fork(member, None, [])
+                self._reap()
+        while not _is_open(orders.fittings.start_gate, 0.01):
+            self._reap()
+            if _is_open(orders.end_gate, 0.0):
+                return
+        self._spent -= self._total()
+        agenda = self._agenda()
+        accounted = time.monotonic()
+        while True:
+            while agenda and self._due(*agenda[0]) <= time.monotonic():
+                self._apply(*agenda.popleft())
+            self._reap()
+            if time.monotonic() > accounted + ACCOUNT_S:
+                accounted = self._account()
+            wait = min(0.05, self._due(*agenda[0]) - time.monotonic()) if agenda else 0.05
+            if self._starts:
+                wait = 0.0 if self._start_next() else min(wait, 0.001)
+            if _is_open(orders.end_gate, wait):
+                self._account()
+                return
+
+    def clear(self) -> None:
+        for pid in self._pids.values():
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._pids.values():
+            os.waitpid(pid, 0)
+
+    def _agenda(self) -> deque[tuple[int, Step]]:
+        """The steps to come. A host that rejoins first starts those who should be running now."""
+        agenda: list[tuple[int, Step]] = []
+        for member, child in enumerate(self._children):
+            steps = child.steps
+            if self._orders.rejoining:
+                now = max(0, self._panel.round(member, child.phase))
+                past = [step for step in steps if step.round <= now]
+                steps = steps[len(past) :]
+                if not past or past[-1].action in ("start", "wake"):
+                    self._fork(member, now, [])
+                else:
+                    self._tell(news.Applied(child.name, past[-1].round, past[-1].round))
+            agenda += [(member, step) for step in steps]
+        return deque(sorted(agenda, key=lambda item: self._due(*item)))
+
+    def _due(self, member: int, step: Step) -> float:
+        lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
+        return self._panel.due(member, step.round + self._children[member].phase - lead)
+
+    def _apply(self, member: int, step: Step) -> None:
+        """Signals go out at once. Forks take longer, so they queue and signals overtake them."""
+        pid = self._pids.get(member)
+        waiting = any(member == other for other, _ in self._starts)
+        if waiting or step.action == "start" or (step.action == "wake" and pid is None):
+            self._starts.append((member, step))
+        else:
+            self._signal(member, step)
+
+    def _signal(self, member: int, step: Step) -> None:
+        child, pid = self._children[member], self._pids.get(member)
+        if step.action == "wake":
+            number, first = signal.SIGCONT, self._panel.round(member, child.phase)
+        else:
+            number = signal.SIGKILL if step.action == "kill" else signal.SIGSTOP
+            first = int(self._panel.get(member, DONE))
+        if pid is not None:
+            if number == signal.SIGKILL:
+                self._spent += _cpu_seconds(pid)
+                self._killed.add(member)
+            os.kill(pid, number)
+        self._tell(news.Applied(child.name, step.round, max(step.round, first)))
+
+    def _start_next(self) -> bool:
+        """Carry out the first step in the queue, unless the process before it is still dying."""
+        member, step = self._starts[0]
+        if member in self._killed:
+            return False
+        self._starts.popleft()
+        child = self._children[member]
+        if member in self._pids or step.action in ("kill", "pause"):
+            self._signal(member, step)
+        else:
+            self._fork(member, step.round, step.disks)
+            now = self._panel.round(member, child.phase)
+            self._tell(news.Applied(child.name, step.round, max(step.round, now)))
+        return True
+
+    def _reap(self) -> None:
+        while self._pids:
+            pid, status = os.waitpid(-1, os.WNOHANG)
+            if pid == 0:
+                return
+            member = next(member for member, known in self._pids.items() if known == pid)
+            del self._pids[member]
+            child, code = self._children[member], os.waitstatus_to_exitcode(status)
+            if member in self._killed:
+                self._killed.remove(member)
+            elif code != _TOLD:
+                how = signal.strsignal(-code) if code < 0 else f"exit status {code}"
+                done = int(self._panel.get(member, DONE))
+                text = f"{child.name} died unscheduled after {done} rounds ({how})"
+                self._tell(news.Failed(text, child.vital))
+
+    def _total(self) -> float:
+        running = [pid for member, pid in self._pids.items() if member not in self._killed]
+        return self._spent + time.process_time() + sum(map(_cpu_seconds, running))
+
+    def _account(self) -> float:
+        self._tell(news.Spent(self._orders.life, self._total()))
+        return time.monotonic()
+
+    def _tell(self, item: news.News) -> None:
+        news.tell(self._orders.fittings.news, item)
+
+    def _fork(self, member: int, first: int | None, disks: Disks) -> None:
+        parent = os.getpid()
+        pid = os.fork()
+        if pid == 0:
+            self._become(parent, member, first, disks)
+        self._pids[member] = pid
+
+    def _become(self, parent: int, member: int, first: int | None, disks: Disks) -> NoReturn:
+        orders, child = self._orders, self._children[member]
+        try:
+            die_with(parent)
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            brief = pickle.loads(os.pread(orders.briefs, *child.brief))
+            self._panel.close()
+            _close_all_but([child.socket, *orders.fittings])
+            birth = Birth(member, child.socket, orders.folder, first, disks)
+            gc.enable()
+            brief.live(birth, orders.fittings)
+            while True:
+                signal.pause()  # an exit costs a millisecond, which a later phase may still need
+        except BaseException as error:
+            self._tell(_failure(child.name, error))
+        finally:
+            os._exit(_TOLD)
+
+
+_TOLD = 70  # the exit status of a member that has told the launcher why it ends
+
+
+def _failure(name: str, error: BaseException) -> news.Failed:
+    if isinstance(error, InputError | SimulatorError):
+        return news.failure(str(error))
+    return news.failure(f"{name} failed:\n{''.join(traceback.format_exception(error))}")
+
+
+def _cpu_seconds(pid: int) -> float:
+    """From the clock that clock_getcpuclockid(3) names. /proc counts in steps of 10 ms."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def _is_open(gate: int, wait_s: float) -> bool:
+    return bool(select.select([gate], [], [], max(0.0, wait_s))[0])
+
+
+def _close_all_but(kept: list[int]) -> None:
+    edges = [2, *sorted(kept), os.sysconf("SC_OPEN_MAX")]
+    for low, high in zip(edges, edges[1:], strict=False):  # noqa: RUF007
+        os.closerange(low + 1, high)
+
+
+def main() -> None:
+    """The arguments are the launcher's process id and a descriptor that holds the orders."""
+    die_with(int(sys.argv[1]))
+    gc.disable()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
+    with open(int(sys.argv[2]), "rb") as file:
+        orders: Orders = pickle.load(file)
+    with suppress(Exception):  # to share what it imports; each member reports its own failure
+        plugins.policy(orders.scenario)
+    nursery = Nursery(orders)
+    gc.freeze()
+    try:
+        nursery.serve()
+    except Exception as error:
+        news.tell(orders.fittings.news, _failure("the launcher's nursery", error))
+    finally:
+        nursery.clear()

@@ -1,0 +1,187 @@
+"""The loops that run every round: a controller's, and a bay's.
+
+Both follow the clock in their page and wait for nobody. A late controller skips to the round
+that is due. A late bay steps through every round, because physics has no gaps.
+"""
+
+from __future__ import annotations
+
+import math
+from time import monotonic
+from typing import Any, Final, final
+
+from librt.strings import read_f64_le
+from mypy_extensions import i64
+
+from gridsieve.control.sample import Sample
+from gridsieve.engine.live import wires
+from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, SETPOINT, Panel
+from gridsieve.engine.live.udp import Port
+from gridsieve.engine.live.wires import Cable
+from gridsieve.plant.grid import Plant
+from gridsieve.records.logs import PlantLog
+from gridsieve.runtime.node import Node
+
+PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
+_BACKLOG: Final = 128  # the most datagrams worth reading after a pause
+_COMMAND_SIZE: Final = 16
+
+
+@final
+class Pacer:
+    """Runs one controller. Its cable, if it has one, is the port's last address."""
+
+    def __init__(
+        self, page: Panel, port: Port, phase: float, lines: int, cable: Cable | None, slots: int
+    ) -> None:
+        self._page = page
+        self._memory = page.memory
+        self._receive = port.receive
+        self._send = port.send
+        self._phase = phase
+        self._lines: i64 = lines
+        self._cable = cable
+        self._cable_slot = slots
+        self._size: i64 = wires.frame_size(lines)
+        self._head = slice(0, FRAMES + 2 * self._size)
+        self._command = slice(0, _COMMAND_SIZE)
+
+    def run(self, node: Node, first: i64, end: i64) -> int:
+        """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
+        memory: Any = self._memory
+        period = self._page.get(0, PERIOD)
+        lag = self._phase * period
+        origin = self._page.get(0, EPOCH) + lag
+        sample: Sample | None = None
+        round = first
+        count: i64 = 0
+        while round < end:
+            inbox = self._receive(origin + float(round) * period)
+            if self._cable is not None:
+                inbox = self._take_samples(self._cable, inbox)
+            head: bytes = memory[self._head]
+            origin = read_f64_le(head, 8 * EPOCH) + lag
+            latest = i64((monotonic() - origin) / period)
+            if latest > round:
+                if latest >= end:
+                    break
+                round, inbox = latest, inbox[-_BACKLOG:]
+            sample = self._newest(head, round, sample)
+
+            outgoing = node.step(round, sample, inbox)
+            command = wires.command(node.setpoint, round)
+            if self._cable is not None:
+                outgoing = [*outgoing, (self._cable_slot, self._cable.seal(command))]
+            self._send(outgoing)
+            memory[self._command] = command
+            due = origin + float(round) * period
+            node.finish(round, max(0.0, monotonic() - due) * 1000.0)
+            if node.isolating:
+                node.confirm(round, max(0.0, due + period - monotonic()))
+            round += 1
+            count += 1
+        return count
+
+    def _newest(self, head: bytes, round: i64, last: Sample | None) -> Sample | None:
+        """The newest whole sample that is not from a later round."""
+        best: i64 = -1 if last is None else last.round
+        start: i64 = FRAMES + (round & 1) * self._size
+        for _ in range(2):
+            if best < wires.round_of(head, start) <= round:
+                found = wires.sample(head, start, self._lines)
+                if found is not None:
+                    last, best = found, found.round
+            start = 2 * FRAMES + self._size - start
+        return last
+
+    def _take_samples(self, cable: Cable, inbox: list[bytes]) -> list[bytes]:
+        """Put the cable's frames into the page, and return the other datagrams."""
+        others: list[bytes] = []
+        for datagram in inbox:
+            frame = cable.open(datagram, self._size) if wires.terminal_of(datagram) >= 0 else None
+            if frame is None:
+                others.append(datagram)
+            elif wires.round_of(frame, 0) > cable.newest:
+                cable.newest = wires.round_of(frame, 0)
+                start = FRAMES + (cable.newest & 1) * self._size
+                self._memory[start : start + self._size] = frame
+        return others
+
+
+@final
+class Terminal:
+    """A converter's end of its wires: a page of this machine, or a cable to another."""
+
+    def __init__(self, plant: Plant, index: int, member: int, cable: Cable | None) -> None:
+        self.plant = plant
+        self.index: i64 = index
+        self.member: i64 = member
+        self.cable = cable
+
+
+@final
+class Bay:
+    """Steps some islands' plants. A terminal's number is also the index of its address."""
+
+    def __init__(
+        self,
+        panel: Panel,
+        member: int,
+        port: Port,
+        phase: float,
+        plants: list[Plant],
+        terminals: list[Terminal],
+    ) -> None:
+        self._panel = panel
+        self._member = member
+        self._port = port
+        self._phase = phase - PLANT_LEAD
+        self._plants = plants
+        self._terminals = terminals
+
+    def run(self, logs: list[PlantLog], first: i64, end: i64) -> None:
+        """Step through the rounds from ``first`` up to ``end``. A rehearsal has no logs."""
+        panel = self._panel
+        for round in range(first, end):
+            due = panel.due(self._member, float(round) + self._phase)
+            self._take_commands(self._port.receive(due))
+            for plant in self._plants:
+                plant.step(round)
+            if monotonic() < due + 2.0 * panel.get(self._member, PERIOD) or round & 15 == 0:
+                self._give_samples(round)  # while catching up, a few are enough
+            for number, log in enumerate(logs):
+                log.write(round, self._plants[number])
+            panel.set(self._member, DONE, float(round + 1))
+
+    def _take_commands(self, datagrams: list[bytes]) -> None:
+        for terminal in self._terminals:
+            if terminal.cable is None:
+                _follow(terminal, self._panel.get(terminal.member, SETPOINT))
+        for datagram in datagrams:
+            number = wires.terminal_of(datagram)
+            if 0 <= number < len(self._terminals):
+                terminal = self._terminals[number]
+                cable = terminal.cable
+                command = None if cable is None else cable.open(datagram, _COMMAND_SIZE)
+                if cable is None or command is None:
+                    continue
+                if wires.round_of(command, 8) > cable.newest:
+                    cable.newest = wires.round_of(command, 8)
+                    _follow(terminal, read_f64_le(command, 0))
+
+    def _give_samples(self, round: i64) -> None:
+        memory = self._panel.memory
+        outgoing: list[tuple[int, bytes]] = []
+        for number, terminal in enumerate(self._terminals):
+            frame = wires.frame(terminal.plant, terminal.index, round)
+            if terminal.cable is None:
+                start = terminal.member * PAGE + FRAMES + (round & 1) * len(frame)
+                memory[start : start + len(frame)] = frame
+            else:
+                outgoing.append((number, terminal.cable.seal(frame)))
+        self._port.send(outgoing)
+
+
+def _follow(terminal: Terminal, setpoint: float) -> None:
+    if not math.isnan(setpoint):
+        terminal.plant.setpoints[terminal.index] = setpoint
