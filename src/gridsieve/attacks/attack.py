@@ -2,22 +2,18 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
 from random import Random
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, ClassVar
 
 from gridsieve.control.fields import Malformed
-from gridsieve.control.packet import Packet, decode_packet
+from gridsieve.control.message import Message, decode_message
+from gridsieve.control.packet import LARGEST_BODY, Packet, decode_packet
 from gridsieve.control.seal import seal, unseal
-from gridsieve.errors import InputError
 from gridsieve.runtime.seeds import derive
 
 if TYPE_CHECKING:
     from gridsieve.control.controller import Controller
-    from gridsieve.control.message import Message
     from gridsieve.scenario.model import Island, Scenario
-
-T = TypeVar("T")
 
 
 class Attack:
@@ -27,6 +23,8 @@ class Attack:
     ends it is shown the true message in ``watch``. In a lying round ``plan`` follows, and then
     ``tamper`` for each neighbor.
     """
+
+    variants: ClassVar[dict[str, tuple[object, ...]]] = {}  # the choices for each option
 
     def __init__(
         self, scenario: Scenario, island: Island, number: int, controller: Controller
@@ -81,18 +79,25 @@ class Attack:
         """A generator that gives the same draws at every accomplice. They have no side channel."""
         return Random(derive(self._seed, *purpose))
 
-    def variant(self, option: str, choices: Sequence[T]) -> T:
+    def variant(self, option: str) -> object:
         """The choice that the event's ``options`` pin, or else one that all accomplices draw."""
-        if option not in self.options:
-            return self.shared(option).choice(choices)
-        if self.options[option] not in choices:
-            known = ", ".join(repr(choice) for choice in dict.fromkeys(choices))
-            raise InputError(
-                f"options.{option} of the {self.event.attack} attack: "
-                f"expected one of {known}, got {self.options[option]!r}"
-            )
-        return choices[choices.index(self.options[option])]
+        return self.options.get(option, self.shared(option).choice(self.variants[option]))
 
 
 def encode(packet: Packet) -> bytes:
     return packet.encode(packet.message.encode())
+
+
+def room(packet: Packet) -> int:
+    """The bytes that can be added before the datagram is oversized."""
+    return LARGEST_BODY - len(encode(packet))
+
+
+def swap_message(packet: Packet, message: Message) -> None:
+    """Put in a copy of another message. If it is longer, relayed readings make way."""
+    try:
+        packet.message = decode_message(message.encode())
+    except Malformed:  # a value out of all bounds: the receiver will not get as far as the rest
+        packet.message = message
+    while packet.readings and room(packet) < 0:
+        packet.readings.pop()

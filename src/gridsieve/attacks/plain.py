@@ -1,9 +1,10 @@
 """The attacks that replace the outgoing estimates and do nothing to hide it."""
 
 from collections import deque
+from typing import ClassVar
 
-from gridsieve.attacks.attack import Attack
-from gridsieve.control.message import JOINING, Message, decode_message
+from gridsieve.attacks.attack import Attack, swap_message
+from gridsieve.control.message import JOINING, Message
 from gridsieve.control.packet import Packet
 
 
@@ -51,8 +52,10 @@ class Replay(Attack):
     Until it has a message of ``age`` rounds ago, it plays the oldest that it has.
     """
 
+    variants: ClassVar = {"plays": ("estimates", "message")}
+
     def start(self) -> None:
-        self.whole = self.variant("whole", (False, True))
+        self.whole = self.variant("plays") == "message"
         self.age = self.event.age or 1
         self.tape: deque[Message] = deque()
 
@@ -67,7 +70,7 @@ class Replay(Attack):
             return
         now, old = packet.message, self.tape[0]
         if self.whole and (old.est_voltage, old.est_share) != (now.est_voltage, now.est_share):
-            packet.message = decode_message(old.encode())
+            swap_message(packet, old)
             packet.message.serial, packet.message.round = now.serial, now.round
         else:
             now.est_voltage, now.est_share = old.est_voltage, old.est_share

@@ -1,0 +1,67 @@
+"""The attack that sends a chosen value, with every other field rewritten to bear it out."""
+
+from typing import ClassVar
+
+from gridsieve.attacks.attack import swap_message
+from gridsieve.attacks.ballots import Ballots, Entry
+from gridsieve.attacks.disguise import Disguised
+from gridsieve.control.message import JOINING, Message
+from gridsieve.control.packet import Packet
+from gridsieve.control.reading import WHOLE
+
+_STUTTER = 14  # rounds; a message this old is still used
+
+
+class Forge(Disguised):
+    """Its options: ``readings`` says what becomes of the node's own readings.
+
+    ``matching`` moves them to the forged value, ``unchecked`` also marks its census entries as
+    unfit for the line check, and ``true`` leaves them alone, so that physics finds nothing. With
+    ``pace = "stutter"`` it repeats each message for as long as that is used, and so gives a
+    screen that counts messages few to count.
+    """
+
+    variants: ClassVar = {
+        "cover": ("restart", "renumber"),
+        "readings": ("matching", "unchecked", "true"),
+        "pace": ("steady", "stutter"),
+    }
+
+    def start(self) -> None:
+        super().start()
+        self.readings = self.variant("readings")
+        stutter = self.variant("pace") == "stutter"
+        self.repeat = _STUTTER if stutter and self.event.every == 1 else 1
+        self.ballots = Ballots(self, self.edit)
+
+    def forged(self, voltage: float, share: float) -> tuple[float, float]:
+        return (
+            voltage if self.event.voltage is None else self.event.voltage,
+            share if self.event.share is None else self.event.share,
+        )
+
+    def edit(self, entry: Entry, face: int) -> None:
+        voltage, entry.share = self.forged(entry.voltage, entry.share)
+        entry.move(voltage - entry.voltage)
+        if self.readings == "unchecked":
+            entry.flags &= ~WHOLE
+
+    def plan(self, truth: Message) -> None:
+        sample = self.controller.sample
+        sensed = sample.voltage, sample.share
+        true = sensed if truth.flags & JOINING else (truth.est_voltage, truth.est_share)
+        self.estimates = self.forged(*true)
+        self.shown = sensed if self.readings == "true" else self.forged(*sensed)
+
+    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
+        if self.readings != "true":
+            self.ballots.swap(packet)
+        before = self.told.get(slot)
+        if (
+            before is not None
+            and self.round - before.round < self.repeat
+            and before.incarnation == packet.message.incarnation
+        ):
+            swap_message(packet, before)
+            return None
+        return self.tell(slot, packet, self.estimates, self.shown)

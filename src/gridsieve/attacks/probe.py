@@ -1,0 +1,60 @@
+"""The stealthy attack that knows nothing of any screen, so that policies can be compared on it."""
+
+from gridsieve.attacks.ballots import Ballots, Entry
+from gridsieve.attacks.disguise import Disguised
+from gridsieve.control.message import JOINING, Message
+from gridsieve.control.packet import Packet
+
+_VOLTAGE, _SHARE = 0.1, 1.0  # the lie at level 1, which is as far as it goes
+_STEP = 0.002  # of the level, each round
+_RETREAT = 0.5
+_REST = 100  # rounds after a retreat
+_CAUTION = 0.25  # each retreat shortens the step by this factor
+
+
+class Probe(Disguised):
+    """Adds a growing bias to its readings and estimates, the same for all neighbors.
+
+    A neighbor's messages list whose values it used. When one that used this node stops, the
+    probe halves the bias, rests, and climbs again more slowly.
+    """
+
+    def start(self) -> None:
+        super().start()
+        self.sign = float(self.event.direction or 1)
+        self.ballots = Ballots(self, self.edit)
+        self.level = 0.0
+        self.step = _STEP
+        self.rests_until = 0
+        self.users: set[int] = set()
+
+    def watch(self, truth: Message) -> None:
+        for neighbor in self.controller.own.neighbors:
+            if neighbor.index in self.accomplices:
+                continue
+            if self.site.index in neighbor.message.quoted:
+                self.users.add(neighbor.index)
+            elif neighbor.index in self.users:
+                self.users.remove(neighbor.index)
+                if self.level and self.round >= self.rests_until and not neighbor.message.flags:
+                    self.level *= _RETREAT
+                    self.step *= _CAUTION
+                    self.rests_until = self.round + _REST
+
+    def plan(self, truth: Message) -> None:
+        if self.round >= self.rests_until:
+            self.level = min(self.level + self.step, 1.0)
+
+    def biased(self, voltage: float, share: float) -> tuple[float, float]:
+        return voltage + self.sign * self.level * _VOLTAGE, share + self.sign * self.level * _SHARE
+
+    def edit(self, entry: Entry, face: int) -> None:
+        entry.voltage, entry.share = self.biased(entry.voltage, entry.share)
+
+    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
+        self.ballots.swap(packet)
+        truth = packet.message
+        if truth.flags & JOINING or self.site.neighbors[slot] in self.accomplices:
+            return None
+        estimates = self.biased(truth.est_voltage, truth.est_share)
+        return self.tell(slot, packet, estimates, self.biased(truth.voltage, truth.share))

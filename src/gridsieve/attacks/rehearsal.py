@@ -1,0 +1,57 @@
+"""Finding out what a policy lets through, by trying lies on a private copy of it.
+
+This is what knowing the code amounts to, and it works on a user's own policy as well.
+"""
+
+from gridsieve.control.message import Message
+from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.own import Own
+from gridsieve.control.policy import Policy
+
+_VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined receiver's estimates rest
+_BISECTIONS = 8
+_LONG = 80  # rounds for which a lie must pass to count as one that can be kept up
+_CREEP = 40  # rounds over which it is brought in
+
+
+def jump(policy: Policy, voltage: float, share: float) -> float:
+    """The greatest fraction of this lie that passes once, out of the blue."""
+    return _greatest(policy, voltage, share, [0.0, 0.0, 1.0])
+
+
+def reach(policy: Policy, voltage: float, share: float) -> float:
+    """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
+    course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
+    return _greatest(policy, voltage, share, course)
+
+
+def _greatest(policy: Policy, voltage: float, share: float, course: list[float]) -> float:
+    low, high = 0.0, 1.0
+    if _passes(policy, voltage, share, course):
+        return high
+    for _ in range(_BISECTIONS):
+        middle = (low + high) / 2.0
+        if _passes(policy, middle * voltage, middle * share, course):
+            low = middle
+        else:
+            high = middle
+    return low
+
+
+def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -> bool:
+    judge = type(policy)(policy.site, policy.options)
+    neighbors = [Neighbor(index, slot, b"") for slot, index in enumerate(policy.site.neighbors)]
+    own, liar = Own(neighbors), neighbors[0]
+    own.est_voltage, own.est_share, own.setpoint = _VOLTAGE, _SHARE, 1.0
+    for round, part in enumerate(course):
+        own.round = round
+        own.remember()
+        own.round = round + 1
+        message = Message(liar.index, 1, round, round)
+        message.est_voltage = message.voltage = _VOLTAGE + part * voltage
+        message.est_share = message.share = _SHARE + part * share
+        message.reference = message.voltage + policy.site.grid.droop * message.share
+        liar.previous, liar.message = liar.message, message
+        if judge.judge(own, liar) is not None:
+            return False
+    return True

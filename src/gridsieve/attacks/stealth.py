@@ -1,0 +1,181 @@
+"""The attack that sends each neighbor the worst that its screen accepts."""
+
+from typing import ClassVar
+
+from gridsieve.attacks import rehearsal
+from gridsieve.attacks.attack import room
+from gridsieve.attacks.ballots import Ballots, Entry
+from gridsieve.attacks.disguise import COVERS, Disguised
+from gridsieve.control.message import JOINING, Message
+from gridsieve.control.packet import Packet
+from gridsieve.control.physics import obeys_ohm
+from gridsieve.control.reading import PINNED, WHOLE, Reading
+from gridsieve.control.tally import Tally
+
+_GROSS_VOLTAGE, _GROSS_SHARE = 0.1, 1.0  # where nothing limits a lie; more gains nothing
+_MARGIN = 0.8  # of what a screen would just let through
+_LONGEST_GAP = 16  # rounds of lies that may reach a neighbor as one step
+_UPSET = 0.01  # a change of the sensed share, within a round, that noise does not explain
+_BURST, _BURST_ROUNDS, _RECOVERY = 1.8, 12, 200
+_PULSE = 96  # rounds on, then as many off
+_STALL = 22  # rounds; a census waits a little longer than this for a reading
+_TRIES = 3  # rounds in which a late entry is sent
+
+
+class Stealth(Disguised):
+    """Its estimates sit just inside each receiver's tolerance, on the side of ``direction``.
+
+    Option ``census`` says how it lies in its signed readings:
+
+        edge        as far off as the lines at its bus allow
+        contest     the same, and its line currents misplace the neighboring buses too
+        unchecked   far off, and marked as unfit for the line check
+        equivocate  the same, but too high for some neighbors and too low for the others
+        stall       at the edge, and each accomplice hands its entry in later than the last
+        absent      it hands in nothing
+
+    It relays no reading that would pull the other way. Option ``timing`` is ``steady``;
+    ``pulse``, which switches the false readings on and off; or ``ambush``, which saves them, and
+    a burst beyond the tolerance, for when it sees a load step or a neighbor's restart.
+    """
+
+    variants: ClassVar = {
+        "cover": COVERS,
+        "census": ("edge", "contest", "unchecked", "equivocate", "stall", "absent"),
+        "timing": ("steady", "pulse", "ambush"),
+    }
+
+    def start(self) -> None:
+        super().start()
+        self.sign = float(self.event.direction or 1)
+        self.census = self.variant("census")
+        self.timing = self.variant("timing")
+        self.ballots = Ballots(self, self.edit)
+        self.late: dict[int, Reading] = {}  # own true readings not handed in yet, by epoch
+        self.upset_at = -_RECOVERY
+        self.share: float | None = None
+        self.level = 0.0
+        if self.site.neighbors:
+            self.rehearse()
+
+    def rehearse(self) -> None:
+        policy = self.controller.policy
+        lies = (self.sign * _GROSS_VOLTAGE, 0.0), (0.0, self.sign * _GROSS_SHARE)
+        reaches = [rehearsal.reach(policy, *lie) for lie in lies]
+        jumps = [rehearsal.jump(policy, *lie) for lie in lies]
+        self.voltage_lie = _MARGIN * reaches[0] * lies[0][0]
+        self.share_lie = _MARGIN * reaches[1] * lies[1][1]
+        # The part of the remaining way that it goes in a round.
+        self.pace = min(
+            1.0 if jump >= reach else jump / reach / _LONGEST_GAP
+            for jump, reach in zip(jumps, reaches, strict=True)
+        )
+        self.patient = all(
+            jump > _BURST * reach for jump, reach in zip(jumps, reaches, strict=True)
+        )
+        if not self.patient:
+            self.pace = min(self.pace, 1.0 / _LONGEST_GAP) if min(reaches) < 1.0 else 1.0
+
+    def watch(self, truth: Message) -> None:
+        share = self.controller.sample.share
+        stepped = self.share is not None and abs(share - self.share) > _UPSET
+        restarted = any(each.message.flags & JOINING for each in self.controller.own.neighbors)
+        if (stepped or restarted) and self.round - self.upset_at >= _RECOVERY:
+            self.upset_at = self.round
+        self.share = share
+
+    def plan(self, truth: Message) -> None:
+        if self.event.every == 1:
+            self.level += self.pace * (1.0 - self.level)
+        else:
+            self.level = 1.0 if self.patient else self.pace  # each lie starts from the truth
+        delay = _STALL * (self.accomplices.index(self.site.index) + 1)
+        self.late = {
+            epoch: reading
+            for epoch, reading in self.late.items()
+            if self.round < epoch + delay + _TRIES
+        }
+        self.due = [reading for epoch, reading in self.late.items() if self.round >= epoch + delay]
+
+    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
+        self.relay(slot, packet)
+        truth, neighbor = packet.message, self.controller.own.neighbors[slot]
+        if truth.flags & JOINING or neighbor.index in self.accomplices:
+            return None
+        heard = neighbor.audible(self.round) and not neighbor.message.flags & JOINING
+        # At full strength the lie is measured from the receiver's estimates, as the screen is.
+        anchor = neighbor.message if heard else truth
+        level = self.level
+        if self.timing == "ambush" and self.patient and self.round - self.upset_at < _BURST_ROUNDS:
+            level *= _BURST
+        voltage = truth.est_voltage + self.level * (anchor.est_voltage - truth.est_voltage)
+        share = truth.est_share + self.level * (anchor.est_share - truth.est_share)
+        return self.tell(
+            slot,
+            packet,
+            (voltage + level * self.voltage_lie, share + level * self.share_lie),
+            (truth.voltage + self.sign * _GROSS_VOLTAGE, truth.share + self.sign * _GROSS_SHARE),
+        )
+
+    def relay(self, slot: int, packet: Packet) -> None:
+        me, tally = self.site.index, self.controller.own.tally
+        kept = []
+        for reading in packet.readings:
+            if reading.origin != me:
+                helps = tally is None or self.sign * (reading.voltage - tally.voltage) > 0.0
+                if helps or reading.origin in self.accomplices:
+                    kept.append(reading)
+            elif self.census == "stall":
+                self.late[reading.epoch] = reading
+            elif self.census != "absent":
+                kept.append(reading)
+        packet.readings = kept
+        for reading in self.due:
+            if len(reading.signed) <= room(packet):
+                packet.readings.append(reading)
+        self.ballots.swap(packet, slot % 2 if self.census == "equivocate" else 0)
+
+    def edit(self, entry: Entry, face: int) -> None:
+        if self.timing == "pulse" and (entry.epoch - self.event.at) // _PULSE % 2:
+            return
+        if self.timing == "ambush" and self.round - self.upset_at >= _RECOVERY:
+            return
+        sign = -self.sign if face else self.sign
+        entry.share += sign * _GROSS_SHARE
+        entry.flags &= ~PINNED
+        tally = self.controller.own.tally
+        if self.census in ("unchecked", "equivocate"):
+            entry.flags &= ~WHOLE
+            entry.move(sign * _GROSS_VOLTAGE)
+        elif tally is not None:
+            entry.move(sign * self.leeway(tally))
+            if self.census == "contest":
+                middle = (tally.low_voltage + tally.high_voltage) / 2.0
+                for line in range(len(entry.lines)):
+                    if sign * (middle - entry.seen(line)) > 0.0:
+                        entry.place(line, middle)
+
+    def leeway(self, tally: Tally) -> float:
+        """How far its voltage could have been off in the last census, with no line objecting."""
+        grid, me = self.site.grid, self.site.index
+        mine = tally.readings[me]
+        if mine is None:
+            return 0.0
+        lie = _GROSS_VOLTAGE
+        for far in {feeder.far for feeder in grid.feeders[me]} - {-1, *self.accomplices}:
+            theirs = tally.readings[far]
+            for line, feeder in enumerate(grid.feeders[far]):
+                while (
+                    theirs is not None
+                    and feeder.far == me
+                    and lie > 1e-5
+                    and not obeys_ohm(
+                        grid.accuracy,
+                        theirs.voltage,
+                        mine.voltage + self.sign * lie,
+                        feeder.resistance,
+                        theirs.lines[line],
+                    )
+                ):
+                    lie *= 0.95
+        return 0.9 * lie
