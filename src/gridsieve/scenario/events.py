@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import islands
 from gridsieve.scenario.model import Event, Island, without_defaults
@@ -182,3 +182,12 @@ def check_reinstatements(events: list[Event], place: Place) -> None:
                     f"{min(both)!r} is still hijacked in round {order.at}; "
                     f"give event[{other}] an until of {order.at} or less"
                 )
+
+
+def fitting(events: list[Event], rounds: int) -> list[Event]:
+    """The events that start before the end. An `until` after the end never comes."""
+    return [
+        structs.replace(event, until=None) if (event.until or 0) > rounds else event
+        for event in events
+        if event.at < rounds
+    ]

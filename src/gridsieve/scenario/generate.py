@@ -90,7 +90,7 @@ def _buses(recipe: Recipe, random: Random) -> list[Bus]:
         return float(spread ** random.uniform(-0.5, 0.5))
 
     buses = [
-        Bus(name=str(index), rating_kw=_rounded(TYPICAL_KW * around_one(recipe.rating_spread)))
+        Bus(name=str(index), rating_kw=rounded(TYPICAL_KW * around_one(recipe.rating_spread)))
         for index in range(recipe.controllers)
     ]
     for index in range(recipe.passive):
@@ -102,11 +102,11 @@ def _buses(recipe: Recipe, random: Random) -> list[Bus]:
     for bus, weight in zip(buses, weights, strict=True):
         kw = weight * kw_per_weight
         resistive, steady = (kw * random.choice((0.0, 0.2, 0.4)) for _ in range(2))
-        bus.load_kw = _rounded(kw - resistive - steady)
+        bus.load_kw = rounded(kw - resistive - steady)
         if resistive:
-            bus.load_ohm = _rounded(recipe.volts**2 / (1000 * resistive))
+            bus.load_ohm = rounded(recipe.volts**2 / (1000 * resistive))
         if steady:
-            bus.load_a = _rounded(1000 * steady / recipe.volts)
+            bus.load_a = rounded(1000 * steady / recipe.volts)
     return buses
 
 
@@ -118,7 +118,7 @@ def _lines(buses: list[Bus], edges: list[Edge], volts: float, random: Random) ->
     ]
     drop = worst_drop(Island(name="", volts=volts, buses=buses, lines=lines), LOAD_SWING)
     for line in lines:
-        line.ohm = _rounded(line.ohm / max(1.0, drop / WORST_DROP))
+        line.ohm = rounded(line.ohm / max(1.0, drop / WORST_DROP))
     return lines
 
 
@@ -158,6 +158,6 @@ def worst_drop(island: Island, swing: float) -> float:
     return float(worst.max()) / island.volts
 
 
-def _rounded(value: float) -> float:
+def rounded(value: float) -> float:
     """Three digits, so that a fleet is easy to edit once it is written out."""
     return float(f"{value:.3g}")

@@ -4,10 +4,10 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
-from msgspec import field, structs
+from msgspec import field
 
 from gridsieve.scenario import draw, events, islands, limits, overrides, profiles
-from gridsieve.scenario.model import Event, Island, Scenario, Settings, Span
+from gridsieve.scenario.model import Island, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
 POLICIES = ("screened", "average", "trim", "threshold")
@@ -57,7 +57,10 @@ def resolve(
     events.check_reinstatements(listed, place / "event")
 
     settings = {key: getattr(document, key) for key in Settings.__struct_fields__}
-    fitting = _fit(listed, document.rounds, notify)
+    fitting = events.fitting(listed, document.rounds)
+    if dropped := len(listed) - len(fitting):
+        what = "event that no longer fits" if dropped == 1 else "events that no longer fit"
+        notify(f"dropped {dropped} {what} in {document.rounds} rounds")
     for number, profile in enumerate(document.profile):
         here = place / "profile" / number
         _check_start(profile.at, max(written_rounds, document.rounds), here)
@@ -88,20 +91,3 @@ def _check_start(at: int, rounds: int, place: Place) -> None:
     if at >= rounds:
         cause = f"round {at} is after the end: rounds = {rounds}, so the last is {rounds - 1}"
         raise (place / "at").error(cause)
-
-
-def _fit(listed: list[Event], rounds: int, notify: Callable[[str], None]) -> list[Event]:
-    """Drop the events that start after the end. An `until` after the end never comes."""
-    kept = [
-        structs.replace(event, until=None) if (event.until or 0) > rounds else event
-        for event in listed
-        if event.at < rounds
-    ]
-    if dropped := len(listed) - len(kept):
-        what = (
-            "1 event that no longer fits"
-            if dropped == 1
-            else f"{dropped} events that no longer fit"
-        )
-        notify(f"dropped {what} in {rounds} rounds")
-    return kept

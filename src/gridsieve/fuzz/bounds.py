@@ -1,0 +1,40 @@
+"""Whether a scenario stays where all seven promises bind."""
+
+from gridsieve.check import margins
+from gridsieve.check.departures import MOST_HOPS, MOST_LOAD
+from gridsieve.scenario import graph
+from gridsieve.scenario.assumptions import Standing
+from gridsieve.scenario.model import Event, Island, Scenario, Settings
+
+# A steady state right at a limit would leave no room for the sensors' errors.
+VOLTAGE_ROOM = 0.01
+
+
+def linked(island: Island) -> bool:
+    return graph.spans_within([graph.mask(row) for row in island.neighbors()], MOST_HOPS)
+
+
+def carries(island: Island, events: list[Event], settings: Settings) -> bool:
+    """Whether every load level has a safe steady state, even on the worst lines."""
+    return all(
+        stage.steady is not None
+        and max(abs(stage.load), abs(stage.steady.share)) <= MOST_LOAD
+        and (stage.steady.hot_voltage_margin or 0.0) >= VOLTAGE_ROOM
+        for stage in margins.stages(island, events, settings.sensors.line_error)
+    )
+
+
+def withstands(island: Island, events: list[Event], settings: Settings) -> bool:
+    """Whether the compromised stay few enough, around each healthy node and in each piece."""
+    standing = Standing(island, settings)
+    strain = standing.strain([standing.hit(event) for event in events if event.do != "load"])
+    return not (strain.exposed or strain.outnumbered)
+
+
+def inside(scenario: Scenario) -> bool:
+    return all(
+        linked(island)
+        and carries(island, scenario.events, scenario)
+        and withstands(island, scenario.events, scenario)
+        for island in scenario.islands
+    )

@@ -1,0 +1,62 @@
+"""One scenario, run on the virtual engine in this process and judged."""
+
+import tempfile
+import traceback
+from pathlib import Path
+
+from msgspec import Struct
+
+from gridsieve import api
+from gridsieve.judge.verdict import Status
+from gridsieve.scenario.model import Scenario
+
+
+class Failure(Struct, frozen=True):
+    kind: str  # failures of one kind are taken for one bug
+    words: str
+    round: int | None = None
+
+
+class Trial(Struct, kw_only=True):
+    failures: list[Failure]  # the earliest of each kind, in the order of time
+    promises: dict[str, Status] = {}
+    link_rounds: int = 0
+    outside: bool = False  # the judge found an assumption left, and may have excused something
+
+
+def attempt(scenario: Scenario) -> Trial:
+    with tempfile.TemporaryDirectory(prefix="gridsieve-trial-") as folder:
+        try:
+            api.record(scenario, Path(folder), engine="virtual", workers=1)
+            verdict = api.open_run(folder, workers=1).verdict
+        except Exception as error:  # a crash is a finding like any other
+            return Trial(failures=[_crash(error)])
+    broken = [
+        Failure(
+            f"{promise}: {found.clause}",
+            f"{found.node or found.island}: {found.words}",
+            found.round,
+        )
+        for promise, finding in verdict.findings.items()
+        for found in finding.violations
+    ]
+    earliest: dict[str, Failure] = {}
+    for failure in sorted(broken, key=lambda failure: failure.round or 0):
+        earliest.setdefault(failure.kind, failure)
+    return Trial(
+        failures=[
+            *earliest.values(),
+            *(Failure("inconclusive", reason) for reason in verdict.inconclusive[:1]),
+        ],
+        promises=verdict.promises,
+        link_rounds=verdict.link_rounds,
+        outside=any(island.assumptions_left for island in verdict.islands),
+    )
+
+
+def _crash(error: BaseException) -> Failure:
+    while error.__cause__:
+        error = error.__cause__
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    where = f"{Path(frame.filename).name}:{frame.lineno}"
+    return Failure(f"error: {type(error).__name__} at {where}", str(error))
