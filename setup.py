@@ -11,6 +11,7 @@ COMPILED = [
     "runtime/node.py",
     "runtime/weather.py",
     "records/logs.py",
+    "records/spool.py",
     "engine/virtual/world.py",
     "engine/live/panel.py",
     "engine/live/rounds.py",

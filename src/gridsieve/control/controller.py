@@ -23,7 +23,7 @@ _DEGRADED: Final = 1
 _JOINING: Final = 2
 _SENSOR_FAULT: Final = 3
 
-_FULL_SCALE: Final = 10.0  # per unit; readings are cut off here
+_FULL_SCALE: Final = 500.0  # per unit; a small converter's lines can carry many times its rating
 _FAULT_LINGERS: Final = 40  # rounds of good readings before a sensor counts as mended
 _DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
 _AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
@@ -102,7 +102,7 @@ class Controller:
             self.census.advance(round, self.sample.round)
             own.tally, own.counted = self.census.tally, self.census.mine
 
-        message = Message(self.site.index, self.incarnation, self.serial, round)
+        message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
         message.flags = SENSOR_FAULT if own.sensor_fault else 0
         if self.status == _JOINING and not self._join(round):
@@ -133,15 +133,7 @@ class Controller:
         return changes
 
     def _sense(self, raw: Sample) -> None:
-        sample = Sample(
-            raw.round,
-            _on_scale(raw.voltage),
-            _on_scale(raw.share),
-            raw.reference,
-            raw.setpoint,
-            [_on_scale(current) for current in raw.lines],
-        )
-        self.sample = sample
+        self.sample = sample = _on_scale(raw)
         if not self.links.screens:
             return
         grid = self.site.grid
@@ -224,5 +216,15 @@ class Controller:
         self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
 
 
-def _on_scale(reading: float) -> float:
-    return 0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
+def _on_scale(raw: Sample) -> Sample:
+    """The sample with nothing in it that neighbors would take for a malformed message."""
+    total = abs(raw.voltage) + abs(raw.share)
+    for current in raw.lines:
+        total += abs(current)
+    if total <= _FULL_SCALE:
+        return raw
+    voltage, share, *lines = [
+        0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
+        for reading in [raw.voltage, raw.share, *raw.lines]
+    ]
+    return Sample(raw.round, voltage, share, raw.reference, raw.setpoint, lines)

@@ -224,9 +224,10 @@ class Links:
         Its converter is still on the grid, and does least harm if it can follow the others.
         """
         encoded = message.encode()
+        packet = Packet(message)
         datagrams = []
         for neighbor in self.neighbors:
-            packet = Packet(message)
+            packet.clear()
             if neighbor.audible(message.round):
                 packet.echo = neighbor.message.incarnation
             deliver = neighbor.linked and neighbor.isolation is None

@@ -31,7 +31,10 @@ QUOTE_BYTES: Final = 18
 
 @final
 class Message:
-    def __init__(self, sender: i64, incarnation: i64, serial: i64, round: i64) -> None:
+    def __init__(
+        self, sender: i64, incarnation: i64, serial: i64, round: i64, quotes: i64 = 0
+    ) -> None:
+        """``quotes`` is how many to make room for."""
         self.sender = sender
         self.incarnation = incarnation  # new at each start
         self.serial = serial  # counts this incarnation's messages
@@ -54,10 +57,10 @@ class Message:
         self.high_voltage = 0.0
         self.low_share = 0.0
         self.high_share = 0.0
-        self.quoted = vec[i64]()
-        self.quoted_ages = vec[i64]()
-        self.quoted_voltages = vec[float]()
-        self.quoted_shares = vec[float]()
+        self.quoted = vec[i64](capacity=quotes)
+        self.quoted_ages = vec[i64](capacity=quotes)
+        self.quoted_voltages = vec[float](capacity=quotes)
+        self.quoted_shares = vec[float](capacity=quotes)
 
     def quote(self, node: i64, age: i64, voltage: float, share: float) -> None:
         """Add the estimates that ``node`` sent ``age`` rounds before this message."""
@@ -110,7 +113,9 @@ def decode_message(data: bytes) -> Message:
     quotes: i64 = data[2]
     if quotes > MOST_NEIGHBORS or len(data) < FIXED_BYTES + QUOTE_BYTES * quotes:
         raise Malformed("the message's quotes are too many, or cut short")
-    message = Message(data[0], read_i64_le(data, 3), read_i64_le(data, 11), claimed_round(data))
+    message = Message(
+        data[0], read_i64_le(data, 3), read_i64_le(data, 11), claimed_round(data), quotes
+    )
     message.flags = data[1]
     if message.flags > JOINING | SENSOR_FAULT:
         raise Malformed("the message has unknown flags")

@@ -39,6 +39,13 @@ class Packet:
         self.readings: list[Reading] = []
         self.notice = b""  # a piece of a notice
 
+    def clear(self) -> None:
+        """Make ready for the next link."""
+        self.echo = 0
+        self.receipts.clear()
+        self.readings.clear()
+        self.notice = b""
+
     def encode(self, encoded_message: bytes) -> bytes:
         """The body. The message is the same on each link, so the caller encodes it once."""
         out = BytesWriter()

@@ -92,7 +92,8 @@ class Screened(Policy):
         return None
 
     def prepare(self, own: Own, message: Message) -> None:
-        voltages, shares = vec[float](), vec[float]()
+        voltages = vec[float](capacity=len(message.quoted))
+        shares = vec[float](capacity=len(message.quoted))
         for neighbor in own.neighbors:
             if neighbor.usable:
                 voltages = append(voltages, neighbor.message.voltage)
@@ -150,7 +151,7 @@ class Screened(Policy):
 
     def _share_error(self, own: Own, message: Message) -> float:
         """How far the neighbors' estimates lie above this node's of the same rounds."""
-        gaps = vec[float]()
+        gaps = vec[float](capacity=len(message.quoted))
         for i in range(len(message.quoted)):
             said = own.said(message.round - message.quoted_ages[i])[1]
             gaps = append(gaps, message.quoted_shares[i] - said)

@@ -2,30 +2,29 @@
 
 from collections.abc import Callable
 from functools import lru_cache
-from hashlib import blake2s
-from hmac import compare_digest
 from typing import Final
 
 from nacl.bindings import crypto_sign, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
+from gridsieve.control import siphash
+
 TAG_BYTES: Final = 8
 SIGNATURE_BYTES: Final = 64
 
-
-def _tag(key: bytes, body: bytes) -> bytes:
-    return blake2s(body, key=key, digest_size=TAG_BYTES).digest()
+# Bound once, so that compiled callers look nothing up.
+_seal: Final = siphash.seal
+_unseal: Final = siphash.unseal
 
 
 def seal(key: bytes, body: bytes) -> bytes:
     """The datagram that carries ``body`` over the link with this key."""
-    return body + _tag(key, body)
+    return _seal(key, body)
 
 
 def unseal(key: bytes, datagram: bytes) -> bytes | None:
     """A datagram's body, or None if whoever made it did not hold the key."""
-    body = datagram[:-TAG_BYTES]
-    return body if compare_digest(_tag(key, body), datagram[-TAG_BYTES:]) else None
+    return _unseal(key, datagram)
 
 
 def sign(signing_key: bytes, payload: bytes) -> bytes:

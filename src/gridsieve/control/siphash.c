@@ -1,0 +1,81 @@
+/* SipHash-2-4 on datagrams. A controller tags or checks about nine of them each round, and
+ * through hashlib that was a third of its time. The tests compare this with libsodium's. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <endian.h>
+#include <stdint.h>
+#include <string.h>
+
+#define KEY_BYTES 16
+#define TAG_BYTES 8
+
+#define ROTATE(x, bits) (((x) << (bits)) | ((x) >> (64 - (bits))))
+#define ROUND                                                                                      \
+    do {                                                                                           \
+        v0 += v1; v1 = ROTATE(v1, 13); v1 ^= v0; v0 = ROTATE(v0, 32);                              \
+        v2 += v3; v3 = ROTATE(v3, 16); v3 ^= v2;                                                   \
+        v0 += v3; v3 = ROTATE(v3, 21); v3 ^= v0;                                                   \
+        v2 += v1; v1 = ROTATE(v1, 17); v1 ^= v2; v2 = ROTATE(v2, 32);                              \
+    } while (0)
+#define ABSORB(word)                                                                               \
+    do { v3 ^= (word); ROUND; ROUND; v0 ^= (word); } while (0)
+
+static inline uint64_t load(const char *bytes, size_t count) {
+    uint64_t word = 0;
+    memcpy(&word, bytes, count);
+    return le64toh(word);
+}
+
+static uint64_t siphash(const char *key, const char *data, size_t size) {
+    uint64_t k0 = load(key, 8), k1 = load(key + 8, 8);
+    uint64_t v0 = k0 ^ 0x736f6d6570736575ULL, v1 = k1 ^ 0x646f72616e646f6dULL;
+    uint64_t v2 = k0 ^ 0x6c7967656e657261ULL, v3 = k1 ^ 0x7465646279746573ULL;
+    size_t whole = size & ~(size_t)7;
+    for (size_t at = 0; at < whole; at += 8) {
+        uint64_t word = load(data + at, 8);
+        ABSORB(word);
+    }
+    uint64_t last = load(data + whole, size - whole) | (uint64_t)size << 56;
+    ABSORB(last);
+    v2 ^= 0xff;
+    ROUND; ROUND; ROUND; ROUND;
+    return v0 ^ v1 ^ v2 ^ v3;
+}
+
+static int well_called(PyObject *const *args, Py_ssize_t count) {
+    if (count == 2 && PyBytes_Check(args[0]) && PyBytes_GET_SIZE(args[0]) == KEY_BYTES &&
+        PyBytes_Check(args[1]))
+        return 1;
+    PyErr_SetString(PyExc_TypeError, "expected a key of 16 bytes, and bytes");
+    return 0;
+}
+
+static PyObject *seal(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (!well_called(args, count)) return NULL;
+    const char *body = PyBytes_AS_STRING(args[1]);
+    Py_ssize_t size = PyBytes_GET_SIZE(args[1]);
+    PyObject *datagram = PyBytes_FromStringAndSize(NULL, size + TAG_BYTES);
+    if (datagram == NULL) return NULL;
+    uint64_t tag = htole64(siphash(PyBytes_AS_STRING(args[0]), body, size));
+    memcpy(PyBytes_AS_STRING(datagram), body, size);
+    memcpy(PyBytes_AS_STRING(datagram) + size, &tag, TAG_BYTES);
+    return datagram;
+}
+
+static PyObject *unseal(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (!well_called(args, count)) return NULL;
+    const char *body = PyBytes_AS_STRING(args[1]);
+    Py_ssize_t size = PyBytes_GET_SIZE(args[1]) - TAG_BYTES;
+    if (size < 0 || siphash(PyBytes_AS_STRING(args[0]), body, size) != load(body + size, TAG_BYTES))
+        Py_RETURN_NONE;
+    return PyBytes_FromStringAndSize(body, size);
+}
+
+static PyMethodDef methods[] = {
+    {"seal", (PyCFunction)(void (*)(void))seal, METH_FASTCALL, NULL},
+    {"unseal", (PyCFunction)(void (*)(void))unseal, METH_FASTCALL, NULL},
+    {NULL},
+};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "siphash", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit_siphash(void) { return PyModuleDef_Init(&definition); }
