@@ -10,7 +10,7 @@ from gridsieve.control.policy import Policy
 
 _VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined receiver's estimates rest
 _BISECTIONS = 8
-_LONG = 80  # rounds for which a lie must pass to count as one that can be kept up
+_LONG = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP = 40  # rounds over which it is brought in
 
 
