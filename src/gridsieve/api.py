@@ -35,7 +35,6 @@ __all__ = ["Run", "build", "load", "open_run", "run", "save"]
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
 ENGINES = ("live", "virtual")
-TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
 
 
 @dataclass(frozen=True)
@@ -57,8 +56,9 @@ class Run:
         import pyarrow.compute as pc
         import pyarrow.parquet as pq
 
-        if name not in TABLES:
-            raise InputError(f"there is no table {name!r}; choose from {', '.join(TABLES)}")
+        tables = sorted(path.stem for path in self.folder.glob("*.parquet"))
+        if name not in tables:
+            raise InputError(f"there is no table {name!r}; choose from {', '.join(tables)}")
         rows = None
         if island is not None:
             if island not in [known.name for known in self.verdict.islands]:
@@ -149,12 +149,6 @@ def record(
             from gridsieve.engine import live
 
             live.run(scenario, out, slowdown=slowdown, hosts=hosts, progress=progress)
-    if (hosts is None or not hosts.is_guest) and _was_interrupted(out):
-        raise KeyboardInterrupt  # the engine took the signal, so as to leave its records in order
-
-
-def _was_interrupted(out: Path) -> bool:
-    return bool(msgspec.json.decode((out / "run.json").read_bytes())["interrupted"])
 
 
 def precheck(scenario: Scenario, source: str) -> None:
@@ -169,9 +163,12 @@ def precheck(scenario: Scenario, source: str) -> None:
 
 def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
-    from gridsieve import plugins
+    from gridsieve import attacks, plugins
 
     plugins.policy(scenario)
+    for event in scenario.events:
+        if event.attack is not None and ":" in event.attack:
+            plugins.load(event.attack, attacks.Attack)
 
 
 def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContextManager[None]:

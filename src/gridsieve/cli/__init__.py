@@ -1,5 +1,6 @@
 """The ``gridsieve`` command."""
 
+import os
 import signal
 
 import click
@@ -36,5 +37,7 @@ for command in (
 
 
 def main() -> None:
+    # The matrices are small, and idle BLAS threads spin on cores that controllers need.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     gridsieve(prog_name="gridsieve")

@@ -23,7 +23,7 @@ _OPTIONS: list[tuple[str, str, Any, str | None, str]] = [
     ("--secret-file", "secret_file", shell.PATH, "FILE", "The secret that the hosts share."),
     ("--ssh", "ssh", str, "COMMAND", "How to reach the other machines.  [default: ssh]"),
     ("--remote-python", "remote_python", str, "PATH", "Their Python.  [default: this one's path]"),
-    ("--data", "data", shell.PATH, "DIR", "This machine's stores and logs.  [default: in --out]"),
+    ("--data", "data", shell.PATH, "DIR", "Other hosts' stores and logs.  [default: in --out]"),
     ("--wait", "wait_s", float, "SECONDS", "How long to wait for a missing host.  [default: 60]"),
 ]
 

@@ -81,11 +81,7 @@ def overrides(body: Callable[..., Answer]) -> Callable[..., Answer]:
         metavar="N",
         help="Override the run's length. Events that no longer fit are dropped.",
     )
-    @click.option(
-        "--policy",
-        metavar="P",
-        help="screened, average, trim, threshold, or a plug-in as FILE.py:Class.",
-    )
+    @policy_option
     @click.option(
         "--set",
         "changes",
@@ -115,6 +111,9 @@ outside_option = click.option(
     type=PATH,
     metavar="FILE",
     help="Faults that hit the run from outside the program, such as a real partition.",
+)
+policy_option = click.option(
+    "--policy", metavar="P", help="screened, average, trim, threshold, or a plug-in: FILE.py:Class."
 )
 workers_option = click.option(
     "--workers", type=COUNT, metavar="N", help="Cores to use.  [default: all]"

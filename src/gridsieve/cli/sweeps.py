@@ -52,6 +52,7 @@ PRINTED = {
 @shell.overrides
 @shell.workers_option
 @click.option("--scheduler", metavar="ADDRESS", help="Run on this Dask cluster instead.")
+@click.option("--figures/--no-figures", default=True, help="Whether to draw DIR/figures.")
 def sweep(
     source: str,
     seeds: int,
@@ -60,6 +61,7 @@ def sweep(
     overrides: dict[str, object],
     workers: int | None,
     scheduler: str | None,
+    figures: bool,
 ) -> Answer:
     """Compare many virtual runs over seeds and varied keys."""
     from gridsieve import sweep
@@ -73,6 +75,7 @@ def sweep(
             overrides=overrides,
             workers=workers,
             scheduler=scheduler,
+            figures=figures,
             progress=bar.count,
             notify=bar.note,
         )
@@ -109,7 +112,8 @@ def _describe(result: Sweep) -> Iterator[RenderableType]:
             yield from (f"  {found[0][key]}" for key in ("error", "replay") if found[0][key])
     yield ""
     yield f"Table: {result.folder / 'sweep.csv'}"
-    yield f"Figure: {result.figures[0]}, and more beside it"
+    if result.figures:
+        yield f"Figure: {result.figures[0]}, and more beside it"
 
 
 def _worst(row: dict[str, Any]) -> str:
@@ -140,14 +144,21 @@ def _number(value: float) -> str:
     help="The first seed.  [default: 0]",
 )
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
+@shell.policy_option
 @shell.workers_option
-def fuzz(seeds: int, start: int, out: Path | None, workers: int | None) -> Answer:
+def fuzz(
+    seeds: int, start: int, out: Path | None, policy: str | None, workers: int | None
+) -> Answer:
     """Look for a broken promise in seeded random scenarios."""
     from gridsieve import fuzz
 
     done = itertools.count(1)
     with Bar("scenario") as bar:
         result = fuzz.run(
-            range(start, start + seeds), out, workers, lambda _: bar.count(next(done), seeds)
+            range(start, start + seeds),
+            out,
+            workers,
+            lambda _: bar.count(next(done), seeds),
+            policy=policy,
         )
     return Answer(result, fuzz.describe(result), result.exit_code)

@@ -13,7 +13,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.sweep import trial
 from gridsieve.sweep.trial import Job, Outcome
 
-CONNECT_SECONDS = 10
+CONNECT_SECONDS = 5
 WORKERLESS_SECONDS = 120
 
 

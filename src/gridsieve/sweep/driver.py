@@ -48,6 +48,7 @@ def run(
     overrides: Mapping[str, object] | None = None,
     workers: int | None = None,
     scheduler: str | None = None,
+    figures: bool = True,
     progress: Callable[[int, int], None] = lambda done, total: None,
     notify: Callable[[str], None] = lambda text: None,
 ) -> Sweep:
@@ -82,7 +83,14 @@ def run(
             except (KeyboardInterrupt, SimulatorError, OSError) as error:
                 error.add_note(RESUME)
                 raise
-        return _write(plan, outcomes, folder, reused)
+        from gridsieve.sweep import tables
+
+        table = tables.runs(plan, outcomes)
+        means = tables.means(plan, table)
+        tables.save(table, folder / "sweep")
+        tables.save(means, folder / "means")
+        drawn = _draw(plan, means, folder / "figures", workers) if figures else []
+    return Sweep(folder, list(plan.vary), table, means, drawn, reused)
 
 
 def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
@@ -103,13 +111,7 @@ def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cel
             yield running.pop(future), future.result()
 
 
-def _write(plan: Plan, outcomes: dict[Cell, Outcome], folder: Path, reused: int) -> Sweep:
-    from gridsieve.sweep import figures, tables
+def _draw(plan: Plan, means: pyarrow.Table, folder: Path, workers: int | None) -> list[Path]:
+    from gridsieve.sweep import figures
 
-    table = tables.runs(plan, outcomes)
-    means = tables.means(plan, table)
-    tables.save(table, folder / "sweep")
-    tables.save(means, folder / "means")
-    keys = list(plan.vary)
-    drawn = figures.draw(means, keys, plan.name, len(plan.seeds), folder / "figures")
-    return Sweep(folder, keys, table, means, drawn, reused)
+    return figures.draw(figures.Layout(means, list(plan.vary), plan.name), folder, workers)

@@ -5,6 +5,8 @@ each. Without such a key, each variant gets a row. Markers and dashes differ as 
 that a figure survives being printed in gray.
 """
 
+import textwrap
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,6 +18,7 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.ticker import MaxNLocator
 
+from gridsieve import workers
 from gridsieve.sweep.tables import CONFIDENCE
 
 Row = dict[str, Any]
@@ -80,6 +83,7 @@ class Layout:
     def __init__(self, means: pa.Table, keys: list[str], name: str) -> None:
         numeric = [key for key in keys if not pa.types.is_string(means[key].type)]
         self.along = next((key for key in numeric if len(means[key].unique()) > 1), None)
+        self.seeds = means["runs"][0].as_py()
         self.series: dict[str, list[Row]] = {}
         for row in means.to_pylist():
             words = [
@@ -88,6 +92,7 @@ class Layout:
                 if key != self.along
             ]
             self.series.setdefault(", ".join(words) or name, []).append(row)
+        self.labels = [_short(label) for label in self.series]
         self.looks: list[dict[str, Any]] = [
             {"color": color, "marker": marker, "linestyle": dash}
             for _, color, marker, dash in zip(
@@ -114,7 +119,7 @@ class Layout:
             _mark_count(axes, row, panel, (mean, place))
         if panel.limit is not None:
             axes.axvline(panel.limit, color="0.4", linestyle=":", linewidth=0.8)
-        axes.set_yticks(range(len(self.series)), list(self.series))
+        axes.set_yticks(range(len(self.series)), self.labels)
         axes.set(xlabel=panel.unit, xlim=_from_zero(axes.get_xlim()))
         axes.set_ylim(len(self.series) - 0.5, -0.7)
         axes.xaxis.set_major_locator(MaxNLocator(4, steps=[1, 2, 5, 10]))
@@ -131,8 +136,12 @@ class Layout:
             axes.errorbar(x, y, yerr=_whiskers(rows, panel), capsize=1.5, elinewidth=0.7, **look)
             for row, point in zip(rows, zip(x, y, strict=True), strict=True):
                 _mark_count(axes, row, panel, point)
-        if not any(row[f"{panel.column}_runs"] for rows in self.series.values() for row in rows):
-            axes.text(0.5, 0.5, panel.absent, transform=axes.transAxes, ha="center", **NOTE)
+        valued = f"{panel.column}_runs"
+        if none := [
+            _short(n) for n, rows in self.series.items() if not any(r[valued] for r in rows)
+        ]:
+            words = textwrap.fill(f"{panel.absent}: {'; '.join(none)}", 40, max_lines=3)
+            axes.text(0.03, 0.07, words, transform=axes.transAxes, **NOTE)
         if panel.limit is not None:
             axes.axhline(panel.limit, color="0.4", linestyle=":", linewidth=0.8)
         axes.set(xlabel=key, ylabel=panel.unit, ylim=_from_zero(axes.get_ylim()))
@@ -140,43 +149,56 @@ class Layout:
         axes.xaxis.set_major_locator(MaxNLocator(5, integer=isinstance(span, int)))
         axes.grid(axis="y")
 
-    def add_legend(self, figure: Figure, columns: int) -> None:
+    def add_legend(self, figure: Figure) -> None:
         if self.along is not None and len(self.series) > 1:
+            widest = 0.5 + 0.06 * max(map(len, self.labels))  # inches
+            columns = max(1, int(figure.get_figwidth() / widest))
             handles = [Line2D([], [], **look) for look in self.looks]
-            figure.legend(handles, list(self.series), loc="outside upper center", ncols=columns)
+            figure.legend(handles, self.labels, loc="outside upper center", ncols=columns)
             figure.set_figheight(figure.get_figheight() + 0.17 * -(-len(handles) // columns))
 
 
-def draw(means: pa.Table, keys: list[str], name: str, seeds: int, folder: Path) -> list[Path]:
+def draw(layout: Layout, folder: Path, cores: int | None) -> list[Path]:
     """Write ``overview`` with every panel, then each panel by itself."""
     folder.mkdir(exist_ok=True)
-    layout = Layout(means, keys, name)
+    saved = workers.each(partial(_save, layout, folder), [None, *PANELS], cores)
+    return [path for paths in saved for path in paths]
+
+
+def _save(layout: Layout, folder: Path, panel: Panel | None) -> list[Path]:
+    paths = [folder / f"{panel.file if panel else 'overview'}.{format}" for format in FORMATS]
     with matplotlib.rc_context(STYLE):
-        figure = Figure(figsize=(PAGE_INCHES, 2 * layout.inches + 0.2), layout="constrained")
-        grid = figure.subplots(2, 3, sharey=layout.along is None)
-        for axes, panel, letter in zip(grid.flat, PANELS, "abcdef", strict=True):
-            layout.plot(axes, panel, f"({letter}) {panel.title}")
-        layout.add_legend(figure, 5)
-        caption = (
-            f"Means over {seeds} seeds, with {CONFIDENCE:.0%} bootstrap intervals. "
-            "n: runs that gave a value, where not all did. Dotted: the safe limit."
-        )
-        figure.supxlabel(caption, **NOTE)
-        written = _save(figure, folder / "overview")
-        for panel in PANELS:
-            figure = Figure(figsize=(COLUMN_INCHES, layout.inches + 0.2), layout="constrained")
-            layout.plot(figure.subplots(), panel, panel.title)
-            layout.add_legend(figure, 2)
-            written += _save(figure, folder / panel.file)
-    return written
-
-
-def _save(figure: Figure, stem: Path) -> list[Path]:
-    paths = [stem.with_suffix(f".{format}") for format in FORMATS]
-    for path, metadata in zip(paths, FORMATS.values(), strict=True):
-        figure.savefig(path, metadata=metadata)
-        figure.set_layout_engine("none")  # laid out once, for every format
+        figure = _single(layout, panel) if panel else _overview(layout)
+        for path, metadata in zip(paths, FORMATS.values(), strict=True):
+            figure.savefig(path, metadata=metadata)
+            figure.set_layout_engine(None)  # laid out once, for every format
     return paths
+
+
+def _overview(layout: Layout) -> Figure:
+    figure = Figure(figsize=(PAGE_INCHES, 2 * layout.inches + 0.2), layout="constrained")
+    grid = figure.subplots(2, 3, sharey=layout.along is None)
+    for axes, panel, letter in zip(grid.flat, PANELS, "abcdef", strict=True):
+        layout.plot(axes, panel, f"({letter}) {panel.title}")
+    layout.add_legend(figure)
+    caption = (
+        f"Means over {layout.seeds} seeds, with {CONFIDENCE:.0%} bootstrap intervals. "
+        "n: runs that gave a value, where not all did. Dotted gray: the safe limit."
+    )
+    figure.supxlabel(caption, **NOTE)
+    return figure
+
+
+def _single(layout: Layout, panel: Panel) -> Figure:
+    figure = Figure(figsize=(COLUMN_INCHES, layout.inches + 0.2), layout="constrained")
+    layout.plot(figure.subplots(), panel, panel.title)
+    layout.add_legend(figure)
+    return figure
+
+
+def _short(label: str) -> str:
+    """A label that leaves room for the plot. Of a plug-in's path, the end says most."""
+    return label if len(label) <= 40 else f"...{label[-37:]}"
 
 
 def _whiskers(rows: list[Row], panel: Panel) -> list[list[float]]:

@@ -4,14 +4,16 @@ import copy
 import hashlib
 import tempfile
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
 from gridsieve import __version__, api, folders
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.judge.verdict import Status, Verdict
 from gridsieve.scenario import Scenario
+
+if TYPE_CHECKING:
+    from gridsieve.judge.verdict import Verdict
 
 
 class Job(NamedTuple):
@@ -23,8 +25,8 @@ class Job(NamedTuple):
 class Outcome(Struct, kw_only=True):
     """A row of the table. The figures are None where the run gave nothing to measure."""
 
-    status: Status = "inconclusive"
-    promises: dict[str, Status] = {}
+    status: str = "inconclusive"
+    promises: dict[str, str] = {}
     liars: int | None = None
     uncaught: int | None = None
     false_isolations: int | None = None
@@ -40,12 +42,12 @@ class Outcome(Struct, kw_only=True):
     error: str | None = None
 
     @classmethod
-    def of(cls, verdict: Verdict) -> "Outcome":
+    def of(cls, verdict: "Verdict") -> "Outcome":
         harm, settling = verdict.harm, verdict.settling
         extremes = [volts for volts in (harm.voltage_min, harm.voltage_max) if volts is not None]
         return cls(
             status=verdict.status,
-            promises=verdict.promises,
+            promises=dict(verdict.promises),
             liars=len(verdict.liars),
             uncaught=verdict.uncaught,
             false_isolations=verdict.false_isolations,

@@ -1,0 +1,82 @@
+"""The Python API, as a notebook or a plain script uses it."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import gridsieve
+
+FLEET = {"rounds": 60, "island": [{"name": "isle", "count": 11, "controllers": 4}]}
+
+SCRIPT = f"""
+import asyncio
+import gridsieve
+from gridsieve import sweep
+
+print("top of the script")
+scenario = gridsieve.build({FLEET}, overrides={{"island.count": 2}})
+
+async def cell():  # a notebook runs each cell inside an event loop
+    live = gridsieve.run(scenario, "live", slowdown=5, report=False)
+    virtual = gridsieve.run(scenario, "virtual", engine="virtual", workers=2, report=False)
+    print(live.verdict.engine, live.verdict.controllers, len(virtual.table("rounds")))
+
+asyncio.run(cell())
+print(len(sweep.run(scenario, "sweep", seeds=3, workers=2, figures=False).table))
+"""
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    out = tmp_path_factory.mktemp("api") / "run"
+    with ThreadPoolExecutor() as threads:  # where no signal handler can be set
+        options = {"engine": "virtual", "workers": 1, "report": False}
+        return threads.submit(gridsieve.run, gridsieve.build(FLEET), out, **options).result()
+
+
+def test_a_run_gives_its_scenario_verdict_and_tables(run):
+    assert run.scenario == gridsieve.build(FLEET)
+    assert run.verdict == gridsieve.open_run(run.folder).verdict
+    assert run.table("plant").num_rows == 44 * 60
+    frame = run.frame("rounds", island="isle-1", columns=["node", "est_share"])
+    assert list(frame) == ["node", "est_share"]
+    assert set(frame.node) == {f"isle-1/{index}" for index in range(4)}  # and not isle-10's
+
+
+@pytest.mark.parametrize("name", ["verdicts", "links"])
+def test_tables_without_a_node_column_are_split_by_island_too(run, name):
+    parts = [len(run.table(name, island=island.name)) for island in run.scenario.islands]
+    assert min(parts) > 0
+    assert sum(parts) == len(run.table(name))
+
+
+def test_wrong_names_are_input_errors(run, tmp_path):
+    with pytest.raises(gridsieve.InputError, match="plant"):
+        run.table("plants")
+    with pytest.raises(gridsieve.InputError, match="atoll"):
+        run.table("plant", island="atoll")
+    with pytest.raises(gridsieve.InputError, match="steam"):
+        gridsieve.run(run.scenario, tmp_path, engine="steam")
+
+
+def test_a_scenario_edited_by_hand_is_checked_before_it_runs(tmp_path):
+    scenario = gridsieve.build(FLEET)
+    scenario.islands[0].name = "../outside"
+    with pytest.raises(gridsieve.InputError, match="outside"):
+        gridsieve.run(scenario, tmp_path / "run", engine="virtual")
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.serial
+def test_a_script_needs_no_main_guard(tmp_path):
+    (tmp_path / "script.py").write_text(SCRIPT)
+    printed = subprocess.check_output([sys.executable, "script.py"], cwd=tmp_path, text=True)
+    assert printed.splitlines() == ["top of the script", "live 8 480", "3"]
+
+
+def test_importing_the_package_loads_no_library():
+    probe = "import sys, gridsieve; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", probe], text=True).split()
+    assert not {"numpy", "msgspec", "click", "rich"} & set(loaded)

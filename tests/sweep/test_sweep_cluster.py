@@ -1,0 +1,117 @@
+"""Sweeps on a real Dask scheduler and workers, each a process of its own on loopback."""
+
+import json
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import pyarrow.parquet as pq
+import pytest
+
+import gridsieve
+from gridsieve import sweep
+from gridsieve.sweep import crews, trial
+
+# The first worker to make a controller says who it is, and hangs there until it is killed.
+STALLING = """
+import os, time
+from pathlib import Path
+from gridsieve.control.screened import Screened
+
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        notes = Path(options["notes"])
+        (notes / "source").write_text(__file__)
+        try:
+            (notes / "victim").symlink_to(str(os.getpid()))
+        except FileExistsError:
+            return
+        time.sleep(200)
+"""
+
+
+class Cluster(ExitStack):
+    def __init__(self, folder):
+        super().__init__()
+        self.folder = folder
+        found = folder / "scheduler.json"
+        self.scheduler = self.start("scheduler", "--port", "0", "--scheduler-file", found)
+        wait_for(lambda: found.exists() and found.read_text().endswith("}"))
+        self.address = json.loads(found.read_text())["address"]
+
+    def start(self, *words):
+        loopback = ["--host", "127.0.0.1", "--no-dashboard", "--dashboard-address", "127.0.0.1:0"]
+        process = subprocess.Popen(
+            [sys.executable, "-m", "dask", *words, *loopback], cwd=self.folder
+        )
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
+    def worker(self):
+        options = ["--no-nanny", "--nthreads", "1", "--local-directory", self.folder]
+        return self.start("worker", self.address, *options)
+
+
+def wait_for(condition):
+    while not condition():
+        time.sleep(0.05)
+
+
+@pytest.fixture
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster")) as started:
+        yield started
+
+
+def test_a_sweep_ships_its_plug_in_and_survives_a_killed_worker(shell, cluster):
+    workers = {worker.pid: worker for worker in (cluster.worker(), cluster.worker())}
+    (shell.folder / "mine.py").write_text(STALLING)
+    notes = f"control.options.notes={shell.folder}"
+    command = ["sweep", "small.toml", "--seeds", 6, "--policy", "mine.py:Mine", "--set", notes]
+    command.append("--no-figures")
+    victim = shell.folder / "victim"
+    with shell.start(*command, "--out", "far", "--scheduler", cluster.address) as process:
+        wait_for(lambda: victim.is_symlink() or process.poll() is not None)
+        workers[int(victim.readlink().name)].kill()
+        said = process.communicate()
+    assert process.returncode == 0, said
+    assert (shell.folder / "source").read_text().startswith(str(cluster.folder))
+    shell(*command, "--out", "near")
+    far, near = (pq.read_table(shell.folder / name / "sweep.parquet") for name in ("far", "near"))
+    assert far == near
+    assert far["caught"].to_pylist() == 6 * ["held"]
+
+
+def test_no_wait_is_endless(shell, cluster, monkeypatch):
+    def attempt(**options):
+        source, out = shell.folder / "small.toml", shell.folder / "o"
+        sweep.run(source, out, seeds=2, scheduler=cluster.address, **options)
+
+    monkeypatch.setattr(crews, "CONNECT_SECONDS", 3)
+    with monkeypatch.context() as patch:
+        patch.setattr(crews, "WORKERLESS_SECONDS", 0.5)
+        with pytest.raises(gridsieve.SimulatorError, match="no workers"):
+            attempt()
+    with pytest.raises(gridsieve.SimulatorError, match="scheduler"):
+        attempt(notify=lambda text: cluster.scheduler.kill())
+
+
+def test_a_missing_scheduler_is_bad_input(shell):
+    with socket.socket() as silent:
+        silent.bind(("127.0.0.1", 0))
+        address = f"tcp://127.0.0.1:{silent.getsockname()[1]}"
+        done = shell(
+            "sweep", "small.toml", "--seeds=1", "--out=o", "--scheduler", address, expect=2
+        )
+    assert address in done.stderr
+    assert not (shell.folder / "o").exists()
+
+
+def test_a_worker_of_another_version_refuses(shell):
+    job = trial.Job(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0")
+    with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):
+        trial.attempt_elsewhere(job, shell.folder)

@@ -1,0 +1,129 @@
+"""Sweeps on this machine's cores: the table, the figures, and going on after an interruption."""
+
+import csv
+import json
+import shlex
+import signal
+import xml.etree.ElementTree as ElementTree
+
+import numpy as np
+import psutil
+import pyarrow.parquet as pq
+import pytest
+
+import gridsieve
+from gridsieve import sweep
+from gridsieve.sweep import figures, tables
+
+COMPARE = shlex.split(
+    "sweep small.toml --seeds 3 --seed 5 --workers 2 "
+    "--vary network.loss=0,0.1 --vary control.policy=screened,average"
+)
+
+PICKY = """
+from pathlib import Path
+from gridsieve.control.screened import Screened
+
+class Picky(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        if options["label"] != "fine" and not Path("mended").exists():
+            raise ValueError("not today")
+"""
+
+
+@pytest.fixture(scope="module")
+def whole(module_shell):
+    done = module_shell(*COMPARE, "--out", "whole", expect=1)
+    return done, pq.read_table(module_shell.folder / "whole/sweep.parquet")
+
+
+def test_the_table_has_each_combination_with_each_seed(module_shell, whole):
+    done, table = whole
+    rows = table.to_pylist()
+    assert [(row["network.loss"], row["control.policy"], row["seed"]) for row in rows] == [
+        (loss, policy, seed)
+        for loss in (0, 0.1)
+        for policy in ("screened", "average")
+        for seed in (5, 6, 7)
+    ]
+    assert [row["status"] for row in rows] == 2 * (3 * ["held"] + 3 * ["broken"])
+    assert "6 of 12 runs broke a promise" in done.stdout
+    with (module_shell.folder / "whole/sweep.csv").open(encoding="utf-8-sig") as file:
+        saved = [float(row["voltage_deviation"]) for row in csv.DictReader(file)]
+    assert saved == table["voltage_deviation"].to_pylist()
+
+
+def test_a_row_can_be_replayed(module_shell, whole):
+    row = whole[1].to_pylist()[-1]
+    summary = json.loads(module_shell(*shlex.split(row["replay"])[1:], "--json", expect=1).stdout)
+    assert summary["harm"]["share_max"] == row["share_max"]
+    assert summary["promises"] == {promise: row[promise] for promise in summary["promises"]}
+
+
+def test_every_figure_is_written(module_shell, whole):
+    folder = module_shell.folder / "whole/figures"
+    for name in ("overview", *(panel.file for panel in figures.PANELS)):
+        assert (folder / f"{name}.png").read_bytes().startswith(b"\x89PNG")
+        assert ElementTree.parse(folder / f"{name}.svg").getroot().tag.endswith("svg")
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_an_interrupted_sweep_goes_on_to_the_same_table(shell, whole, number):
+    with shell.start(*COMPARE, "--out", "o") as process:
+        next(line for line in process.stderr if line.startswith("run "))
+        workers = psutil.Process(process.pid).children()
+        process.send_signal(signal.SIGSTOP)
+        assert "still running" in shell(*COMPARE, "--out", "o", expect=2).stderr
+        process.send_signal(number)
+        process.send_signal(signal.SIGCONT)
+        process.communicate()  # returns once the workers, too, have let go of the pipes
+    assert len(workers) == 2
+    assert process.returncode == (3 if number == signal.SIGINT else -number)
+    with (shell.folder / "o/finished.jsonl").open("a") as ledger:
+        ledger.write('\n{"cell":[3,7],"outcome":{"sta')
+    answer = json.loads(shell(*COMPARE, "--out", "o", "--no-figures", "--json", expect=1).stdout)
+    assert 0 < answer["reused"] < 12
+    assert pq.read_table(shell.folder / "o/sweep.parquet") == whole[1]
+    assert not (shell.folder / "o/scratch").exists()
+
+
+def test_results_of_other_inputs_are_never_taken_over(module_shell, whole):
+    before = module_shell.files()
+    done = module_shell(*COMPARE, "--set", "event.share=0.1", "--out", "whole", expect=2)
+    assert "another sweep" in done.stderr
+    assert module_shell.files() == before
+
+
+def test_failed_runs_are_rows_and_get_another_try(shell, monkeypatch):
+    monkeypatch.chdir(shell.folder)
+    plug_in = shell.folder / "picky.py"
+    plug_in.write_text(PICKY)
+    options = {
+        "vary": {"control.options.label": ["fine", r"=1+$\x$"]},
+        "overrides": {"control.policy": "picky.py:Picky", "rounds": np.int64(30)},
+    }
+    first = sweep.run("small.toml", "o", seeds=1, **options)
+    assert first.exit_code == 3
+    assert "not today" in first.table["error"][1].as_py()
+    assert "'=1+" in (shell.folder / "o/sweep.csv").read_text()
+
+    (shell.folder / "mended").touch()
+    second = sweep.run("small.toml", "o", seeds=2, figures=False, **options)
+    assert (second.exit_code, second.reused, len(second.table)) == (0, 1, 4)
+
+    def edit(done, total):
+        plug_in.write_text(PICKY + "# another detector")
+
+    with pytest.raises(gridsieve.SimulatorError, match="changed during the sweep"):
+        sweep.run("small.toml", "o", seeds=3, progress=edit, **options)
+    with pytest.raises(gridsieve.InputError, match="another sweep"):
+        sweep.run("small.toml", "o", seeds=3, **options)
+
+
+def test_the_interval_covers_the_true_mean_about_as_often_as_it_says():
+    samples = np.random.default_rng(1).exponential(size=(300, 50))
+    covered = [low <= 1 <= high for _, low, high in map(tables.interval, samples)]
+    assert 0.89 < np.mean(covered) < 0.98
+    assert tables.interval(np.array([4.0])) == (4, None, None)
+    assert tables.interval(np.array([])) == (None, None, None)
