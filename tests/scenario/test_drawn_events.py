@@ -100,6 +100,14 @@ def test_the_healthy_stay_connected_where_they_can():
         assert connected, island.name
 
 
+def test_a_reinstated_node_is_healthy_again():
+    named = {"at": 0, "until": 5, "do": "hijack", "attack": "random", "nodes": ["a/0"]}
+    order = {"at": 5, "do": "reinstate", "nodes": ["a/0"]}
+    assert build([named, order, STEALTH | {"count": 1}], controllers=4).events[2].nodes != ["a/0"]
+    with pytest.raises(InputError, match="found no draw"):
+        build([named, STEALTH | {"at": 4, "count": 1}], controllers=4)
+
+
 def test_drawn_crashes_spare_the_liar():
     crash = {"at": 5, "do": "crash", "island": "*", "count": 2}
     crashed, hijacked = build([crash, STEALTH | {"count": 1}], count=30).events

@@ -2,8 +2,9 @@
 
 from gridsieve.check import margins
 from gridsieve.check.departures import MOST_HOPS, MOST_LOAD
+from gridsieve.judge.terms import TIMELY
 from gridsieve.scenario import graph
-from gridsieve.scenario.assumptions import Standing
+from gridsieve.scenario.assumptions import Standing, compromised, turning_points
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
 
 # A steady state right at a limit would leave no room for the sensors' errors.
@@ -27,8 +28,18 @@ def carries(island: Island, events: list[Event], settings: Settings) -> bool:
 def withstands(island: Island, events: list[Event], settings: Settings) -> bool:
     """Whether the compromised stay few enough, around each healthy node and in each piece."""
     standing = Standing(island, settings)
-    strain = standing.strain([standing.hit(event) for event in events if event.do != "load"])
-    return not (strain.exposed or strain.outnumbered)
+    hits = [standing.hit(event) for event in events if event.do != "load"]
+    # A poor link may or may not put its ends in reach of each other, so both readings must do.
+    for counted in (hits, [hit for hit in hits if not _poor_link(hit.event, settings)]):
+        strain = standing.strain(counted)
+        if strain.exposed or strain.outnumbered:
+            return False
+    most = max((compromised(hits, round).bit_count() for round in turning_points(hits)), default=0)
+    return 2 * most < len(island.converters)
+
+
+def _poor_link(event: Event, settings: Settings) -> bool:
+    return event.do == "link" and event.loss != 1 and event.delay_ms <= TIMELY * settings.round_ms
 
 
 def inside(scenario: Scenario) -> bool:

@@ -22,6 +22,8 @@ Judge = Callable[[Scenario], Trial]
 
 
 def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenario, Failure]:
+    # Thinned to a chain, almost any island agrees slowly, which would hide the first cause.
+    degree = min(3, _least_degree(scenario))
     runs_left, progress = RUNS, True
     while progress:
         progress = False
@@ -37,7 +39,11 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
             while runs_left and (
                 smaller := next(islice(simplify(scenario, failure), offered, None), None)
             ):
-                if smaller != scenario and bounds.inside(smaller):
+                if (
+                    smaller != scenario
+                    and _least_degree(smaller) >= degree
+                    and bounds.inside(smaller)
+                ):
                     runs_left -= 1
                     trial = attempt(smaller)
                     same = [found for found in trial.failures if found.kind == failure.kind]
@@ -46,6 +52,10 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                         continue
                 offered += 1
     return scenario, failure
+
+
+def _least_degree(scenario: Scenario) -> int:
+    return min(len(row) for row in scenario.islands[0].neighbors())
 
 
 def _shorter(scenario: Scenario, failure: Failure) -> Iterator[Scenario]:

@@ -50,7 +50,8 @@ def attempt(scenario: Scenario) -> Trial:
         ],
         promises=verdict.promises,
         link_rounds=verdict.link_rounds,
-        outside=any(island.assumptions_left for island in verdict.islands),
+        # A disk fault is within the assumptions, although it excuses a setpoint from moving.
+        outside=any(left.assumption != "disk" for left in verdict.islands[0].assumptions_left),
     )
 
 

@@ -1,8 +1,8 @@
 """What a set of events does to an island's standing under the promises' assumptions.
 
-A hijacked node is compromised from then on, and a node with a broken sensor while it is broken.
-No healthy node may have more than f compromised neighbors, and the compromised must be a
-minority of the nodes that can reach each other.
+A hijacked node is compromised until an operator reinstates it, and a node with a broken sensor
+while it is broken. No healthy node may have more than f compromised neighbors, and the compromised
+must be a minority of the nodes that can reach each other.
 """
 
 from collections.abc import Iterator, Sequence
@@ -97,7 +97,13 @@ def turning_points(hits: Sequence[Hit]) -> list[int]:
 
 
 def compromised(hits: Sequence[Hit], round: int) -> int:
-    return graph.union(hit.nodes for hit in hits if hit.compromises(round))
+    orders = [hit for hit in hits if hit.event.do == "reinstate" and hit.event.at <= round]
+    nodes = 0
+    for hit in hits:
+        if hit.compromises(round):
+            cleaned = graph.union(order.nodes for order in orders if order.event.at > hit.event.at)
+            nodes |= hit.nodes & ~cleaned if hit.event.do == "hijack" else hit.nodes
+    return nodes
 
 
 def occupied(hits: Sequence[Hit], during: Event) -> int:

@@ -59,7 +59,7 @@ def fill(
 
     named: dict[str, list[Event]] = {}
     for event in events:
-        if event.do in (*COMPROMISING, *DISRUPTING):
+        if event.do not in ("load", "disk"):
             for name in dict.fromkeys(node.partition("/")[0] for node in event.named):
                 named.setdefault(name, []).append(event)
     drawn = [
@@ -141,7 +141,7 @@ def _lottery(
             around = [
                 hit
                 for hit in fixed + drawn
-                if hit.event.do in (*COMPROMISING, *DISRUPTING)
+                if hit.event.do not in ("load", "disk")
                 and (hit.event.overlaps(event) or hit.event.do == "hijack")
             ]
             enough = CHOICES_FOR_CUTS if event.do in ("cut", "link") else CHOICES_TO_CONNECT

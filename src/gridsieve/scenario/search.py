@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import (
-    COMPROMISING,
+    DISRUPTING,
     Hit,
     Standing,
     compromised,
@@ -35,7 +35,8 @@ class Search:
         self, standing: Standing, fixed: list[Hit], tickets: list[Ticket], steps: int
     ) -> None:
         self._standing, self._tickets = standing, tickets
-        self._fixed = [hit for hit in fixed if hit.event.do in COMPROMISING]
+        self._fixed = [hit for hit in fixed if hit.event.do not in DISRUPTING]
+        self._reinstated = graph.union(hit.nodes for hit in fixed if hit.event.do == "reinstate")
         self._taken = graph.union(hit.nodes for hit in fixed)
         self._size = len(standing.links)
         self._slots = [number for number, ticket in enumerate(tickets) for _ in range(ticket.size)]
@@ -78,7 +79,7 @@ class Search:
         """The nodes that `hit` can take next, exposing at most `spare` others; the best first."""
         links, f = self._standing.links, self._standing.f
         others = self._fixed + hits
-        barred = failed | occupied(others, hit.event)
+        barred = failed | self._reinstated | occupied(others, hit.event)
         exposed_meanwhile = exposed_otherwise = full = 0
         for bad, meanwhile in {
             (compromised(others, r), hit.compromises(r)) for r in turning_points(others)
