@@ -1,0 +1,52 @@
+"""CSV that a spreadsheet opens without taking a user's name for a formula."""
+
+import re
+from collections import deque
+from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+from pyarrow import csv
+
+from gridsieve.workers import cores
+
+_FORMULA = r"^([\t\r]|\s*[=+\-@])"
+_AS_TEXT = r"'\1"
+_THREADS = 8  # each holds a batch and its text, and more would only wait for the reader
+
+
+def write_csv(table: pa.Table, path: Path) -> None:
+    stream_csv(table.schema, table.to_batches(), path)
+
+
+def stream_csv(schema: pa.Schema, batches: Iterable[pa.RecordBatch], path: Path) -> None:
+    """Spelling out numbers is most of the work, so a few batches are in hand at once."""
+    names = [re.sub(_FORMULA, _AS_TEXT, name) for name in schema.names]
+    threads = min(cores(), _THREADS)
+    waiting: deque[Future[pa.Buffer]] = deque()
+    with path.open("wb") as file, ThreadPoolExecutor(threads) as pool:
+        csv.write_csv(schema.empty_table().rename_columns(names), file)
+        for batch in batches:
+            waiting.append(pool.submit(_spell, batch))
+            if len(waiting) > threads:
+                file.write(waiting.popleft().result())
+        for text in waiting:
+            file.write(text.result())
+
+
+def _spell(batch: pa.RecordBatch) -> pa.Buffer:
+    safe = pa.record_batch([_harmless(column) for column in batch.columns], batch.schema.names)
+    text = pa.BufferOutputStream()
+    csv.write_csv(safe, text, csv.WriteOptions(include_header=False))
+    return text.getvalue()
+
+
+def _harmless(column: "pa.Array[Any]") -> "pa.Array[Any]":
+    if isinstance(column, pa.DictionaryArray):
+        return _harmless(column.dictionary).take(column.indices)
+    if pa.types.is_string(column.type) or pa.types.is_large_string(column.type):
+        return pc.replace_substring_regex(column, _FORMULA, _AS_TEXT)
+    return column
