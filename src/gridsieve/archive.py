@@ -78,7 +78,7 @@ class Dossier:
         for group in self.groups["verdicts"]:
             with tables.reading(group.path, self.folder, self.problems):
                 with pq.ParquetFile(group.path) as file:
-                    rows = file.read_row_group(group.number, Change._fields, use_threads=False)
+                    rows = file.read_row_group(group.number, use_threads=False)
                 words = {name: rows[name].cast("string") for name in Change._fields[1:4]}
                 wanted = pc.starts_with(words["verdict"], "hijacked")
                 if subject is not None:
@@ -108,11 +108,10 @@ class Archive:
         with tables.reading(folder / "keys.json", folder, self._problems):
             self._keys = msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
         self._hits = self._read_hits()
-        names = [island.name for island in self.scenario.islands]
-        self._verdicts = tables.locate(
-            folder / "verdicts.parquet", "observer", names, self._problems
-        )
-        self._claims = tables.locate(folder / "claims.parquet", "node", names, [])
+        self._groups = {
+            "verdicts": tables.locate(folder / "verdicts.parquet", "observer", self._problems),
+            "claims": tables.locate(folder / "claims.parquet", "node", []),
+        }
 
     def dossier(self, number: int) -> Dossier:
         island, run = self.scenario.islands[number], self._run
@@ -125,7 +124,7 @@ class Archive:
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
             hits={bus: self._hits[bus] for bus in buses if bus in self._hits},
-            groups={"verdicts": self._verdicts[number], "claims": self._claims[number]},
+            groups={table: found[island.name] for table, found in self._groups.items()},
             problems=list(self._problems),
         )
 
