@@ -50,6 +50,7 @@ class Case:
     outside: list[Placed]
     groups: dict[str, list[Group]]
     keys: dict[str, bytes]
+    lost: set[str]  # nodes whose host was lost, and their stores with it
     verdicts_intact: bool
     lies_intact: bool = True
     hits: list[Hit] = field(default_factory=list)
@@ -63,14 +64,14 @@ def split(
     rounds = min(manifest.rounds_run or scenario.rounds, scenario.rounds)
     if stopped := manifest.interrupted or rounds < scenario.rounds:
         problems.append(f"the run stopped after {manifest.rounds_run} of {scenario.rounds} rounds")
-    names = [island.name for island in scenario.islands]
     groups = {
-        table: tables.locate(folder / f"{table}.parquet", "node", names, problems)
+        table: tables.locate(folder / f"{table}.parquet", "node", problems)
         for table in ("rounds", "plant")
     }
     keys = stores.public_keys(folder, problems)
     known = len(problems)
-    groups["verdicts"] = tables.locate(folder / "verdicts.parquet", "observer", names, problems)
+    groups["verdicts"] = tables.locate(folder / "verdicts.parquet", "observer", problems)
+    lost = {node for host in manifest.hosts if host.lost for node in host.nodes}
     settings = replace(scenario, islands=[], events=[])
     cases = {
         island.name: Case(
@@ -81,11 +82,12 @@ def split(
             round_ms=scenario.round_ms * manifest.slowdown,
             rounds=rounds,
             outside=outside,
-            groups={table: found[number] for table, found in groups.items()},
+            groups={table: found[island.name] for table, found in groups.items()},
             keys={node: keys[node] for node in island.nodes if node in keys},
+            lost=lost.intersection(island.nodes),
             verdicts_intact=len(problems) == known,
         )
-        for number, island in enumerate(scenario.islands)
+        for island in scenario.islands
     }
     _check_links(folder, scenario, problems)
     _add_lies(folder, cases, problems)

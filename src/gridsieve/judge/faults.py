@@ -80,8 +80,11 @@ class Faults:
                     )
             case "disk":
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
-                rounds = math.inf if event.fault == "full" else slow
-                self.effects.append(Effect("disk", hit.start, hit.until, [node], rounds))
+                if event.fault == "full":
+                    self.effects.append(Effect("disk", hit.start, hit.until, [node], math.inf))
+                else:  # the last slow write ends after the event
+                    until = min(hit.until + math.ceil(slow), NEVER)
+                    self.effects.append(Effect("disk", hit.start, until, [node], slow))
             case "cut" | "link":
                 self._spans.setdefault(hit.number, []).append(hit)
 

@@ -103,6 +103,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         settling=_settling(outcomes),
         link_rounds=roll.link_rounds,
         hosts_lost=[host.name for host in run.hosts if host.lost],
+        hosts_absent=[words for host in run.hosts for words in host.absent()],
         outside_faults=[one.words for one in placed],
         outside=faults,
         attacks=_tallies(liars),

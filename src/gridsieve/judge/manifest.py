@@ -11,11 +11,26 @@ from gridsieve.judge.tables import reading
 _FORMAT = 1
 
 
+class Absence(msgspec.Struct):
+    round: int
+    until: int | None = None
+    cause: str = "out of touch"
+
+
 class Host(msgspec.Struct):
     name: str
     lost: bool = False
     nodes: list[str] = []
     islands: list[str] = []  # those whose plant it ran
+    absences: list[Absence] = []
+
+    def absent(self) -> list[str]:
+        """In words, each time that the other hosts found this one gone."""
+        return [
+            f"{self.name}: {absence.cause} from round {absence.round} "
+            + ("to the end" if absence.until is None else f"until {absence.until}")
+            for absence in self.absences
+        ]
 
 
 class Manifest(msgspec.Struct, kw_only=True):

@@ -1,11 +1,11 @@
 """Read one island's rows from a Parquet table, a span of rounds at a time.
 
 Nothing depends on how the table is split into files or on the order of its rows. Row groups
-are picked by their statistics and kept only while their rounds are wanted, so a table as the
+are picked by what they hold and kept only while their rounds are wanted, so a table as the
 engines write it is read once, in flat memory, and any other costs more but reads the same.
 """
 
-from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -40,7 +40,7 @@ def reading(path: Path, folder: Path, problems: list[str]) -> Iterator[None]:
         problems.append(f"{name} is missing")
     except KeyError as error:
         problems.append(f"{name} lacks a column: {error}")
-    except (OSError, ValueError, TypeError, pa.ArrowException) as error:
+    except (OSError, ValueError, TypeError, OverflowError, pa.ArrowException) as error:
         problems.append(f"{name} is damaged: {str(error).strip().partition(chr(10))[0]}")
 
 
@@ -59,23 +59,22 @@ def records(table: Path, columns: Sequence[str], problems: list[str]) -> Iterato
                 yield from zip(*(batch.column(name).to_pylist() for name in columns), strict=True)
 
 
-def locate(table: Path, key: str, islands: list[str], problems: list[str]) -> list[list[Group]]:
-    """For each island, the row groups whose column ``key`` may name a node of it."""
-    found: list[list[Group]] = [[] for _ in islands]
-    prefixes = sorted((f"{name}/", number) for number, name in enumerate(islands))
+def locate(table: Path, key: str, problems: list[str]) -> dict[str, list[Group]]:
+    """By island, the row groups whose column ``key`` may name a node of it."""
+    found: dict[str, list[Group]] = defaultdict(list)
     for path in files(table):
-        with reading(path, table.parent, problems):
-            metadata = pq.read_metadata(path)
-            place = {name: at for at, name in enumerate(metadata.schema.names)}
-            for number in range(metadata.num_row_groups):
-                group = metadata.row_group(number)
-                first, last = _bounds(group.column(place["round"]), 0, NEVER)
-                low, high = _bounds(group.column(place[key]), "", chr(0x10FFFF))
-                start = bisect_left(prefixes, (low.partition("/")[0] + "/",))
-                for prefix, island in prefixes[start if "/" in low else 0 :]:
-                    if prefix > high:
-                        break
-                    found[island].append(Group(int(first), int(last), path, number))
+        with reading(path, table.parent, problems), _open(path, [key]) as file:
+            place = {name: at for at, name in enumerate(file.schema.names)}["round"]
+            for number in range(file.num_row_groups):
+                rounds: Any = file.metadata.row_group(number).column(place).statistics
+                span = (rounds.min, rounds.max) if rounds and rounds.has_min_max else (0, NEVER)
+                group = Group(int(span[0]), int(span[1]), path, number)
+                names = file.read_row_group(number, [key], use_threads=False).column(key)
+                words = (
+                    word for part in _dictionaries(names) for word in part.dictionary.to_pylist()
+                )
+                for island in {word.partition("/")[0] for word in words}:
+                    found[island].append(group)
     return found
 
 
@@ -124,7 +123,7 @@ class Cursor:
         table = self._file[1].read_row_group(group.number, list(self._none), use_threads=False)
         rows = {name: _codes(table.column(name), codes) for name, codes in self._words.items()}
         for name in ("round", *self._numbers):
-            rows[name] = np.asarray(table.column(name).to_numpy(), np.float64)
+            rows[name] = _numbers(table.column(name))
         rows["round"] = np.fmin(np.fmax(rows["round"], -1), NEVER).astype(np.int64)
         return _select(rows, rows[next(iter(self._words))] != UNKNOWN)
 
@@ -135,25 +134,40 @@ def _open(path: Path, words: list[str] | None = None) -> pq.ParquetFile:
     )
 
 
-def _bounds(column: Any, low: Any, high: Any) -> tuple[Any, Any]:
-    statistics = column.statistics
-    if statistics is None or not statistics.has_min_max:
-        return low, high
-    return statistics.min, statistics.max
-
-
 def _select(rows: Rows, wanted: Array) -> Rows:
     return rows if wanted.all() else {name: values[wanted] for name, values in rows.items()}
 
 
+def _dictionaries(column: Any) -> Iterator[Any]:
+    for part in column.chunks:
+        if len(part):
+            if not pa.types.is_dictionary(part.type) or part.dictionary.type == pa.binary():
+                raise TypeError(f"a column of names holds {part.type}")
+            yield part
+
+
 def _codes(column: Any, codes: Mapping[str, int]) -> Array:
     parts = [np.empty(0, np.int64)]
-    for chunk in column.chunks:
-        if not len(chunk):
-            continue
-        if not pa.types.is_dictionary(chunk.type):
-            raise TypeError(f"a column of names holds {chunk.type}")
-        known = [codes.get(word, UNKNOWN) for word in chunk.dictionary.to_pylist()]
-        indices = chunk.indices.fill_null(-1) if chunk.null_count else chunk.indices
-        parts.append(np.array([*known, UNKNOWN])[indices.to_numpy()])
+    for part in _dictionaries(column):
+        known = [codes.get(word, UNKNOWN) for word in part.dictionary.to_pylist()]
+        parts.append(np.array([*known, UNKNOWN])[_values(part.indices, UNKNOWN)])
     return np.concatenate(parts)
+
+
+def _numbers(column: Any) -> Array:
+    parts = [_values(part, np.nan) for part in column.chunks if len(part)]
+    return np.concatenate([np.empty(0), *parts])
+
+
+def _values(array: Any, null: float) -> Array:
+    """An array's values in NumPy. ``to_numpy`` would import pandas, which takes half a second."""
+    if array.null_count == len(array):
+        return np.full(len(array), null)
+    validity, data = array.buffers()[:2]
+    values = np.from_dlpack(
+        pa.Array.from_buffers(array.type, len(array), [None, data], 0, array.offset)
+    )
+    if not array.null_count:
+        return values
+    valid = np.unpackbits(np.frombuffer(validity, np.uint8), bitorder="little")
+    return np.where(valid[array.offset : array.offset + len(array)], values, null)

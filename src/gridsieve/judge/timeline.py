@@ -28,6 +28,7 @@ class Timeline:
         self.ends = np.append(self.starts[1:], case.rounds)
 
         self.honest = ~self._any("hijacked", graph.size)
+        self.stained = np.logical_or.accumulate(~self.honest)  # hijacked now, or ever before
         self.healthy = self.honest & ~self._any("broken", graph.size)
         self.running = ~self._any("down", graph.size)
         self.stopped = self._any("down", graph.size, sure=True)

@@ -43,6 +43,8 @@ class Durable(Check):
     def _has_store(self, node: int) -> bool:
         """Whether a node is honest, has written to its disk, and has not lost that since."""
         memory = self._commits.memories[node]
+        if self.names[node] in self.setting.case.lost and not self.timeline.running[-1, node]:
+            return False
         return (
             self.timeline.is_honest(node, self._last)
             and not math.isnan(memory.committed)

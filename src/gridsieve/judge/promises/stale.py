@@ -56,7 +56,7 @@ class Stale(Check):
     def _order_pending(self, round: int, observer: int, subject: int) -> bool:
         """Whether the subject was a liar, and the observer may not have its reinstatement yet."""
         timeline = self.timeline
-        if timeline.honest[timeline.during(0, round), subject].all():
+        if not timeline.stained[timeline.at(round), subject]:
             return False
         recent = timeline.during(round - ORDER - int(timeline.flight.max(initial=0)), round)
         settled = timeline.honest[:, subject] & timeline.running[:, observer]
@@ -67,8 +67,12 @@ class Stale(Check):
         watched = (chunk.silence > 0) & chunk.honest[:, graph.observer]
         if not watched.any():
             return
-        # A neighbor that is broken or hijacked as well may be left out for that.
+        # A neighbor that is broken or hijacked as well may be left out for that, and so may
+        # one whose reinstatement is waiting for the observer's disk.
+        timeline = self.timeline
+        pending = timeline.stained[:, graph.subject] & (timeline.disk[:, graph.observer] > 0)
         only_silent = (windows.streak(chunk.healthy) > NOTICE)[:, graph.subject]
+        only_silent &= ~pending[chunk.stretch]
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
 
         def describe(row: int, edge: int) -> tuple[str, str]:
@@ -107,4 +111,5 @@ class Stale(Check):
             return observer, f"it marked {subject} {verdict}, which was only late or missing"
 
         bad = (blamed != 0) & clean[:, None] & rough
+        bad &= ~self.timeline.stained[:, graph.subject][chunk.stretch]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
