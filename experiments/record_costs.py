@@ -16,8 +16,9 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from mapped_log import MappedLog
 
-from gridsieve.records.logs import MappedRoundLog
+from gridsieve.records.spool import Spool, node_logs
 from gridsieve.runtime.files import RealFile
 from gridsieve.runtime.store import Store
 
@@ -47,13 +48,16 @@ def rows(scratch):
     """With a sleep between rows, as in a live controller, whose caches are cold."""
     row = struct.Struct("<IH5dxB")
     appended = os.open(scratch / "appended", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    mapped = MappedRoundLog(scratch / "mapped")
+    mapped = MappedLog(scratch / "mapped")
+    spool = Spool(3000)
+    spooled, _ = node_logs(spool.descriptor, spool.add_node(scratch, 0))
     connection = database(scratch / "rows.db", "off")
     values = (1.0, 0.5, 1.02, 1.01)
     insert = "insert into t values (?, ?, ?, ?, ?, ?, ?, ?)"
     options = {
         "row: nothing (the clock calls)": lambda r: None,
-        "row: shared mapping": lambda r: mapped.write(r, 0, *values, 3, 0.1),
+        "row: spool": lambda r: spooled.write(r, 0, *values, 3, 0.1),
+        "row: mapped file": lambda r: mapped.write(r, 0, *values, 3, 0.1),
         "row: write()": lambda r: os.write(appended, row.pack(r, 3, *values, 0.1, 1)),
         "row: SQLite, no sync": lambda r: connection.execute(insert, (r, 0, *values, 3, 0.1)),
     }

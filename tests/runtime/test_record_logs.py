@@ -1,6 +1,6 @@
 """Raw logs survive their writer, and become tables without a row lost or made up."""
 
-import itertools
+import contextlib
 import math
 import os
 import signal
@@ -10,13 +10,21 @@ from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from gridsieve.control.controller import STATUSES
 from gridsieve.records import logs, series, tables
+from gridsieve.records.spool import PlantLog, Spool, node_logs
 from gridsieve.scenario.model import Bus, Event, Island, Scenario
 
 NODES = ["isle/a", "isle/b"]
 OK, JOINING = STATUSES.index("ok"), STATUSES.index("joining")
+
+
+@pytest.fixture
+def spool():
+    with contextlib.closing(Spool(rounds=10**6)) as spool:
+        yield spool
 
 
 def write_row(log, round):
@@ -28,14 +36,16 @@ def table(out, name, rounds):
     return pq.read_table(out / f"{name}.parquet")
 
 
-def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path):
+def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path, spool):
     folder = logs.island_folder(tmp_path, 0)
     ran = {"isle/a": [*range(1500), *range(4000, 5000)], "isle/b": list(range(0, 5000, 3))}
     for index, rounds in enumerate(ran.values()):
+        areas = spool.add_node(folder, index)
         for life in (rounds[:1200], rounds[1200:]):
-            log = logs.MappedRoundLog(folder / f"{index}.rounds")
+            log, _ = node_logs(spool.descriptor, areas)
             for round in life:
                 write_row(log, round)
+            spool.flush()
     drain = series.Drain(tmp_path, 0, NODES)
     for round in range(0, 5000, 700):
         drain.advance(round)
@@ -59,10 +69,11 @@ def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path):
     assert pq.ParquetFile(tmp_path / "rounds.parquet" / "00000.parquet").num_row_groups == 3
 
 
-def test_unknown_values_are_null_but_a_nan_estimate_is_not_hidden(tmp_path):
-    log = logs.MappedRoundLog(logs.island_folder(tmp_path, 0) / "0.rounds")
+def test_unknown_values_are_null_but_a_nan_estimate_is_not_hidden(tmp_path, spool):
+    log, _ = node_logs(spool.descriptor, spool.add_node(logs.island_folder(tmp_path, 0), 0))
     log.write(0, JOINING, 1.0, 0.5, math.nan, math.nan, 0, 0.0)
     log.write(1, OK, math.nan, 0.5, 1.0, 1.0, 0, 0.0)
+    spool.flush()
     joining, broken = table(tmp_path, "rounds", 2).to_pylist()
     assert {joining[key] for key in ("est_voltage", "est_share", "setpoint", "committed")} == {None}
     assert math.isnan(broken["est_voltage"])
@@ -80,12 +91,13 @@ def test_a_row_that_lacks_its_start_or_its_end_is_left_out(tmp_path):
     assert table(tmp_path, "rounds", 4)["round"].to_pylist() == [0, 2]
 
 
-def test_sigkill_leaves_every_finished_row_and_no_torn_one(tmp_path):
+def test_sigkill_leaves_every_finished_row_and_no_torn_one(tmp_path, spool):
+    areas = spool.add_node(logs.island_folder(tmp_path, 0), 1)
     reader, writer = os.pipe()
     if (child := os.fork()) == 0:
         try:
-            log = logs.MappedRoundLog(logs.island_folder(tmp_path, 0) / "1.rounds")
-            for round in itertools.count():
+            log, _ = node_logs(spool.descriptor, areas)
+            for round in range(10**6):
                 write_row(log, round)
                 if round == 3000:
                     os.write(writer, b"!")
@@ -94,9 +106,11 @@ def test_sigkill_leaves_every_finished_row_and_no_torn_one(tmp_path):
     os.close(writer)
     os.read(reader, 1)
     os.close(reader)
+    spool.flush()  # while it writes
     time.sleep(0.002)
     os.kill(child, signal.SIGKILL)
     os.waitpid(child, 0)
+    spool.flush()
     rounds = (logs.island_folder(tmp_path, 0) / "1.rounds").stat().st_size // logs.ROW_SIZE
     found = table(tmp_path, "rounds", rounds).to_pydict()
     assert len(found["round"]) > 3000
@@ -104,20 +118,51 @@ def test_sigkill_leaves_every_finished_row_and_no_torn_one(tmp_path):
     assert found["late_ms"] == [round + 0.5 for round in found["round"]]
 
 
-def test_plant_rows_keep_their_columns_and_a_torn_round_is_left_out(tmp_path):
+def test_plant_rows_keep_their_columns_and_a_torn_round_is_left_out(tmp_path, spool):
     names = ["voltage", "share", "sensed_voltage", "sensed_share", "followed"]
     plant = SimpleNamespace(**{name: array("d", [i, i + 0.5]) for i, name in enumerate(names)})
     folder = logs.island_folder(tmp_path, 0)
-    log = logs.PlantLog(folder)
+    log = PlantLog(spool.descriptor, spool.add_plant(folder, 2))
     for round in (0, 2, 3):
         log.write(round, plant)
-    log.close()
+    spool.flush()
     os.truncate(folder / "plant", 4 * logs.plant_size(2) - 8)
     assert [tuple(row.values()) for row in table(tmp_path, "plant", 4).to_pylist()] == [
         (round, node, *(column + index / 2 for column in range(5)))
         for round in (0, 2)
         for index, node in enumerate(NODES)
     ]
+
+
+def test_the_spool_frees_what_is_on_disk_and_keeps_what_is_not(tmp_path, spool):
+    folder = logs.island_folder(tmp_path, 0)
+    log, _ = node_logs(spool.descriptor, spool.add_node(folder, 0))
+    for round in range(100_000):
+        write_row(log, round)
+    (folder / "0.rounds").unlink()
+    with pytest.raises(FileNotFoundError):
+        spool.flush()
+    assert os.fstat(spool.descriptor).st_blocks * 512 > 4_000_000
+    (folder / "0.rounds").touch()
+    spool.flush()
+    assert os.fstat(spool.descriptor).st_blocks * 512 < 100_000
+    assert table(tmp_path, "rounds", 100_000).num_rows == 100_000
+
+
+def test_a_host_that_starts_again_adds_to_its_logs(tmp_path):
+    folder = logs.island_folder(tmp_path, 0)
+    for rounds in ([0, 1], [5, 6]):
+        with contextlib.closing(Spool(10)) as spool:
+            areas = spool.add_node(folder, 0)
+            for round in rounds:
+                log, notes = node_logs(spool.descriptor, areas)
+                write_row(log, round)
+                notes.lie(round, 0, 1, "sent", 0)
+            spool.flush()
+            spool.flush()
+    assert table(tmp_path, "rounds", 10)["round"].to_pylist() == [0, 1, 5, 6]
+    lines = (folder / "0.notes").read_text().splitlines()[1:]
+    assert lines == [f'[{round}, 0, 1, "sent", 0]' for round in (0, 1, 5, 6)]
 
 
 def test_an_island_without_logs_has_empty_tables(tmp_path):

@@ -59,6 +59,7 @@ class RoundLog:
             round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1,
         )
         # fmt: on
+        self._written(offset)
 
     def clear(self, first: i64, rounds: i64) -> None:
         """Start a blank window."""
@@ -68,6 +69,9 @@ class RoundLog:
 
     def _move(self, round: i64) -> None:
         self.clear(round, self._end - self._first)
+
+    def _written(self, offset: i64) -> None:
+        """For a log that somebody reads meanwhile."""
 
 
 @final
