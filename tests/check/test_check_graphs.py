@@ -141,10 +141,21 @@ def test_links_for_robustness_suffice_and_their_floor_holds():
         return robustness_by_definition(masks(network)) >= 3
 
     for network in random_graphs(15, [5, 6, 7], (0.6, 0.7)):
+        if good(network):
+            continue
         links, at_least = mending.for_robustness(masks(network), 3)
         assert good(with_links(network, links))
         assert len(links) == at_least
         assert_no_fewer_will_do(network, at_least, good)
+
+
+@pytest.mark.parametrize("r", [2, 3, 5])
+def test_links_for_the_robustness_of_larger_graphs(r):
+    network = nx.random_regular_graph(3, 28, seed=r)
+    links, at_least = mending.for_robustness(masks(network), r)
+    assert 1 <= at_least <= len(links)
+    mended = mending.with_links(masks(network), links)
+    assert robustness.closed_groups(mended, r, steps=10**6) == (True, None)
 
 
 @pytest.mark.parametrize(
@@ -164,3 +175,11 @@ def test_links_for_the_span_of_a_long_ladder():
     links, at_least = span.for_span(masks(network), 8)
     assert nx.diameter(with_links(network, links)) <= 8
     assert 2 <= at_least <= len(links) < 16
+
+
+def test_links_for_the_span_respect_the_limit_on_links_a_node():
+    links, _ = span.for_span(masks(nx.path_graph(256)), 8)
+    mended = with_links(nx.path_graph(256), links)
+    assert nx.diameter(mended) <= 8
+    assert max(degree for _, degree in mended.degree) == 32
+    assert len(links) < 45

@@ -152,6 +152,17 @@ def test_events_leave_the_assumptions_for_as_long_as_they_overlap():
     assert "Outside an assumption of the promises at some time: isle." in text
 
 
+def test_a_reinstated_node_is_healthy_again_and_a_full_disk_is_outside():
+    found, _ = analysed(
+        island_of(LADDER),
+        event(100, "hijack", 0, 2, attack="random", until=150),
+        event(300, "reinstate", 2),
+        event(400, "disk", 5, fault="slow", delay_ms=500, until=500),
+        event(600, "disk", 5, fault="full", until=700),
+    )
+    assert stretches(found) == [("neighbors", 100, 300), ("disk", 600, 700)]
+
+
 def test_a_long_island_is_outside_size_and_span():
     found, _ = analysed(island_of(nx.circular_ladder_graph(33)))
     assert stretches(found) == [("size", 0, 1000), ("span", 0, 1000)]

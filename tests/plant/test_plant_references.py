@@ -10,6 +10,7 @@ import pytest
 from plant_rigs import random_island, settle
 
 from gridsieve import scenario
+from gridsieve.engine import virtual
 from gridsieve.plant import Plant
 from gridsieve.plant.circuit import Circuit
 from gridsieve.plant.draws import true_ohms
@@ -65,8 +66,6 @@ def test_the_21_bus_feeder_has_its_published_voltages_and_loss():
 
 
 def test_the_six_converter_rig_settles_at_its_published_state(tmp_path):
-    from gridsieve.engine import virtual
-
     rig = scenario.load("case-a")
     island = rig.islands[0]
     (tmp_path / "scenario.toml").write_text(scenario.dumps(rig))

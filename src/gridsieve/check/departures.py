@@ -12,8 +12,20 @@ from gridsieve.scenario.model import Event, Island, Settings
 MOST_CONTROLLERS = 64
 MOST_HOPS = 8
 MOST_LOAD = 0.9
+SLOWEST_SYNC = 50  # rounds; a moving setpoint must be committed every 100
 
 State = dict[Assumption, str]  # what is wrong, in words
+
+
+def _cleaned(hit: Hit, reinstatement: Hit) -> Hit:
+    if hit.event.do == "hijack" and hit.event.at < reinstatement.event.at:
+        return hit._replace(nodes=hit.nodes & ~reinstatement.nodes)
+    return hit
+
+
+def _blocks_commits(event: Event, settings: Settings) -> bool:
+    slow = event.delay_ms > SLOWEST_SYNC * settings.round_ms
+    return event.do == "disk" and (event.fault == "full" or slow)
 
 
 def _event_states(
@@ -30,10 +42,14 @@ def _event_states(
 
     for round in sorted({0, *turning_points(hits)}):
         while waiting and waiting[-1].event.at <= round:
-            current.append(waiting.pop())
+            due = waiting.pop()
+            if due.event.do == "reinstate":
+                current = [_cleaned(hit, due) for hit in current]
+            else:
+                current.append(due)
         current = [hit for hit in current if hit.event.active(round) or hit.compromises(round)]
         bad = compromised(current, round)
-        links, running = standing._reach(current, round)
+        links, running = standing.reach(current, round)
         state: State = {}
         if exposed := graph.exposed(standing.links, bad, standing.f):
             state["neighbors"] = f"more than {standing.f} compromised next to {named(exposed)}"
@@ -49,6 +65,9 @@ def _event_states(
             state["connected"] = (
                 f"the healthy nodes are in {len(healthy)} pieces; the smallest is {named(smallest)}"
             )
+        for hit in current:
+            if _blocks_commits(hit.event, settings):
+                state["disk"] = f"the setpoint of {named(hit.nodes)} cannot be committed in time"
         yield round, state
 
 

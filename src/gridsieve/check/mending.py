@@ -17,6 +17,8 @@ from gridsieve.scenario.graph import Edge, Graph, mask, members, pieces
 
 EFFORT = 12_000  # graphs examined after the first answer, times their nodes
 ATTEMPTS = 8
+GAP = 2  # links between the best answer and the floor, beyond which a search is hopeless
+SEARCH_UP_TO = 20  # nodes; deciding a larger graph's robustness over and over takes too long
 
 
 class Need(NamedTuple):
@@ -61,7 +63,7 @@ def _robust_needs(graph: Graph, r: int) -> Iterator[Need]:
     return iter([Need(groups[0] | groups[1], everyone(graph), r - reach, (ends[0], ends[1]))])
 
 
-def _with(graph: Graph, links: list[Edge]) -> Graph:
+def with_links(graph: Graph, links: list[Edge]) -> Graph:
     graph = graph.copy()
     for a, b in links:
         graph[a] |= 1 << b
@@ -100,13 +102,13 @@ class _Mender:
         self.random = Random(0)
         self.effort = EFFORT
 
-    def solve(self) -> Addition | None:
+    def solve(self, attempts: int) -> Addition | None:
         """None if not even one answer could be confirmed."""
         best, floor = None, 0
         try:
             needs = list(self.needs(self.graph))
             floor = _floor(self.graph, needs) if needs else 0
-            for _ in range(ATTEMPTS):
+            for _ in range(attempts):
                 self.effort = self.effort if best else EFFORT * 4
                 links = self._pair_up()
                 if best is None or len(links) < len(best):
@@ -117,7 +119,7 @@ class _Mender:
                 best = min(best, links, key=len)
                 if len(best) == floor:
                     break
-            while best and floor < len(best):
+            while best and 0 < len(best) - floor <= GAP:
                 shorter = self._search([], floor, set())
                 best, floor = (best, floor + 1) if shorter is None else (shorter, floor)
         except _Spent:
@@ -128,7 +130,7 @@ class _Mender:
         self.effort -= len(self.graph)
         if self.effort < 0:
             raise _Spent
-        return list(islice(self.needs(_with(self.graph, links)), most))
+        return list(islice(self.needs(with_links(self.graph, links)), most))
 
     def _pick(self, graph: Graph, inside: int, outside: int) -> Edge | None:
         """A new link between nodes that have few."""
@@ -146,7 +148,7 @@ class _Mender:
         """Add links that serve two needs at once where there are such, until no need is left."""
         links: list[Edge] = []
         while needs := self._examine(links):
-            graph = _with(self.graph, links)
+            graph = with_links(self.graph, links)
             first = _apart(needs)[0]
             wanted = {need: need.links for need in _apart(needs)}
             before = len(links)
@@ -156,7 +158,7 @@ class _Mender:
                     link = self._pick(graph, one.inside & other.outside, other.inside & one.outside)
                     if link:
                         links.append(link)
-                        graph = _with(graph, [link])
+                        graph = with_links(graph, [link])
                         wanted[one] -= 1
                         wanted[other] -= 1
                         break
@@ -174,7 +176,7 @@ class _Mender:
         needs = self._examine(links)
         if not needs:
             return links
-        graph = _with(self.graph, links)
+        graph = with_links(self.graph, links)
         if len(links) + _floor(graph, needs) > most:
             return None
         need = min(needs, key=lambda need: need.inside.bit_count() * need.outside.bit_count())
@@ -189,9 +191,38 @@ class _Mender:
 
 
 def for_connectivity(graph: Graph, k: int) -> Addition | None:
-    return _Mender(graph, lambda graph: _cut_needs(graph, k)).solve()
+    return _Mender(graph, lambda graph: _cut_needs(graph, k)).solve(ATTEMPTS)
 
 
-def for_robustness(graph: Graph, r: int) -> Addition | None:
-    """r must be at most half the number of nodes, rounded up."""
-    return _Mender(graph, lambda graph: _robust_needs(graph, r)).solve()
+def _grown(graph: Graph, r: int) -> list[Edge]:
+    """Links that are sure to make a graph of any size r-robust.
+
+    A clique of 2r - 1 nodes is r-robust, and stays so with each node that joins by r links.
+    """
+    links: list[Edge] = []
+    joined = 0
+    for count in range(len(graph)):
+        node = max(
+            members(everyone(graph) & ~joined),
+            key=lambda node: ((graph[node] & joined).bit_count(), graph[node].bit_count()),
+        )
+        missing = (count if count < 2 * r - 1 else r) - (graph[node] & joined).bit_count()
+        others = sorted(members(joined & ~graph[node]), key=lambda node: graph[node].bit_count())
+        new = [(min(node, other), max(node, other)) for other in others[: max(0, missing)]]
+        graph = with_links(graph, new)
+        links += new
+        joined |= 1 << node
+    return sorted(links)
+
+
+def for_robustness(graph: Graph, r: int) -> Addition:
+    """The graph must not be r-robust yet, and must have at least 2r - 1 nodes."""
+    needs = list(_cut_needs(graph, r))
+    answers = [Addition(_grown(graph, r), _floor(graph, needs) if needs else 1)]
+    if len(graph) <= SEARCH_UP_TO:
+        found = _Mender(graph, lambda graph: _robust_needs(graph, r)).solve(attempts=1)
+        answers += [found] if found else []
+    return Addition(
+        min((answer.links for answer in answers), key=len),
+        max(answer.at_least for answer in answers),
+    )

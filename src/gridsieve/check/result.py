@@ -6,7 +6,9 @@ from msgspec import Struct
 
 FORMAT: Final = 1
 
-Assumption = Literal["neighbors", "minority", "connected", "size", "span", "load", "steady_state"]
+Assumption = Literal[
+    "neighbors", "minority", "connected", "disk", "size", "span", "load", "steady_state"
+]
 Goal = Literal["connectivity", "span", "robustness"]
 
 

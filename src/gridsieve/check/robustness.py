@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from gridsieve.check.cuts import everyone
 from gridsieve.scenario.graph import Graph, members
 
-STEPS = 40_000
+STEPS = 20_000
 
 
 class Outcome(NamedTuple):

@@ -22,6 +22,7 @@ AT_STAKE: dict[Assumption, str] = {
     "neighbors": "range, agreement, caught and safe",
     "minority": "range, agreement, caught and safe",
     "connected": "safe, and agreement between the pieces",
+    "disk": "safe, and the grid's part of agreement",
     "size": "agreement",
     "span": "agreement",
     "load": "agreement and safe",
@@ -84,7 +85,9 @@ def _mend(mend: Mend) -> str:
     if mend.target == 1 and mend.goal == "connectivity":
         goal = "be connected"
     proof = (
-        "the fewest" if len(mend.links) == mend.at_least else f"it takes {mend.at_least} or more"
+        "the fewest"
+        if len(mend.links) == mend.at_least
+        else f"fewer may do, down to {mend.at_least}"
     )
     links = ", ".join(f'["{_bus(a)}", "{_bus(b)}"]' for a, b in mend.links)
     return f"To {goal}, add {_count(len(mend.links), 'link')} ({proof}): {links}"

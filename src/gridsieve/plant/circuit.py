@@ -12,6 +12,7 @@ step that overshoots at a current limit. Loads give way below `BROWNOUT` and gen
 
 from __future__ import annotations
 
+from math import fsum
 from typing import TYPE_CHECKING, Final, final
 
 from librt.vecs import vec
@@ -138,7 +139,7 @@ class Circuit:
         total = 0.0
         for bus in range(i64(len(self.scale))):
             total += self.scale[bus] * (self._power[bus] + self._current[bus] + self._shunt[bus])
-        return total / sum(self.rating)
+        return total / fsum(self.rating)
 
     def _balance(self) -> None:
         """Work out every current from the present voltages."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from math import fsum
 from typing import TYPE_CHECKING
 
 from gridsieve.plant.circuit import line_ends
@@ -31,7 +32,7 @@ def kron(island: Island) -> NDArray[np.float64]:
         bus = min(passive, key=lambda bus: len(joined[bus]))
         del passive[bus]
         star = joined[bus]
-        total = sum(star.values())
+        total = fsum(star.values())
         for a, left in star.items():
             row = joined[a]
             del row[bus]
@@ -41,5 +42,5 @@ def kron(island: Island) -> NDArray[np.float64]:
     matrix = np.zeros((count, count))
     for a, row in enumerate(joined[:count]):
         matrix[a, list(row)] = [-value for value in row.values()]
-        matrix[a, a] = sum(row.values())
+        matrix[a, a] = fsum(row.values())
     return matrix

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from math import fsum
 from typing import TYPE_CHECKING, Final, final
 
 from mypy_extensions import i64
@@ -44,11 +45,11 @@ class SteadyState:
         for _ in range(_PASSES):
             for bus in range(buses):
                 values[bus] = -circuit.load(bus)[0]
-            share = -sum(values) / sum(rating)
+            share = -fsum(values) / fsum(rating)
             for bus in range(converters):
                 values[bus] += share * rating[bus]
             self._mesh.solve(values)
-            shift = 1.0 - sum(values[:converters]) / float(converters)
+            shift = 1.0 - fsum(values[:converters]) / float(converters)
             change = 0.0
             for bus in range(buses):
                 change = max(change, abs(values[bus] + shift - voltage[bus]))
