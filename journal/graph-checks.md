@@ -1,0 +1,37 @@
+# Graph checks: a pruned search and short flows
+
+`gridsieve check` should take a second or two for 40 islands of 16, and stay usable at 256.
+
+Milliseconds per generated island of degree 3 to 6, the mean of ten, from
+`python experiments/graph_checks.py` on a busy AMD EPYC machine. The methods agree wherever both ran.
+
+| nodes | robustness: search | exact answers | robustness: enumeration | cut: Even's test | cut: NetworkX |
+|---|---|---|---|---|---|
+| 16 | 0.3 | 10 | 2.4 | 0.1 | 5.7 |
+| 24 | 0.5 | 10 | 1,985 | 0.2 | 8.4 |
+| 64 | 17 | 10 | | 0.6 | 48 |
+| 128 | 399 | 1 | | 2.1 | 328 |
+| 256 | 1,169 | 0 | | 5.3 | 1,726 |
+
+**Robustness.** Enumerating all sets in NumPy is simple, but ends at about 24 nodes. The search grows
+one closed group and peels what is left for the other, which collapses after a few nodes on a
+well-mixed graph. It is exact at 64, the largest size that the promises cover. Beyond its budget it
+gives bounds: the upper from the groups that it found, the lower from a finished search at a smaller
+r, or from the Laplacian's second eigenvalue.
+
+**Cuts.** NetworkX would do for one answer per island. Mending needs many answers, and every small
+fragment, not one cut. Even's test gives both, and NetworkX checks it in the tests.
+
+**Links for connectivity.** Disjoint fragments give a floor, and pairing them at random usually
+reaches it. Of 990 trees and random, geometric and scale-free graphs of 4 to 40 nodes that needed
+links for a connectivity of up to 5, 965 got a list that was proven the fewest.
+
+**Links for span.** The first rule added whichever link took the most off the long distances, from a
+sample on large graphs. It needed 12 links for a chain of 64 and 92 for a chain of 256. Linking to
+one hub and then pruning needs 8 and 38. The first rule stays up to 64 nodes, where it can try every
+link, since that finds the one-link answers and proves when there is none.
+
+**Links for robustness.** Eight random attempts and an exhaustive search took about 1 s for an island
+of 16, and gave no answer at 64. One attempt takes 0.02 s and costs about one link more (15 against
+14 on the ladder). Above 20 nodes the links come from growing a clique, which is always right and
+less thrifty: 43 against 35 on a ladder of 32. The floors are weak here, and the text says so.
