@@ -62,7 +62,7 @@ class Archive:
         entries = [entry for path in journals for entry in news.read(path)]
         tables.write(part.out, part.scenario, self._hits(rounds_run, entries))
 
-        spent = {entry.life: entry.seconds for entry in entries if isinstance(entry, news.Spent)}
+        spent = {entry.by: entry.seconds for entry in entries if isinstance(entry, news.Spent)}
         told = [entry.text for entry in entries if isinstance(entry, news.Failed)]
         manifest = self.manifest
         manifest.rounds_run, manifest.interrupted = rounds_run, interrupted

@@ -62,6 +62,7 @@ class Launcher:
         self._failure: str | None = None
         self._shown: set[news.News] = set()
         self._cpu_before = 0.0
+        self._spent: dict[str, float] = {}  # CPU seconds, by nursery
 
     def run(self) -> None:
         part = self._part
@@ -152,8 +153,9 @@ class Launcher:
 
         meter = limits.Meter()
         self._call_roll(crew, REHEARSED, REHEARSED_ROUNDS * period)
-        free = meter.free_cores(crew.cost() / period)
-        least = limits.least_slowdown(crew.cost(), part.scenario.round_ms, min(cores, free))
+        mean, calm = crew.costs()
+        cores = min(cores, meter.free_cores(mean / period))
+        least = limits.least_slowdown(mean, calm, part.scenario.round_ms, cores)
         met = self._peers.meet("rehearsed", [part.slowdown or least])
         slowdown = max(values[0] for values in met.values)
         if slowdown < least:
@@ -199,7 +201,7 @@ class Launcher:
         period = part.period(terms.slowdown)
         end = terms.epoch + (rounds + 1) * period + 0.05
         margin = 2 + math.ceil(SETTLING_S / period)
-        recorded, moved = 0, time.monotonic()
+        recorded, moved, accounted = 0, time.monotonic(), terms.epoch
         while True:
             before = self._clock.now()
             heard = crew.listen(min(TICK_S, max(end - before, 0.01)))
@@ -214,7 +216,10 @@ class Launcher:
                 recorded, moved = plants or 0, time.monotonic()
             reached = round if plants is None else min(round, plants)
             settled, of_others = self._peers.poll(max(0, reached - margin))
-            self._record(heard + of_others, round)
+            self._record(heard + of_others)
+            if now > accounted + SYNC_S:
+                accounted = now
+                self._account(round)
             self._progress.advanced(reached)
             if self._archive is not None:
                 self._archive.advance(settled)
@@ -226,14 +231,14 @@ class Launcher:
             if self._failure or self._patience.interrupted or self._peers.stop:
                 return min(reached, max(0, round - 1))  # a later phase has not run the newest
 
-    def _record(self, items: list[news.News], round: int = 0) -> None:
+    def _record(self, items: list[news.News]) -> None:
         """Show the news, and add it to this host's journal."""
         kept = []
         for item in items:
             if isinstance(item, news.Spent):
-                own = time.process_time() - self._cpu_before
-                item = news.Spent(item.life, item.seconds + own, round)
-            elif isinstance(item, news.Failed) and item.fatal:
+                self._spent[item.by] = item.seconds
+                continue
+            if isinstance(item, news.Failed) and item.fatal:
                 if self._failure is not None:
                     continue  # every controller of a broken plug-in says the same
                 self._failure = item.text
@@ -243,6 +248,10 @@ class Launcher:
             kept.append(news.line(item))
         if kept:
             news.append(self._journal, b"".join(kept))
+
+    def _account(self, round: int) -> None:
+        seconds = sum(self._spent.values()) + time.process_time() - self._cpu_before
+        news.append(self._journal, news.line(news.Spent(self._part.life, seconds, round)))
 
     def _show(self, item: news.News) -> None:
         if isinstance(item, news.Isolated):
@@ -261,7 +270,8 @@ class Launcher:
         last = crew.dismiss()
         if self._patience.interrupted:  # the same signal may have reached the members
             last = [item for item in last if not isinstance(item, news.Failed)]
-        self._record(last, rounds_run)
+        self._record(last)
+        self._account(rounds_run)
         self._peers.finish(early, self._failure)
         if self._archive is not None:
             self._record(self._peers.poll(0)[1])

@@ -75,9 +75,13 @@ class Meter:
         return sum(spent.idle + spent.iowait for core, spent in times if core in self._cores)
 
 
-def least_slowdown(cpu_s_a_round: float, round_ms: float, cores: float) -> float:
-    """1 if these cores can hold real time, else the least slowdown, rounded up to two digits."""
-    needed = cpu_s_a_round / (round_ms / 1000) / (cores * BUSY_SHARE)
+def least_slowdown(start_s: float, calm_s: float, round_ms: float, cores: float) -> float:
+    """1 if these cores can hold real time, else the least slowdown, rounded up to two digits.
+
+    A round takes ``start_s`` of CPU while every island holds its first census, and ``calm_s``
+    between two. The first may fill the cores, because it passes.
+    """
+    needed = max(start_s, calm_s / BUSY_SHARE) / (round_ms / 1000) / cores
     if needed <= 1:
         return 1.0
     digits = 1 - math.floor(math.log10(needed))

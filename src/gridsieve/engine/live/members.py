@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import news
-from gridsieve.engine.live.panel import COST, PERIOD, READY, REHEARSED, STAGE, Panel
+from gridsieve.engine.live.panel import CALM_COST, COST, PERIOD, READY, REHEARSED, STAGE, Panel
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
@@ -112,7 +112,7 @@ class ControllerBrief(NamedTuple):
         kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
         writer = Writer(kit, Drive.simulated())
         node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
-        _rehearse(page, 0, fittings, lambda first, end: pacer.run(node, first, end))
+        _rehearse(page, 0, fittings, lambda round: pacer.run(node, round, round + 1))
 
 
 class Wiring(NamedTuple):
@@ -148,12 +148,7 @@ class BayBrief(NamedTuple):
         first = 0
         if birth.first is None:
             understudy = bay([Plant(_calm(part), part.islands[0]) for part in parts], True)
-
-            def play(first: int, end: int) -> int:
-                understudy.run([], first, end)
-                return end - first
-
-            _rehearse(panel, birth.member, fittings, play)
+            _rehearse(panel, birth.member, fittings, lambda r: understudy.run([], r, r + 1))
         else:
             first = _replay(plants, folders)
         panel.set(birth.member, STAGE, REHEARSED)
@@ -165,18 +160,18 @@ def _calm(part: Scenario) -> Scenario:
     return replace(part, events=[], rounds=REHEARSED_ROUNDS)
 
 
-def _rehearse(
-    panel: Panel, member: int, fittings: Fittings, play: Callable[[int, int], int]
-) -> None:
-    """``play`` runs a range of rounds, and says how many of them it did not skip."""
+def _rehearse(panel: Panel, member: int, fittings: Fittings, play: Callable[[int], int]) -> None:
+    """``play`` runs a round, and returns 0 if it came too late to."""
     panel.set(member, STAGE, READY)
     _wait(fittings.rehearsal_gate)
-    before = time.process_time()
-    played = play(0, WARM_ROUNDS)
-    warm = time.process_time()
-    if measured := play(WARM_ROUNDS, REHEARSED_ROUNDS):
-        before, played = warm, measured
-    panel.set(member, COST, (time.process_time() - before) / max(played, 1))
+    costs = []
+    for round in range(REHEARSED_ROUNDS):
+        before = time.process_time()
+        if play(round):
+            costs.append(time.process_time() - before)
+    warm = sorted(costs[len(costs) * WARM_ROUNDS // REHEARSED_ROUNDS :]) or [0.0]
+    panel.set(member, COST, sum(warm) / len(warm))
+    panel.set(member, CALM_COST, warm[len(warm) // 4])
 
 
 def _replay(plants: list[Plant], folders: list[Path]) -> int:

@@ -37,9 +37,9 @@ class Failed(msgspec.Struct, tag=True, frozen=True):
 
 
 class Spent(msgspec.Struct, tag=True, frozen=True):
-    """The CPU time of a host's processes so far. A host that rejoins starts a new count."""
+    """The CPU time so far of a nursery and its members, or in a journal of a launcher and all."""
 
-    life: str
+    by: str
     seconds: float
     round: int = 0
 

@@ -24,10 +24,12 @@ from gridsieve.engine.live.panel import DONE, Panel
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runtime.timeline import Step
 from gridsieve.scenario.model import Scenario
-from gridsieve.workers import die_with
+from gridsieve.workers import cores, die_with
 
 STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
 ACCOUNT_S = 2.0
+LOOK_S = 0.25  # for members that have died
+BROOD = 32  # members for each nursery, as long as there are cores for more
 
 Disks = list[tuple[str, int]]
 
@@ -46,7 +48,6 @@ class Orders(NamedTuple):
 
     scenario: Scenario  # without islands or events
     folder: Path
-    life: str
     children: list[Child]  # by member number
     fittings: Fittings
     end_gate: int
@@ -55,9 +56,9 @@ class Orders(NamedTuple):
 
 
 class Nursery:
-    def __init__(self, orders: Orders) -> None:
+    def __init__(self, orders: Orders, members: range) -> None:
         self._orders = orders
-        self._children = orders.children
+        self._children = {member: orders.children[member] for member in members}
         self._panel = Panel(orders.fittings.panel, 0, len(orders.children))
         self._pids: dict[int, int] = {}  # by member, until it is reaped
         self._killed: set[int] = set()  # members
@@ -67,13 +68,13 @@ class Nursery:
     def serve(self) -> None:
         orders = self._orders
         if not orders.rejoining:
-            for member in range(len(self._children)):
+            for member in self._children:
                 self._fork(member, None, [])
                 self._reap()
-        while not _is_open(orders.fittings.start_gate, 0.01):
+        while not _is_open([orders.fittings.start_gate, orders.end_gate], LOOK_S):
             self._reap()
-            if _is_open(orders.end_gate, 0.0):
-                return
+        if _is_open([orders.end_gate], 0.0):
+            return
         self._spent -= self._total()
         agenda = self._agenda()
         accounted = time.monotonic()
@@ -83,10 +84,10 @@ class Nursery:
             self._reap()
             if time.monotonic() > accounted + ACCOUNT_S:
                 accounted = self._account()
-            wait = min(0.05, self._due(*agenda[0]) - time.monotonic()) if agenda else 0.05
+            wait = min(LOOK_S, self._due(*agenda[0]) - time.monotonic()) if agenda else LOOK_S
             if self._starts:
                 wait = 0.0 if self._start_next() else min(wait, 0.001)
-            if _is_open(orders.end_gate, wait):
+            if _is_open([orders.end_gate], wait):
                 self._account()
                 return
 
@@ -99,7 +100,7 @@ class Nursery:
     def _agenda(self) -> deque[tuple[int, Step]]:
         """The steps to come. A host that rejoins first starts those who should be running now."""
         agenda: list[tuple[int, Step]] = []
-        for member, child in enumerate(self._children):
+        for member, child in self._children.items():
             steps = child.steps
             if self._orders.rejoining:
                 now = max(0, self._panel.round(member, child.phase))
@@ -175,7 +176,7 @@ class Nursery:
         return self._spent + time.process_time() + sum(map(_cpu_seconds, running))
 
     def _account(self) -> float:
-        self._tell(news.Spent(self._orders.life, self._total()))
+        self._tell(news.Spent(str(os.getpid()), self._total()))
         return time.monotonic()
 
     def _tell(self, item: news.News) -> None:
@@ -221,8 +222,8 @@ def _cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)
 
 
-def _is_open(gate: int, wait_s: float) -> bool:
-    return bool(select.select([gate], [], [], max(0.0, wait_s))[0])
+def _is_open(gates: list[int], wait_s: float) -> bool:
+    return bool(select.select(gates, [], [], max(0.0, wait_s))[0])
 
 
 def _close_all_but(kept: list[int]) -> None:
@@ -241,11 +242,32 @@ def main() -> None:
         orders: Orders = pickle.load(file)
     with suppress(Exception):  # to share what it imports; each member reports its own failure
         plugins.policy(orders.scenario)
-    nursery = Nursery(orders)
     gc.freeze()
+    members, parent = len(orders.children), os.getpid()
+    count = max(1, min(members // BROOD, cores()))
+    for first in range(count):
+        if os.fork() == 0:
+            die_with(parent)
+            _nurse(orders, range(first, members, count))
+    for child in orders.children:
+        os.close(child.socket)
+    for _ in range(count):
+        if os.wait()[1] != 0:
+            os._exit(1)
+    os._exit(0)
+
+
+def _nurse(orders: Orders, members: range) -> NoReturn:
+    """A fork takes milliseconds, so several nurseries share the members, each island's too."""
     try:
+        for member, child in enumerate(orders.children):
+            if member not in members:
+                os.close(child.socket)
+        nursery = Nursery(orders, members)
         nursery.serve()
-    except Exception as error:
-        news.tell(orders.fittings.news, _failure("the launcher's nursery", error))
-    finally:
         nursery.clear()
+        os._exit(0)
+    except BaseException as error:
+        news.tell(orders.fittings.news, _failure("a nursery", error))
+    finally:
+        os._exit(1)

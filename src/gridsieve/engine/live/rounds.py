@@ -139,8 +139,8 @@ class Bay:
         self._plants = plants
         self._terminals = terminals
 
-    def run(self, logs: list[PlantLog], first: i64, end: i64) -> None:
-        """Step through the rounds from ``first`` up to ``end``. A rehearsal has no logs."""
+    def run(self, logs: list[PlantLog], first: i64, end: i64) -> int:
+        """Step through the rounds from ``first`` up to ``end``, and return their number."""
         panel = self._panel
         for round in range(first, end):
             due = panel.due(self._member, float(round) + self._phase)
@@ -152,6 +152,7 @@ class Bay:
             for number, log in enumerate(logs):
                 log.write(round, self._plants[number])
             panel.set(self._member, DONE, float(round + 1))
+        return end - first
 
     def _take_commands(self, datagrams: list[bytes]) -> None:
         for terminal in self._terminals:
