@@ -86,7 +86,7 @@ def explain(folder: Path | str, node: str) -> Explanation:
     case = Audit(dossier).case(subject, reported)
     events = dossier.hits.get(node, [])
     sections = (
-        [_headline(node, case, len(views))],
+        _headline(node, case, len(views)),
         *map(_isolation, case.isolations),
         _reinstatements(case),
         _views(list(views.values())),
@@ -107,15 +107,20 @@ def explain(folder: Path | str, node: str) -> Explanation:
     )
 
 
-def _headline(node: str, case: Case, neighbors: int) -> str:
-    rounds = [each.round for each in case.isolations if each.round is not None]
-    if not rounds:
-        return f"{node} was never isolated."
-    observers = {each.observer for each in case.isolations if each.round is not None}
-    return (
-        f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
-        f"first in round {min(rounds)}."
-    )
+def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:
+    counted = [each for each in case.isolations if not each.hijacked_observer]
+    rounds = [each.round for each in counted if each.round is not None]
+    observers = {each.observer for each in counted if each.round is not None}
+    slanderers = {each.observer for each in case.isolations if each.hijacked_observer}
+    if rounds:
+        yield (
+            f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
+            f"first in round {min(rounds)}."
+        )
+    else:
+        yield f"{node} was never isolated{' by an honest neighbor' if slanderers else ''}."
+    if slanderers:
+        yield f"It was accused by {', '.join(sorted(slanderers))}, which had been hijacked."
 
 
 def _isolation(isolation: Isolation) -> Iterator[str]:
@@ -184,7 +189,10 @@ def _conclusion(case: Case) -> Iterator[str]:
         yield "The evidence does NOT stand:"
         yield from (f"  {problem}" for problem in case.problems)
         return
-    tally = Counter(each.evidence.outcome if each.evidence else "lost" for each in case.isolations)
+    tally = Counter(
+        "slander" if each.hijacked_observer else each.evidence.outcome if each.evidence else "lost"
+        for each in case.isolations
+    )
     parts = [
         f"{tally[outcome]} {words}"
         for outcome, words in (
@@ -192,6 +200,7 @@ def _conclusion(case: Case) -> Iterator[str]:
             ("no_proof", "signed but without a proof"),
             ("needs_plugin", "signed but not redone"),
             ("lost", "lost in a scheduled crash"),
+            ("slander", "on a hijacked node's word"),
         )
         if tally[outcome]
     ]

@@ -19,6 +19,7 @@ from gridsieve.explain.evidence import OUTCOMES, Evidence, Examiner
 from gridsieve.runtime import store
 
 _LOSSY_DISKS = ("old", "empty", "damaged")
+_SLANDER = "This observer had been hijacked and could sign any bytes, so its word does not count."
 _REPORTED_WITHIN = 100  # rounds from signing a notice, on a sound disk
 
 
@@ -33,6 +34,7 @@ class Isolation(Struct, kw_only=True):
     kept: Literal["original", "copy", "lost", "missing"]  # lost: with a disk, on schedule
     copies: list[str]  # other nodes whose stores hold the notice
     evidence: Evidence | None
+    hijacked_observer: bool  # then its word counts for nothing
     false: bool  # an honest observer isolated an honest subject, by the simulator's schedule
     words: list[str]
 
@@ -122,7 +124,10 @@ class Audit:
                 orphans[cleared, row.reason].append(row)
         for notice, its_rows in reports.items():
             overruled = any(0 <= at - notice.round < _REPORTED_WITHIN for at in orders)
-            if not (its_rows or overruled or self._was_cut_short(observer, notice.round)):
+            slander = self._dossier.hijacked(self._names[observer], notice.round)
+            if not (
+                its_rows or overruled or slander or self._was_cut_short(observer, notice.round)
+            ):
                 case.problems.append(
                     f"{self._names[observer]} signed an isolation in round {notice.round} "
                     "that verdicts.parquet does not have."
@@ -134,19 +139,20 @@ class Audit:
     def _enter(
         self, case: Case, observer: int, subject: int, notice: Notice | None, rows: list[Change]
     ) -> None:
-        name = self._names[observer]
-        pair = name, self._names[subject]
+        name, accused = self._names[observer], self._names[subject]
         holders = [
             node
             for node in (observer, *self._links[observer])
             if notice is not None and notice.signed in self._shelf(node).notices
         ]
-        since = rows[-1].round if rows else notice.round if notice else 0
+        when = rows[0].round if rows else notice.round if notice else 0
+        since = rows[-1].round if rows else when
+        slander = self._dossier.hijacked(name, when)
         loss = self._disk_loss(observer, since)
         original = observer in holders
         isolation = Isolation(
             observer=name,
-            subject=self._names[subject],
+            subject=accused,
             reason=notice.reason if notice else rows[0].reason,
             found_round=notice.round if notice else None,
             synced_round=rows[0].synced_round if rows else None,
@@ -155,20 +161,18 @@ class Audit:
             kept="original" if original else "copy" if holders else "lost" if loss else "missing",
             copies=[self._names[node] for node in holders if node != observer],
             evidence=self._examiner.examine(notice) if notice else None,
-            false=bool(rows)
-            and not any(self._dossier.hijacked(each, rows[0].round) for each in pair),
+            hijacked_observer=slander,
+            false=bool(rows) and not slander and not self._dossier.hijacked(accused, when),
             words=[],
         )
         isolation.words = _tell(isolation, loss)
-        if isolation.round is not None and self._dossier.hijacked(name, isolation.round):
-            isolation.words.append("This observer was hijacked itself, so its word does not count.")
         case.isolations.append(isolation)
-        if not original and loss is None:
+        if not original and loss is None and (rows or not slander):
             case.problems.append(
                 f"The store of {name} has no intact notice of its isolation of round {since}, "
                 "and no scheduled crash accounts for that."
             )
-        if isolation.evidence and isolation.evidence.outcome == "refuted":
+        if isolation.evidence and isolation.evidence.outcome == "refuted" and not slander:
             case.problems.append(f"The evidence that {name} signed does not prove its claim.")
         case.problems += [
             f"{name} reported an isolation in round {row.round} that was not synced by then."
@@ -227,7 +231,7 @@ class Audit:
 
 def _tell(isolation: Isolation, loss: Hit | None) -> list[str]:
     """The sentences that ``explain`` and the report both show."""
-    words = []
+    words = [_SLANDER] if isolation.hijacked_observer else []
     if isolation.evidence is not None:
         words += [isolation.evidence.words, OUTCOMES[isolation.evidence.outcome]]
     steps = [
@@ -249,7 +253,9 @@ def _tell(isolation: Isolation, loss: Hit | None) -> list[str]:
         also = f" Copies are kept by {copies}." if copies else ""
         return [*words, f"The notice is in the observer's store, with a good signature.{also}"]
     fate = "The notice is MISSING from the observer's store."
-    if loss is not None:
+    if isolation.hijacked_observer and isolation.round is None:
+        fate = "The notice is not in the observer's own store."
+    elif loss is not None:
         fate = (
             f"The observer lost the notice in a scheduled crash: in round {loss.until} "
             f"it came back on a disk that was {loss.kind}."

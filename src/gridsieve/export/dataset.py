@@ -113,6 +113,4 @@ def _numbers(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
 
 def _words(codes: Array, words: list[str]) -> "pa.Array[Any]":
     flat = codes.ravel().astype(np.int32)
-    return pa.DictionaryArray.from_arrays(
-        pa.array(flat, mask=flat < 0), pa.array(words, pa.string())
-    )
+    return pa.DictionaryArray.from_arrays(flat, pa.array(words, pa.string()), mask=flat < 0)

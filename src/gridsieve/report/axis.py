@@ -17,21 +17,23 @@ PLOT = 828
 class Axis:
     def __init__(self, columns: Columns) -> None:
         self._rounds = columns.rounds
+        ticks = svg.ticks(0, max(columns.rounds, 8), 8)
+        self._ticks = [round(tick) for tick in ticks if tick <= columns.rounds]
         self.edges = LEFT + np.linspace(0, PLOT, columns.count + 1)
         self.middles = (self.edges[:-1] + self.edges[1:]) / 2
 
     def at(self, round: float) -> float:
         return LEFT + PLOT * min(round / self._rounds, 1.0)
 
-    def rules(self, top: float, bottom: float, *, labelled: bool) -> Iterator[Markup]:
-        rounds = [int(at) for at in svg.ticks(0, max(self._rounds, 8), 8) if at <= self._rounds]
-        lines = "".join(f"M{self.at(round):.1f} {top}V{bottom}" for round in rounds)
-        yield svg.tag("path", d=lines, style_="rule")
-        if labelled:
-            yield svg.text("round", LEFT - 14, bottom + 15, "end")
-            for round in rounds:
-                last = self.at(round) > LEFT + PLOT - 8 and round > 9999
-                yield svg.text(f"{round:,}", self.at(round), bottom + 15, "end" if last else "mid")
+    def rules(self, top: float, bottom: float) -> Markup:
+        lines = "".join(f"M{self.at(round):.1f} {top}V{bottom}" for round in self._ticks)
+        return svg.tag("path", d=lines, style_="rule")
+
+    def labels(self, top: float) -> Iterator[Markup]:
+        yield svg.text("round", LEFT - 14, top + 15, "end")
+        for round in self._ticks:
+            cramped = self.at(round) > LEFT + PLOT - 8 and round > 99_999
+            yield svg.text(f"{round:,}", self.at(round), top + 15, "end" if cramped else "mid")
 
     def bars(self, mask: Array, top: float, height: float, style: str) -> Iterator[Markup]:
         """A bar over each stretch of marked columns."""

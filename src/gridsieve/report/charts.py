@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 from markupsafe import Markup
 
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.terms import Array
 from gridsieve.report import svg
 from gridsieve.report.axis import LEFT, PLOT, WIDTH, Axis
@@ -13,30 +14,38 @@ from gridsieve.report.svg import Key
 from gridsieve.report.thinning import HEALTH, LIMITS, Band, Thinned
 
 _PANEL = 132
+_STRIP = 72
 _HEAD = 30
 _FINE = 2  # lines are drawn in whole numbers, this many to a pixel
 _WILD = 1e6  # per unit; the scale goes no further
 _TITLES = {
     "est_voltage": "Estimated mean voltage",
     "est_share": "Estimated share",
+    "apart": "Widest gap between connected healthy nodes' estimates",
     "voltage": "True bus voltage",
     "share": "True share",
 }
 
 
 class Scale:
-    """Per-unit values to heights in one panel. What is off the scale runs along its edge."""
+    """Values to heights in one panel. What is off the scale runs along its edge."""
 
-    def __init__(self, values: list[Array], top: int) -> None:
+    def __init__(self, values: list[Array], top: int, height: int) -> None:
         known = np.clip(np.concatenate([each.ravel() for each in values]), -_WILD, _WILD)
         known = known[~np.isnan(known)]
         low, high = (float(known.min()), float(known.max())) if len(known) else (0.0, 1.0)
         margin = max(0.08 * (high - low), 1e-4 * max(abs(high), 1.0))
-        self.low, self.high, self.top = low - margin, high + margin, top
+        self.low, self.high = low - margin, high + margin
+        self.top, self.height, self.bottom = top, height, top + height
 
     def y(self, values: Array | float) -> Array:
         part = (self.high - np.clip(values, self.low, self.high)) / (self.high - self.low)
-        return np.asarray(self.top + _PANEL * part)
+        return np.asarray(self.top + self.height * part)
+
+    def marks(self) -> dict[float, str]:
+        ticks = svg.ticks(self.low, self.high, 6)
+        digits = max(0, -math.floor(math.log10(ticks[1] - ticks[0]) + 1e-9))
+        return {tick: f"{tick:.{digits}f}" for tick in ticks}
 
 
 def estimates(name: str, thinned: Thinned) -> Markup:
@@ -45,66 +54,95 @@ def estimates(name: str, thinned: Thinned) -> Markup:
         Key("f healthy", "healthy"),
         Key("f broken", "broken sensor"),
         Key("f hijacked", "hijacked, as sent"),
-        Key("f outside", "healthy but outside"),
+        Key("f outside", "out of bounds"),
     ]
-    return _pair(f"{name}: estimates", thinned, ("est_voltage", "est_share"), keys)
+    axis = Axis(thinned.columns)
+    parts = list(svg.legend(keys, LEFT + 235, _HEAD - 11))
+    top = _HEAD
+    for quantity, honest in thinned.honest.items():
+        # A lie or a dead sensor must not flatten the range that the chart is about.
+        healthy = thinned.bands[quantity, "healthy"]
+        scale = Scale([honest.low, honest.high, healthy.low, healthy.high], top, _PANEL)
+        parts += _range(honest, axis, scale)
+        parts += _frame(thinned, quantity, axis, scale, scale.marks())
+        parts.append(_nodes(thinned, quantity, axis, scale))
+        top += _PANEL + _HEAD
+    parts += _agreement(thinned, axis, top)
+    parts += axis.labels(top + _STRIP)
+    return svg.figure(f"{name}: estimates", WIDTH, top + _STRIP + 22, *parts)
 
 
 def grid(name: str, thinned: Thinned) -> Markup:
     keys = [
-        Key("f beyond", "beyond the limit"),
+        Key("f beyond", "past the limit"),
         Key("f healthy", "healthy"),
         Key("f broken", "broken sensor"),
         Key("f hijacked", "hijacked"),
-        Key("f outside", "healthy but beyond"),
+        Key("f outside", "out of bounds"),
     ]
-    return _pair(f"{name}: true voltages and shares", thinned, ("voltage", "share"), keys)
-
-
-def _pair(title: str, thinned: Thinned, quantities: tuple[str, str], keys: list[Key]) -> Markup:
     axis = Axis(thinned.columns)
     parts = list(svg.legend(keys, LEFT + 235, _HEAD - 11))
-    for place, quantity in enumerate(quantities):
-        top = _HEAD + place * (_HEAD + _PANEL)
-        parts += axis.rules(top, top + _PANEL, labelled=place == 1)
-        parts += _panel(thinned, quantity, axis, top)
-    return svg.figure(title, WIDTH, 2 * (_HEAD + _PANEL) + 22, *parts)
-
-
-def _panel(thinned: Thinned, quantity: str, axis: Axis, top: int) -> Iterator[Markup]:
-    bands = {health: thinned.bands[quantity, health] for health in HEALTH}
-    if quantity in LIMITS:
-        shown = [end for band in bands.values() for end in (band.low, band.high)]
+    bottom = 0
+    for quantity, limits in LIMITS.items():
+        bands = [thinned.bands[quantity, health] for health in HEALTH]
+        shown = [end for band in bands for end in (band.low, band.high)]
         # A share of -1 matters only where a converter takes current in.
-        scale = Scale([*shown, np.maximum(LIMITS[quantity], 0.0)], top)
-        yield from _limits(LIMITS[quantity], scale)
-    else:
-        # A lie or a dead sensor must not flatten the range that the chart is about.
-        honest = thinned.honest[quantity]
-        scale = Scale([honest.low, honest.high, bands["healthy"].low, bands["healthy"].high], top)
-        yield from _range(honest, axis, scale)
+        scale = Scale([*shown, np.maximum(limits, 0.0)], bottom + _HEAD, _PANEL)
+        parts += _limits(limits, scale)
+        parts += _frame(thinned, quantity, axis, scale, scale.marks())
+        parts.append(_nodes(thinned, quantity, axis, scale))
+        bottom = scale.bottom
+    parts += axis.labels(bottom)
+    return svg.figure(f"{name}: true voltages and shares", WIDTH, bottom + 22, *parts)
 
-    marks = svg.ticks(scale.low, scale.high, 5)
-    digits = max(0, -math.floor(math.log10(marks[1] - marks[0]) + 1e-9)) if len(marks) > 1 else 4
-    heights = [float(scale.y(mark)) for mark in marks]
+
+def _agreement(thinned: Thinned, axis: Axis, top: int) -> Iterator[Markup]:
+    """On a scale of powers of ten, since the limit is a hundredth of what a load step does."""
+    band = Band(thinned.columns, 1)
+    band.low, band.high = (
+        np.log10(np.clip(end, 1e-4, _WILD)) for end in (thinned.apart.low, thinned.apart.high)
+    )
+    scale = Scale([band.high, np.array([-4.0, -1.0])], top, _STRIP)
+    limit = math.log10(ESTIMATE_LIMIT)
+    marks = {
+        power: f"{10**power:g}" for power in svg.ticks(scale.low, scale.high, 4) if power % 1 == 0
+    }
+    yield from _frame(thinned, "apart", axis, scale, marks)
+    yield svg.tag("path", d=f"M{LEFT} {scale.y(limit):.1f}h{PLOT}", style_="limit")
+    yield svg.text(
+        f"dashed: {ESTIMATE_LIMIT}, the limit in a quiet island", LEFT + PLOT, top - 11, "end"
+    )
+    line = svg.tag("path", d=next(_traces(band, axis, scale)), style_="s healthy alone")
+    yield svg.tag("g", line, transform=f"scale({1 / _FINE})", style_="traces")
+
+
+def _frame(
+    thinned: Thinned, quantity: str, axis: Axis, scale: Scale, marks: dict[float, str]
+) -> Iterator[Markup]:
+    heights = {float(scale.y(mark)): words for mark, words in marks.items()}
+    yield axis.rules(scale.top, scale.bottom)
     yield svg.tag("path", d="".join(f"M{LEFT} {y:.1f}h{PLOT}" for y in heights), style_="rule")
-    for mark, y in zip(marks, heights, strict=True):
-        yield svg.text(f"{mark:.{digits}f}", LEFT - 7, y + 4, "end")
-    yield svg.text(f"{_TITLES[quantity]}, per unit", LEFT, top - 11, "heading")
-    yield svg.box(LEFT, top, PLOT, _PANEL, "frame")
+    yield from (svg.text(words, LEFT - 7, y + 4, "end") for y, words in heights.items())
+    yield svg.text(f"{_TITLES[quantity]}, per unit", LEFT, scale.top - 11, "heading")
+    yield svg.box(LEFT, scale.top, PLOT, scale.height, "frame")
+    yield from axis.bars(thinned.outside[quantity], scale.top - 5, 5, "f outside")
 
+
+def _nodes(thinned: Thinned, quantity: str, axis: Axis, scale: Scale) -> Markup:
+    """The healthy nodes lie on top, so another colour shows where it departs from them."""
     lines = (
         svg.tag("path", svg.tag("title", name), d=data, style_=f"s {health}")
-        for health, band in bands.items()
-        for name, data in zip(thinned.graph.names, _traces(band, axis, scale), strict=True)
+        for health in reversed(HEALTH)
+        for name, data in zip(
+            thinned.graph.names, _traces(thinned.bands[quantity, health], axis, scale), strict=True
+        )
         if data
     )
-    yield svg.tag("g", *lines, transform=f"scale({1 / _FINE})", style_="traces", data_of=quantity)
-    yield from axis.bars(thinned.outside[quantity], top - 5, 5, "f outside")
+    return svg.tag("g", *lines, transform=f"scale({1 / _FINE})", style_="traces", data_of=quantity)
 
 
 def _limits(limits: tuple[float, float], scale: Scale) -> Iterator[Markup]:
-    for limit, edge in zip(limits, (scale.top + _PANEL, scale.top), strict=True):
+    for limit, edge in zip(limits, (scale.bottom, scale.top), strict=True):
         if scale.low < limit < scale.high:
             y = float(scale.y(limit))
             yield svg.box(LEFT, min(y, edge), PLOT, abs(y - edge), "f beyond")

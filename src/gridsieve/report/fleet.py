@@ -8,11 +8,11 @@ from gridsieve.report.thinning import CAUSES
 
 # From the most trouble to the least.
 TONES = {
-    "broken": "promise broken",
-    "warned": "needs a look",
+    "broken": "with a broken promise",
+    "warned": "worth a look",
     "inconclusive": "inconclusive",
     "attacked": "attacked, liars isolated",
-    "faulted": "faults, ridden out",
+    "faulted": "rode out faults",
     "calm": "undisturbed",
 }
 

@@ -108,7 +108,13 @@ def _entries(archive: Archive, verdict: Verdict) -> list[Entry]:
     for number, judged in enumerate(verdict.islands):
         dossier = archive.dossier(number)
         entries.append(Entry(number, judged, dossier, fleet.standing(judged, dossier.hits)))
-    return sorted(entries, key=lambda entry: entry.standing.rank)
+    return sorted(
+        entries,
+        key=lambda entry: (
+            entry.standing.rank,
+            -list(entry.verdict.promises.values()).count("broken"),
+        ),
+    )
 
 
 def _choose(entries: list[Entry], glob: str | None, folder: Path) -> list[Entry]:

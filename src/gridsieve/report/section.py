@@ -32,6 +32,10 @@ class Accused(NamedTuple):
     isolations: list[Isolation]
     reinstatements: list[Reinstatement]
 
+    @property
+    def slandered(self) -> bool:
+        return all(isolation.hijacked_observer for isolation in self.isolations)
+
 
 class Section(NamedTuple):
     figures: dict[str, Markup]
@@ -42,7 +46,12 @@ class Section(NamedTuple):
 
 def build(job: Job) -> Section | None:
     accused, problems = _evidence(job.dossier)
-    isolations = [isolation for each in accused for isolation in each.isolations]
+    isolations = [
+        isolation
+        for each in accused
+        for isolation in each.isolations
+        if not isolation.hijacked_observer
+    ]
     setting = Setting(job.case)
 
     def draw(columns: int) -> dict[str, Markup]:
@@ -74,7 +83,7 @@ def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
             problems += case.problems
             if case.isolations:
                 accused.append(Accused(name, case.isolations, case.reinstatements))
-    accused.sort(key=lambda each: each.isolations[0].round or 0)
+    accused.sort(key=lambda each: (each.slandered, each.isolations[0].round or 0))
     return accused, list(dict.fromkeys(problems))
 
 

@@ -8,9 +8,10 @@ import numpy as np
 
 from gridsieve.archive import Dossier, Wiretap
 from gridsieve.judge import chunks
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
+from gridsieve.judge.terms import QUIET, Array
 
 QUANTITIES = ("est_voltage", "est_share", "voltage", "share")
 HEALTH = ("healthy", "broken", "hijacked")
@@ -61,8 +62,11 @@ class Thinned:
             for health in HEALTH
         }
         self.honest = {quantity: Band(columns, 1) for quantity in QUANTITIES[:2]}
+        self.apart = Band(columns, 1)  # connected healthy nodes' estimates, the worse of the two
         # Whether a healthy node left the honest range or the limits; judged before thinning.
-        self.outside = {quantity: np.zeros(columns.count, bool) for quantity in QUANTITIES}
+        self.outside = {
+            quantity: np.zeros(columns.count, bool) for quantity in (*QUANTITIES, "apart")
+        }
         # Each edge's worst verdict, as the judge's bit; 0 while its observer is down or hijacked.
         self.held = np.zeros((columns.count, graph.edges), np.int8)
         self.cause = np.zeros((columns.count, graph.size), np.int8)  # an index into CAUSES
@@ -98,6 +102,26 @@ class Thinned:
                 if members.any():
                     own = values if members.all() else np.where(members, values, np.nan)
                     self.bands[quantity, health].add(start, own, own)
+        above = np.fmax(
+            *(above_lowest(chunk, each) for each in (chunk.est_voltage, chunk.est_share))
+        )
+        apart = np.fmax.reduce(above[new], axis=1)
+        self.apart.add(start, apart[:, None], apart[:, None])
+        quiet = chunk.since(chunk.setting.faults.marks)[new] >= QUIET
+        self.columns.fold(
+            self.outside["apart"], np.logical_or, start, quiet & (apart > ESTIMATE_LIMIT)
+        )
         if self.graph.edges:
             counted = (honest & chunk.present[new])[:, self.graph.observer]
             self.columns.fold(self.held, np.maximum, start, chunk.held[new] * counted)
+
+
+def above_lowest(chunk: chunks.Chunk, estimates: Array) -> Array:
+    above = np.full(estimates.shape, np.nan)
+    for stretch in range(chunk.stretch[0], chunk.stretch[-1] + 1):
+        rows = slice(*np.searchsorted(chunk.stretch, (stretch, stretch + 1)))
+        piece = chunk.setting.timeline.piece[stretch]
+        for label in np.flatnonzero(np.bincount(piece) > 1):
+            values = estimates[rows, piece == label]
+            above[rows, piece == label] = values - np.fmin.reduce(values, axis=1)[:, None]
+    return above

@@ -71,7 +71,7 @@ def draw(dossier: Dossier, thinned: Thinned, isolations: list[Isolation]) -> Mar
     if top == _TOP:
         parts.append(svg.text("No event, and no neighbor ever in doubt.", LEFT + 8, top + 15))
         top += _LANE
-    rules = axis.rules(_TOP, top, labelled=True)
+    rules = axis.rules(_TOP, top), *axis.labels(top)
     frame = svg.box(LEFT, _TOP, PLOT, top - _TOP, "frame")
     return svg.figure(f"{dossier.island.name}: timeline", WIDTH, top + 22, *rules, *parts, frame)
 
