@@ -186,6 +186,7 @@ def test_notes_become_verdicts_lies_and_events(tmp_path):
     with (folder / "0.notes").open("ab") as first, (folder / "1.notes").open("ab") as second:
         a, b = logs.Notes(first.write), logs.Notes(second.write)
         b.lie(6, 1, 0, "sent", 0)
+        b.claim(6, 1, 0, 0, b"too short")
         b.verdict(7, 1, 0, "stale", "silent", -1)
         second.write(b'\n[8, 1, 0, "verd')
         b.lie(21, 1, 0, "sent", 0)
@@ -204,6 +205,7 @@ def test_notes_become_verdicts_lies_and_events(tmp_path):
         (23, "isle/a", "isle/b", "suspect", "lied", None),
         (23, "isle/a", "isle/b", "hijacked", 'a "lie"\n', 23),
     ]
+    assert rows("claims") == [(6, "isle/b", "isle/a", 0, None, None, None, None)]
     assert rows("lies") == [(0, "isle/b", "isle/a", 6, 22)]
     assert rows("events") == [
         (0, 5, None, "hijack", "isle/b", "constant", 6),

@@ -17,16 +17,18 @@ from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
 import gridsieve
 from gridsieve import scenario
 from gridsieve.control.controller import Controller
+from gridsieve.control.message import decode_message
 from gridsieve.engine.progress import Silent
 from gridsieve.engine.virtual import world
 from gridsieve.errors import SimulatorError
 
-TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies"]
+TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
 RUN = """
 import sys
 from pathlib import Path
 from gridsieve import scenario
 from gridsieve.engine import virtual
+from gridsieve.control.message import decode_message
 from gridsieve.engine.progress import Silent
 
 class Loud(Silent):
@@ -162,6 +164,20 @@ def test_a_paused_node_finds_the_oldest_datagrams_and_a_restarted_one_finds_none
     assert sorted(heard) == [*range(10), *range(100, 110), *range(125, 130)]
     assert heard[100] == sent[: world.SOCKET_BUFFER]
     assert (len(heard[125]), len(heard[126])) == (0, 4)
+
+
+def test_claims_are_the_values_on_the_wire(tmp_path):
+    sent = []
+
+    def tap(round, sender, receiver, datagram):
+        if sender == B and round in (100, 103):
+            told = decode_message(datagram)
+            values = (told.voltage, told.share, told.est_voltage, told.est_share)
+            sent.append((round, sender, receiver, 0, *values))
+
+    out = run(five({**HIJACK, "every": 3}, rounds=105), tmp_path, tap=tap)
+    assert [tuple(row.values()) for row in rows(out, "claims")] == sent
+    assert [row["est_share"] for row in rows(out, "claims")] == [0.0] * 8
 
 
 def test_a_lie_that_the_network_drops_is_sent_but_not_delivered(tmp_path):

@@ -23,6 +23,9 @@ FOLDER: Final = "records"
 # round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1
 ROW_SIZE: Final = 48
 _pack_row: Final = Struct("<IH5dxB").pack_into
+# Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
+CLAIM_START: Final = 27
+CLAIM: Final = Struct("<2d8x2d")
 _pack_mark: Final = Struct("<d").pack
 _WINDOW: Final = mmap.ALLOCATIONGRANULARITY // 4  # rows; a whole number of pages
 
@@ -140,6 +143,11 @@ class Notes:
     def lie(self, round: int, liar: int, to: int, stage: str, event: int) -> None:
         """The first of an event's lies to a neighbor was ``sent``, or was ``delivered``."""
         self._add([round, liar, to, stage, event])
+
+    def claim(self, round: int, liar: int, to: int, event: int, datagram: bytes) -> None:
+        """The values in a datagram that carries a lie. They need not be numbers."""
+        values = datagram[CLAIM_START : CLAIM_START + CLAIM.size].hex()
+        self._write(f'\n[{round}, {liar}, {to}, "claim", {event}, "{values}"]'.encode())
 
     def _add(self, fields: list[object]) -> None:
         self._write(b"\n" + json.dumps(fields).encode())

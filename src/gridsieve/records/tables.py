@@ -1,11 +1,10 @@
-"""The small tables of a run folder: verdicts, lies, events and links."""
+"""The small tables of a run folder: verdicts, claims, lies, events and links."""
 
 import heapq
 import shutil
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +12,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from gridsieve.records.logs import FOLDER, island_folder
+from gridsieve.records.logs import CLAIM, FOLDER, island_folder
 from gridsieve.scenario.model import Event, Scenario
 
 _BATCH = 1 << 16
@@ -26,6 +25,15 @@ _SCHEMAS: dict[str, dict[str, pa.DataType]] = {
         "verdict": _TEXT,
         "reason": _TEXT,
         "synced_round": _NUMBER,
+    },
+    "claims": {
+        "round": _NUMBER,
+        "node": _TEXT,
+        "to": _TEXT,
+        "event": _NUMBER,
+        **dict.fromkeys(
+            ["sensed_voltage", "sensed_share", "est_voltage", "est_share"], pa.float64()
+        ),
     },
     "lies": {"event": _NUMBER, "node": _TEXT, "to": _TEXT, "round": _NUMBER, "delivered": _NUMBER},
     "events": {
@@ -40,7 +48,7 @@ _SCHEMAS: dict[str, dict[str, pa.DataType]] = {
     "links": {"a": _TEXT, "b": _TEXT},
 }
 
-_Row = tuple[int | str | None, ...]
+_Row = tuple[float | str | None, ...]
 _Lies = dict[tuple[int, str, str], dict[str, int]]  # event, liar, receiver: each stage's round
 
 
@@ -68,9 +76,9 @@ def hits(scenario: Scenario, rounds_run: int | dict[str, int]) -> list[Hit]:
 
 
 def write(out: Path, scenario: Scenario, happened: list[Hit]) -> None:
-    """Write the four tables and remove the raw logs. The series must be converted first."""
-    lies: _Lies = {}
-    _write(out, "verdicts", _verdicts(out, scenario, lies))
+    """Write the tables and remove the raw logs. The series must be converted first."""
+    with closing(_Table(out, "verdicts")) as verdicts, closing(_Table(out, "claims")) as claims:
+        lies = _sort_notes(out, scenario, verdicts, claims)
     sent = {key: stages for key, stages in sorted(lies.items()) if "sent" in stages}
     _write(out, "lies", ((*key, at["sent"], at.get("delivered")) for key, at in sent.items()))
     first_lies: dict[tuple[int, str], int] = {}
@@ -98,37 +106,60 @@ def _event_row(scenario: Scenario, hit: Hit, first_lies: dict[tuple[int, str], i
     return hit.event, hit.round, hit.until, event.do, hit.node, kind, first_lie
 
 
-def _verdicts(out: Path, scenario: Scenario, lies: _Lies) -> Iterator[_Row]:
-    """Stream the verdicts by island, round and observer, and gather the lies on the way."""
+def _sort_notes(out: Path, scenario: Scenario, verdicts: "_Table", claims: "_Table") -> _Lies:
+    """Stream the notes by island, round and node into their tables, and gather the lies."""
+    lies: _Lies = {}
     for number, island in enumerate(scenario.islands):
         names = island.nodes
         files = map(_notes, sorted(island_folder(out, number).glob("*.notes")))
-        for round, node, other, kind, *rest in heapq.merge(*files, key=lambda note: note[:2]):
-            if kind == "verdict":
+        for round, index, other, kind, *rest in heapq.merge(*files, key=lambda note: note[:2]):
+            node, to = names[index], names[other]
+            if kind == "claim":
+                data = bytes.fromhex(rest[1])
+                values = CLAIM.unpack(data) if len(data) == CLAIM.size else [None] * 4
+                claims.add((round, node, to, rest[0], *values))
+            elif kind == "verdict":
                 verdict, reason, synced = rest
-                yield (
-                    round,
-                    names[node],
-                    names[other],
-                    verdict,
-                    reason,
-                    synced if synced >= 0 else None,
-                )
+                verdicts.add((round, node, to, verdict, reason, synced if synced >= 0 else None))
             else:
-                lies.setdefault((rest[0], names[node], names[other]), {}).setdefault(kind, round)
+                lies.setdefault((rest[0], node, to), {}).setdefault(kind, round)
+    return lies
 
 
 def _notes(path: Path) -> Iterator[list[Any]]:
+    decode = msgspec.json.Decoder(list[Any]).decode
     with path.open("rb") as file:
         for line in file:
-            with suppress(msgspec.DecodeError):  # torn by a kill, or blanked by a power loss
-                yield msgspec.json.decode(line.rstrip(b"\0\n"), type=list)
+            try:
+                yield decode(line.rstrip(b"\0\n"))
+            except msgspec.DecodeError:
+                continue  # torn by a kill, or blanked by a power loss
+
+
+class _Table:
+    def __init__(self, out: Path, name: str) -> None:
+        self._schema = pa.schema(_SCHEMAS[name])
+        self._writer = pq.ParquetWriter(out / f"{name}.parquet", self._schema)
+        self._rows: list[_Row] = []
+
+    def add(self, row: _Row) -> None:
+        self._rows.append(row)
+        if len(self._rows) == _BATCH:
+            self._flush()
+
+    def close(self) -> None:
+        if self._rows:
+            self._flush()
+        self._writer.close()
+
+    def _flush(self) -> None:
+        names = self._schema.names
+        columns = {name: [row[i] for row in self._rows] for i, name in enumerate(names)}
+        self._writer.write_table(pa.Table.from_pydict(columns, self._schema))
+        self._rows = []
 
 
 def _write(out: Path, name: str, rows: Iterable[_Row]) -> None:
-    schema = pa.schema(_SCHEMAS[name])
-    remaining = iter(rows)
-    with pq.ParquetWriter(out / f"{name}.parquet", schema) as writer:
-        while batch := list(islice(remaining, _BATCH)):
-            columns = {name: [row[i] for row in batch] for i, name in enumerate(schema.names)}
-            writer.write_table(pa.Table.from_pydict(columns, schema))
+    with closing(_Table(out, name)) as table:
+        for row in rows:
+            table.add(row)

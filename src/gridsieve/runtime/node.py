@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 
 _UDP_LIMIT: Final = 65507
 _WRITES_A_ROUND: Final = 4
+_CLAIMS: Final = 3000  # rounds, by event and neighbor; more would hold up the end of a long run
 
 
 @final
@@ -57,7 +58,8 @@ class Node:
         self._announce = announce
         self._writing = False
         self._orders = list(kit.orders)
-        self._lies: set[tuple[str, int, int]] = set()
+        self._rounds_lied: dict[tuple[int, int], int] = {}  # by event and slot
+        self._delivered: set[tuple[int, int]] = set()
 
         scenario = kit.scenario
         self._weather = Weather(scenario, kit.name, kit.neighbor_names)
@@ -162,18 +164,24 @@ class Node:
             tampered = malware.intercept(round, inbox, outgoing)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
+        place, neighbors = self._kit.place, self._kit.neighbors
+        lies: dict[tuple[int, int], bytes] = {}
         for slot, datagram, event in tampered:
             if len(datagram) <= _UDP_LIMIT:
                 self._weather.send(slot, datagram, event)
                 if event != NO_LIE:
-                    self._record_lie(round, "sent", event, slot)
+                    lies.setdefault((event, slot), datagram)
+        for (event, slot), datagram in lies.items():
+            before = self._rounds_lied.get((event, slot), 0)
+            self._rounds_lied[event, slot] = before + 1
+            if before == 0:
+                self._notes.lie(round, place, neighbors[slot], "sent", event)
+            if before < _CLAIMS:
+                self._notes.claim(round, place, neighbors[slot], event, datagram)
         for event, slot in self._weather.lies:
-            self._record_lie(round, "delivered", event, slot)
-
-    def _record_lie(self, round: i64, stage: str, event: int, slot: int) -> None:
-        if (stage, event, slot) not in self._lies:
-            self._lies.add((stage, event, slot))
-            self._notes.lie(round, self._kit.place, self._kit.neighbors[slot], stage, event)
+            if (event, slot) not in self._delivered:
+                self._delivered.add((event, slot))
+                self._notes.lie(round, place, neighbors[slot], "delivered", event)
 
     def _blame(self, error: BaseException, specs: list[str]) -> SimulatorError:
         """The error to end the run with, naming the policy or attack that was running."""
