@@ -71,7 +71,7 @@ class Liars:
             counted = [told for told in hijack.told if self._in_reach(hijack, told)]
             met = [told.isolated.met for told in counted if told.isolated.met is not None]
             took = max(met) - hit.first_lie if met and len(met) == len(counted) else None
-            if took:
+            if took is not None and not all(told.isolated.already for told in counted):
                 times.append(took)
             liars.append(
                 Liar(
@@ -109,18 +109,18 @@ class Liars:
         return hijack
 
     def _in_reach(self, hijack: Hijack, told: Told) -> bool:
-        """Whether a neighbor was honest, running and in reach from the first lie on.
+        """Whether a neighbor that is honest, running and in reach counts for or against a liar.
 
-        It has to stay so until it isolates the liar, or for as long as the promise gives it.
+        One that isolated it counts if it was so from the first lie until then. One that never did
+        counts if it was so, while the lies went on, for as long as the promise gives it.
         """
         timeline, first_lie = self._setting.timeline, told.isolated.start
+        observer = self._setting.graph.observer[told.edge]
+        there = timeline.honest[:, observer] & timeline.in_reach[:, told.edge]
+        if told.isolated.met is not None:
+            return bool(there[timeline.during(first_lie, told.isolated.met)].all())
         if first_lie + told.delay >= timeline.rounds:
             return False
-        last = (
-            first_lie + max(hijack.limit, told.delay)
-            if told.isolated.met is None
-            else told.isolated.met
-        )
-        there = timeline.honest[:, self._setting.graph.observer[told.edge]]
-        there = there & timeline.in_reach[:, told.edge]
-        return bool(there[timeline.during(first_lie, last)].all())
+        time = max(hijack.limit, told.delay)
+        since = timeline.first_spell(there, first_lie, min(time, timeline.rounds - 1 - first_lie))
+        return since is not None and (since == first_lie or since + time < hijack.hit.until)

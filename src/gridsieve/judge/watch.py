@@ -12,6 +12,7 @@ class Wait:
     wanted: int  # a mask of verdicts
     deadline: int
     met: int | None = None  # the first round from `start` with such a verdict
+    already: bool = False  # whether that verdict was held before `start`
     doubtful: bool = False  # whether records were missing at the deadline
 
 
@@ -35,5 +36,7 @@ class Watch:
             skipped = max(wait.start - chunk.first, 0)
             found = (chunk.held[skipped:, wait.edge] & wait.wanted).nonzero()[0]
             if len(found):
-                wait.met = chunk.first + skipped + int(found[0])
+                row = skipped + int(found[0])
+                wait.met = chunk.first + row
+                wait.already = row > 0 and bool(chunk.held[row - 1, wait.edge] & wait.wanted)
         self._open = [wait for wait in self._open if wait.met is None]

@@ -1,0 +1,14 @@
+import pytest
+from judge_rigs import TRIAL, Folder, record
+
+
+@pytest.fixture(scope="session")
+def sound(tmp_path_factory) -> Folder:
+    """The trial run as it was recorded. Tests must not change it."""
+    return record(tmp_path_factory.mktemp("judge") / "sound", TRIAL)
+
+
+@pytest.fixture
+def run(sound, tmp_path) -> Folder:
+    """A copy to spoil."""
+    return sound.copy(tmp_path / "run")

@@ -1,0 +1,136 @@
+"""Where the promises bind: assumptions, connection, and what was never put to the test."""
+
+import pytest
+from judge_rigs import broken, event, island, record
+
+from gridsieve import scenario
+from gridsieve.judge.case import Case, Hit
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import NEVER
+
+
+def setting(*events, isle=None, **tables) -> Setting:
+    """What the judge makes of an island whose events all happened as planned."""
+    plan = scenario.from_dict({"island": [isle or island("i")], "event": list(events), **tables})
+    hits = [
+        Hit(one.at, number, node, one.until or NEVER, one, None)
+        for number, one in enumerate(plan.events)
+        for node in one.named
+    ]
+    rest = {"outside": [], "groups": {}, "keys": {}, "lost": set(), "verdicts_intact": True}
+    case = Case(None, plan.islands[0], plan, False, 10, 1000, **rest, hits=sorted(hits))
+    return Setting(case)
+
+
+def left(*events, **options):
+    found = setting(*events, **options).assumptions.left
+    return [(one.assumption, one.start, one.until) for one in found]
+
+
+def liar(at, *nodes, **keys):
+    return event(at, "hijack", *nodes, attack="constant", share=0.0, **keys)
+
+
+def test_more_than_f_compromised_neighbors():
+    dead = event(300, "sensor", "i/2", until=400, sensor="line", fault="dead")
+    assert left(liar(100, "i/0"), dead) == [("neighbors", 300, 400)]
+    assert left(liar(100, "i/0"), dead, control={"f": 2}) == []
+
+
+def test_a_liar_stays_compromised_until_it_is_reinstated():
+    events = liar(100, "i/0", until=150), liar(200, "i/1")
+    assert left(*events) == [("neighbors", 200, 1000)]
+    assert left(*events, event(600, "reinstate", "i/0")) == [("neighbors", 200, 600)]
+
+
+def test_the_compromised_are_a_minority_of_each_side_of_a_cut():
+    assert left(liar(100, "i/0"), event(300, "cut", "i/0", until=400)) == []
+    assert left(liar(100, "i/0"), event(300, "cut", "i/0", "i/1", "i/2", until=400)) == []
+    cut = event(300, "cut", "i/0", "i/1", until=400)
+    assert left(liar(100, "i/0"), cut) == [("minority", 300, 400)]
+
+
+@pytest.mark.parametrize(
+    ("size", "reach", "expected"),
+    [(17, 1, []), (18, 1, ["span"]), (64, 4, []), (65, 4, ["size"])],
+)
+def test_size_and_span(size, reach, expected):
+    assert [name for name, *_ in left(isle=island("i", size, reach))] == expected
+
+
+def test_load_is_the_total_over_the_ratings():
+    everywhere = [f"i/{at}" for at in range(8)]  # they draw 167 of 400 kW
+    steps = [
+        event(at, "load", *everywhere, scale=s) for at, s in ((100, 2.15), (300, 2.16), (500, 1))
+    ]
+    assert left(*steps) == [("load", 300, 500)]
+
+
+def test_a_steady_state_outside_the_limits_excuses_safe_alone():
+    isle = island("i")
+    for line in isle["lines"]:
+        line["ohm"] = 0.3
+    found = setting(event(400, "load", "i/0", scale=7), isle=isle).assumptions
+    assert [(one.assumption, one.start) for one in found.left] == [("steady_state", 400)]
+    assert found.excuse("safe", 399, 401).tolist() == [False, True]
+    assert not found.excuse("agreement", 0, 1000).any()
+
+
+@pytest.mark.parametrize(
+    ("faults", "network", "connects"),
+    [
+        ([{"loss": 0.2, "delay_ms": 50}], {}, True),
+        ([{"loss": 0.21}], {}, False),
+        ([{"delay_ms": 51}], {}, False),
+        ([{"delay_ms": 30}, {"delay_ms": 30}], {}, False),
+        ([{"loss": 0.1}], {"loss": 0.5}, True),
+        ([{"delay_ms": 10}], {"loss": 0.5}, False),
+        ([{"loss": 0.0}], {"spike_rate": 0.02, "spike_ms": 200}, True),
+    ],
+)
+def test_which_links_connect(faults, network, connects):
+    events = [{"at": 100, "do": "link", "links": [["i/0", "i/1"]], **keys} for keys in faults]
+    found = setting(*events, network=network)
+    now = found.timeline.connects[found.timeline.at(100)]
+    assert now[found.graph.edge[0, 1]] == now[found.graph.edge[1, 0]] == connects
+    assert now[found.graph.edge[0, 2]] == ("loss" not in network)
+
+
+def test_a_one_way_cut_connects_neither_way_and_silences_one():
+    found = setting(event(100, "cut", "i/0", one_way=True))
+    sent, received = found.graph.edge[1, 0], found.graph.edge[0, 1]
+    assert not found.timeline.connects[1, [sent, received]].any()
+    assert found.timeline.heard_until[1, [sent, received]].tolist() == [100, NEVER]
+
+
+def test_outside_the_assumptions_the_figures_are_given_and_nothing_breaks(tmp_path):
+    events = [liar(210, "i/0", "i/1")]
+    run = record(tmp_path / "run", {"rounds": 430, "island": [island("i")], "event": events})
+    run.set("rounds", "node == 'i/4' and round == 420", est_share=2.0)
+    verdict = run.judge()
+    (isle,) = verdict.islands
+    assert (broken(verdict), verdict.exit_code) == (set(), 0)
+    assert "2 compromised neighbors" in isle.assumptions_left[0].words
+    assert min(isle.excursion.window_200, isle.estimate_spread) > 1
+    assert verdict.findings["range"].excused_count > 0
+    assert verdict.promises["caught"] == "not_exercised"
+    run.set("rounds", "node == 'i/4' and round == 209", est_share=2.0)
+    assert run.judge().promises["range"] == "broken"
+
+
+@pytest.mark.parametrize(
+    ("rounds", "loss", "held"),
+    [(200, 0, {"range"}), (201, 0.05, {"range", "agreement", "safe", "stale"})],
+)
+def test_what_nothing_tested_is_not_exercised(tmp_path, rounds, loss, held):
+    tables = {"rounds": rounds, "network": {"loss": loss}, "island": [island("i", 4)]}
+    verdict = record(tmp_path / "run", tables).judge()
+    assert verdict.exit_code == 0
+    for promise, status in verdict.promises.items():
+        assert status == ("held" if promise in held else "not_exercised")
+
+
+def test_a_lone_converter_can_be_judged(tmp_path):
+    isle = {"name": "i", "buses": [{"name": "a", "rating_kw": 50, "load_kw": 5}]}
+    verdict = record(tmp_path / "run", {"rounds": 150, "island": [isle]}).judge()
+    assert (verdict.exit_code, verdict.promises["hold"], verdict.link_rounds) == (0, "held", 0)

@@ -1,0 +1,246 @@
+"""The verdict on folders that were rewritten, cut short or damaged."""
+
+import json
+import random
+import tracemalloc
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+from judge_rigs import ROUNDS, broken, island, record
+
+from gridsieve import judge
+from gridsieve.errors import InputError
+from gridsieve.judge import chunks, fleet
+
+TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
+FILES = [f"{table}.parquet" for table in TABLES]
+FILES += ["rounds.parquet/00001.parquet", "run.json", "keys.json", "scenario.toml"]
+
+
+def inconclusive(run, reason):
+    verdict = run.judge()
+    assert (broken(verdict), verdict.exit_code) == (set(), 3)
+    assert any(reason in line for line in verdict.inconclusive), verdict.inconclusive
+    return verdict
+
+
+@pytest.mark.parametrize("options", [{}, {"row_group_size": 997, "write_statistics": False}])
+def test_shuffled_plain_files_get_the_same_verdict(sound, run, options):
+    for table in TABLES:
+        frame = run.read(table)
+        if (
+            table == "verdicts"
+        ):  # of two rows of one round, only the file's order says which is last
+            frame = frame.drop_duplicates(["round", "observer", "subject"], keep="last")
+        run.write(table, frame.sample(frac=1, random_state=1), **options)
+    assert run.judge() == sound.judge()
+
+
+@pytest.mark.parametrize("rounds", [37, 451])
+def test_the_seams_between_chunks_change_nothing(run, monkeypatch, rounds):
+    run.set("rounds", "node == 'isle/4' and 700 <= round < 740", status="ok")
+    run.set("rounds", "round % 97 == 0 and round > 0", est_share=0.9)
+    run.drop("verdicts", "subject == 'isle/0' and round >= 590 or verdict == 'faulty'")
+    whole = run.judge()
+    assert {promise for promise, _ in broken(whole)} >= {"range", "hold", "durable", "caught"}
+    monkeypatch.setattr(chunks, "CELLS", 8 * rounds)
+    pieces = run.judge()
+    for verdict in (whole, pieces):
+        for finding in verdict.findings.values():
+            finding.violations = sorted({(one.clause, one.round) for one in finding.violations})[:1]
+    assert pieces == whole
+
+
+def test_workers_change_nothing(sound, monkeypatch):
+    monkeypatch.setattr(fleet, "_ROWS_PER_WORKER", 1)
+    assert sound.judge(workers=2) == sound.judge()
+
+
+def test_memory_does_not_grow_with_the_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunks, "CELLS", 4 * 512)
+    run = record(tmp_path / "run", {"rounds": 512, "island": [island("isle", 4)]})
+    tables = {name: run.read(name) for name in ("rounds", "plant")}
+    text, peaks = (run.path / "scenario.toml").read_text(), []
+    for times in (4, 40):
+        for name, frame in tables.items():
+            parts = [frame.assign(round=frame["round"] + 512 * at) for at in range(times)]
+            run.write(name, pd.concat(parts), row_group_size=len(frame))
+        (run.path / "scenario.toml").write_text(text.replace("= 512", f"= {512 * times}"))
+        run.manifest(rounds_run=512 * times)
+        tracemalloc.start()
+        assert run.judge().link_rounds == 12 * 512 * times
+        peaks.append(tracemalloc.get_traced_memory()[1])
+        tracemalloc.stop()
+    assert peaks[1] < 1.3 * peaks[0]
+
+
+def test_judging_writes_nothing_and_trusts_no_summary(run):
+    good = run.judge()
+    assert not (run.path / "summary.json").exists()
+    judge.save(good, run.path)
+    saved = (run.path / "summary.json").read_bytes()
+    assert msgspec.json.decode(saved, type=judge.Verdict) == good
+    summary = json.loads(saved)
+    assert (summary["engine"], summary["controllers"], summary["rounds"]) == ("virtual", 16, ROUNDS)
+    assert (summary["false_isolations"], summary["uncaught"], summary["real_time"]) == (0, 0, False)
+    run.set("rounds", "round == 300", est_share=np.inf)
+    judge.save(run.judge(), run.path)
+    assert (
+        msgspec.json.decode((run.path / "summary.json").read_bytes(), type=judge.Verdict).exit_code
+        == 1
+    )
+
+
+@pytest.mark.parametrize("name", FILES)
+@pytest.mark.parametrize("harm", ["gone", "cut short"])
+def test_a_lost_or_damaged_file_is_inconclusive(run, name, harm):
+    path = run.path / name
+    if harm == "gone":
+        run.remove(name)
+    else:
+        path = next(path.iterdir()) if path.is_dir() else path
+        path.write_bytes(path.read_bytes()[:37])
+    verdict = inconclusive(run, name.partition("/")[0])
+    assert set(verdict.promises.values()) == {"inconclusive"}
+
+
+@pytest.mark.parametrize("table", TABLES)
+def test_so_is_a_lost_column_or_one_of_the_wrong_type(run, table):
+    frame = run.read(table)
+    run.write(table, frame.drop(columns=frame.columns[1]))
+    inconclusive(run, f"{table}.parquet")
+    run.write(table, frame.assign(**{frame.columns[0]: "x"}))
+    inconclusive(run, f"{table}.parquet")
+
+
+def test_so_is_a_lost_or_damaged_store(run):
+    path = run.store("isle/6")
+    image = bytearray(path.read_bytes())
+    for page in range(2 * 4096, len(image), 4096):
+        image[page + 50] ^= 1
+    path.write_bytes(image)
+    inconclusive(run, "state/isle/6/store is damaged")
+    run.remove("state")
+    inconclusive(run, "state/isle/6/store is missing")
+
+
+def test_flipped_bytes_never_raise(run):
+    draw, codes = random.Random(3), set()
+    paths = sorted(path for path in run.path.rglob("*.*") if path.is_file())
+    for path in paths * 4:
+        intact = path.read_bytes()
+        image = bytearray(intact)
+        for _ in range(8):
+            image[draw.randrange(len(image))] = draw.randrange(256)
+        path.write_bytes(image)
+        codes.add(run.judge().exit_code)
+        path.write_bytes(intact)
+    assert 3 in codes
+
+
+@pytest.mark.parametrize("table", ["rounds", "plant"])
+def test_over_five_percent_of_rounds_missing_is_inconclusive(run, table):
+    frame = run.read(table)
+    run.write(table, frame.sample(frac=0.951, random_state=2))
+    verdict = run.judge()
+    assert verdict.exit_code == 0
+    assert verdict.missed_round_fraction == pytest.approx(0.049 * (table == "rounds"), abs=1e-3)
+    run.write(table, frame.sample(frac=0.949, random_state=2))
+    inconclusive(run, "rounds are missing")
+
+
+@pytest.mark.parametrize("table", ["rounds", "plant"])
+@pytest.mark.parametrize(
+    "where",
+    ["round < 300", "round > 560", "440 < round < 670", "round % 2 == 0", "node == 'isle/1'"],
+)
+def test_missing_rows_convict_nobody(run, table, where):
+    run.drop(table, where)
+    inconclusive(run, "missing")
+
+
+def test_a_broken_promise_outranks_missing_rows(run):
+    run.drop("rounds", "round > 600")
+    run.mark(300, "isle/5", "isle/6", "hijacked")
+    verdict = run.judge()
+    assert (verdict.exit_code, verdict.promises["stale"]) == (1, "broken")
+    assert verdict.promises["safe"] == "inconclusive"
+
+
+def test_a_failure_right_after_a_stall_is_neither_held_nor_broken(run):
+    run.drop("rounds", "node == 'isle/5' and 1050 <= round < 1080")
+    assert run.judge().exit_code == 0
+    run.set("rounds", "node == 'isle/5' and round == 1080", status="sensor_fault")
+    verdict = inconclusive(run, "agreement failed at isle/5 in round 1080")
+    assert verdict.promises["range"] == "held"
+
+
+def test_a_second_row_cannot_hide_the_first(run):
+    frame = run.read("rounds")
+    run.write("rounds", pd.concat([frame.query("round == 300").assign(est_share=9.0), frame]))
+    inconclusive(run, "repeated rows")
+
+
+def test_a_fault_that_never_happened_is_inconclusive(run):
+    run.drop("events", "event == 0 and node == 'isle/1'")
+    inconclusive(run, "event 0 (load at round 210) never hit isle/1")
+
+
+def test_so_is_a_hijack_that_never_lied(run):
+    run.set("events", "event == 1", first_lie=np.nan)
+    inconclusive(run, "never sent a false value")
+
+
+def test_so_is_a_pause_that_stopped_nothing(run):
+    frame = run.read("rounds")
+    stand_in = frame.query("node == 'holm/7' and round == 779")
+    run.write("rounds", pd.concat([frame, *(stand_in.assign(round=r) for r in range(780, 820))]))
+    assert any("holm/7 ran on" in line for line in run.judge().inconclusive)
+
+
+@pytest.mark.parametrize(
+    ("values", "reason"),
+    [
+        ({"failures": ["isle/3 died\nwith a traceback"]}, "the simulator failed: isle/3 died"),
+        ({"interrupted": True, "rounds_run": 455}, "stopped after 455 of 1200 rounds"),
+    ],
+)
+def test_so_is_a_run_that_failed_or_was_interrupted(run, values, reason):
+    run.manifest(**values)
+    assert len(inconclusive(run, reason).inconclusive) == 1
+
+
+def test_a_folder_without_a_run_is_bad_input(tmp_path):
+    with pytest.raises(InputError, match="not a run folder"):
+        judge.judge(tmp_path)
+    with pytest.raises(InputError, match="no such folder"):
+        judge.judge(tmp_path / "absent")
+
+
+def test_lateness_and_cost(run):
+    late = np.random.default_rng(1).lognormal(1, 1, len(run.read("rounds")))
+    run.set("rounds", "round >= 0", late_ms=late)
+    hosts = [{"name": "b", "lost": True, "absences": [{"round": 5, "cause": "stalled"}]}]
+    run.manifest(engine="live", slowdown=2, cpu_seconds=1.9, hosts=hosts)
+    verdict = run.judge()
+    expected = np.percentile(late, [50, 99, 100])
+    assert msgspec.structs.astuple(verdict.late_ms) == pytest.approx(expected, rel=0.01)
+    assert verdict.missed_round_fraction == pytest.approx((late > 20).mean())
+    assert verdict.cpu_us_per_controller_round == pytest.approx(1.9e6 / len(late))
+    assert (verdict.hosts_lost, verdict.real_time) == (["b"], False)
+    assert verdict.hosts_absent == ["b: stalled from round 5 to the end"]
+    run.manifest(slowdown=1)
+    assert run.judge().real_time
+
+
+def test_settling_lasts_until_the_last_bad_round(run):
+    run.set("rounds", "node == 'isle/5' and round == 330", est_share=lambda old: old - 0.02)
+    run.set("plant", "node == 'isle/5' and round == 340", share=0.0)
+    settling = run.judge().settling
+    (step,) = settling.steps
+    assert (step.round, step.watched, step.estimates_agree, step.grid_right) == (210, 240, 121, 131)
+    assert (settling.estimates_agree.max, settling.unsettled) == (121, 0)
+    run.set("plant", "node == 'isle/5' and round == 449", share=0.0)
+    assert run.judge().settling.unsettled == 1

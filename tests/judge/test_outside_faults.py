@@ -1,0 +1,116 @@
+"""Faults that are struck from a run's own records, and told to the judge instead."""
+
+import pytest
+from judge_rigs import broken
+
+from gridsieve import judge, scenario
+from gridsieve.errors import InputError
+
+HOSTS = [
+    {"name": "a", "nodes": ["isle/4"]},
+    {"name": "b", "nodes": ["isle/1"]},
+    {"name": "c", "nodes": ["holm/7"], "islands": ["holm"]},
+]
+
+
+def forget(run, number):
+    """Make it so that an event hit the run without the program's knowledge."""
+    path = run.path / "scenario.toml"
+    plan = scenario.read_resolved(path)
+    del plan.events[number]
+    path.write_text(scenario.dumps(plan))
+    run.drop("events", f"event == {number}")
+    for table in ("events", "lies"):
+        frame = run.read(table)
+        run.write(table, frame.assign(event=frame.event - (frame.event > number)))
+    run.manifest(hosts=HOSTS, started_unix=1000.0)
+
+
+def told(run, text):
+    path = run.path.parent / "faults.toml"
+    path.write_text("[[fault]]\n" + text.replace("; ", "\n"))
+    return run.judge(outside=path)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "do = 'partition'; nodes = ['isle/4']; at = 700; until = 780",
+        "do = 'partition'; hosts = [0]; at_unix = 1007.05; until_unix = 1007.75; slack_s = 0.1",
+        "do = 'network'; hosts = ['a']; loss = 1.0; at = 700; until = 780",
+    ],
+)
+def test_a_partition_counts_as_an_event(run, fault):
+    forget(run, 4)
+    run.set("plant", "node == 'isle/5' and round == 900", voltage=0.9)
+    assert ("safe", "voltage off nominal") in broken(run.judge())
+    verdict = told(run, fault)
+    assert (broken(verdict), verdict.exit_code) == (set(), 0)
+    judge.save(verdict, run.path)
+    assert run.judge() == verdict
+
+
+def test_it_makes_demands_too(run):
+    forget(run, 4)
+    run.drop("verdicts", "observer == 'isle/5' and subject == 'isle/4' and round > 700")
+    verdict = told(run, "do = 'partition'; hosts = ['a']; at = 700; until = 780")
+    assert broken(verdict) == {("stale", "rounds until stale")}
+    assert verdict.outside_faults == ["partition of a from round 700 until 780"]
+
+
+def test_a_paused_host_owes_no_rounds_and_neither_does_its_plant(run):
+    forget(run, 8)
+    run.drop("plant", "node.str.startswith('holm') and 780 <= round < 820")
+    assert run.judge().missed_round_fraction > 0
+    verdict = told(run, "do = 'pause'; hosts = ['c']; at = 780; until = 820")
+    assert (verdict.missed_round_fraction, verdict.exit_code) == (0, 0)
+    assert [one.assumption for one in verdict.islands[1].assumptions_left] == ["plant"]
+
+
+def test_a_power_loss_told_roughly_must_lose_no_isolation(run):
+    forget(run, 2)
+    fault = "do = 'power_loss'; hosts = ['b']; at_unix = 1005.2; until_unix = 1005.6; slack_s = 0.4"
+    assert told(run, fault).exit_code == 0
+    run.drop("verdicts", "observer == 'isle/1' and subject == 'isle/0' and round >= 590")
+    assert broken(told(run, fault)) == {("durable", "a restart reloads isolations")}
+
+
+def test_a_slow_disk_delays_an_isolation_but_not_the_leaving_out(run):
+    fault = "do = 'disk'; nodes = ['isle/6']; delay_ms = 400; at = 440; until = 600"
+    pair = "observer == 'isle/6' and subject == 'isle/0' and round >= 450"
+    run.drop("verdicts", pair)
+    run.mark(490, "isle/6", "isle/0", "hijacked")
+    assert broken(told(run, fault)) == {("caught", "rounds until a liar is left out")}
+    run.mark(452, "isle/6", "isle/0", "suspect")
+    assert told(run, fault).exit_code == 0
+    assert run.judge().promises["caught"] == "broken"
+
+
+def test_no_fault_excuses_a_false_isolation(run):
+    run.mark(300, "isle/5", "isle/4", "hijacked")
+    verdict = told(run, "do = 'pause'; nodes = ['isle/4', 'isle/5']; at = 0")
+    assert verdict.promises["stale"] == "broken"
+
+
+@pytest.mark.parametrize(
+    ("fault", "words"),
+    [
+        ("do = 'flood'; hosts = ['a']; at = 1", "flood"),
+        ("do = 'pause'; hosts = ['a']; att = 1", "att"),
+        (
+            "do = 'pause'; hosts = ['z']; at = 1",
+            r"fault\[0\].hosts: .* no host 'z'; it has a, b, c",
+        ),
+        ("do = 'pause'; nodes = ['isle/9']; at = 1", "no node 'isle/9'"),
+        ("do = 'pause'; at = 1", "either hosts or nodes"),
+        ("do = 'pause'; hosts = ['a']", "give at and until"),
+        ("do = 'pause'; hosts = ['a']; at = 5; until = 5", "until: must come after"),
+        ("do = 'pause'; hosts = ['a']; at_unix = 2000.0", "outside the run"),
+        ("do = 'pause'; hosts = ['a']; at_unix = nan", "at_unix"),
+        ("do = pause", "line 2"),
+    ],
+)
+def test_a_wrong_file_is_bad_input(run, fault, words):
+    run.manifest(hosts=HOSTS, started_unix=1000.0)
+    with pytest.raises(InputError, match=f"faults.toml: .*{words}"):
+        told(run, fault)
