@@ -74,12 +74,27 @@ class Run:
         """The same as `table`, in pandas."""
         return self.table(name, island=island, columns=columns).to_pandas()
 
-    def report(self, figures: str | Path | None = None, format: str = "svg") -> Path:
+    def report(
+        self,
+        figures: str | Path | None = None,
+        format: str = "svg",
+        *,
+        island: str | None = None,
+        workers: int | None = None,
+    ) -> Path:
         """Write ``report.html``, and the figures as files of their own if a folder is named."""
         from gridsieve import report
 
         target = None if figures is None else Path(figures)
-        return report.write(self.folder, self.verdict, figures=target, format=format)
+        return report.write(
+            self.folder, self.verdict, target, format, island=island, workers=workers
+        )
+
+    def save(self) -> None:
+        """Keep the verdict in ``summary.json``, with the outside faults that it allowed for."""
+        from gridsieve import judge
+
+        judge.save(self.verdict, self.folder)
 
 
 def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
@@ -114,9 +129,10 @@ def run(
         workers=workers,
         progress=progress,
     )
-    result = conclude(Path(out), workers=workers)
+    result = open_run(out, workers=workers)
+    result.save()
     if report:
-        result.report()
+        result.report(workers=workers)
     return result
 
 
@@ -131,19 +147,19 @@ def record(
     progress: Progress | None = None,
     source: str | None = None,
 ) -> None:
-    """The first half of `run`: fill the folder with records. Errors call the scenario `source`."""
+    """Fill the folder with records, and judge nothing. Errors call the scenario `source`."""
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
     if engine == "virtual" and (slowdown is not None or hosts is not None):
         raise InputError("--slowdown and --hosts are for live runs: a virtual one has no clock")
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
-    precheck(scenario, source or scenario.name)
-    load_plug_ins(scenario)
+    precheck(scenario, source or scenario.name, plug_ins=True)
     with _claim(scenario, out, hosts):
         if engine == "virtual":
             from gridsieve.engine import virtual
 
+            _check_room(scenario, out)
             virtual.run(scenario, out, workers=workers, progress=progress)
         else:
             from gridsieve.engine import live
@@ -151,12 +167,14 @@ def record(
             live.run(scenario, out, slowdown=slowdown, hosts=hosts, progress=progress)
 
 
-def precheck(scenario: Scenario, source: str) -> None:
-    """Refuse a scenario in which an island cannot carry its load."""
+def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
+    """Refuse a load that an island cannot carry and, by running their files, wrong plug-ins."""
     from gridsieve import plant
 
     try:
         plant.precheck(scenario)
+        if plug_ins:
+            load_plug_ins(scenario)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
 
@@ -166,9 +184,14 @@ def load_plug_ins(scenario: Scenario) -> None:
     from gridsieve import attacks, plugins
 
     plugins.policy(scenario)
-    for event in scenario.events:
-        if event.attack is not None and ":" in event.attack:
-            plugins.load(event.attack, attacks.Attack)
+    attacks.check(scenario)
+
+
+def _check_room(scenario: Scenario, out: Path) -> None:
+    from gridsieve.engine.live import limits
+
+    rows = scenario.rounds * sum(len(island.converters) for island in scenario.islands)
+    limits.check(members=0, descriptors=0, folder=out, disk_bytes=rows * limits.TABLE_ROW_BYTES)
 
 
 def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContextManager[None]:
@@ -179,15 +202,6 @@ def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContex
         return nullcontext()
     shared = hosts is not None and hosts.may_use(out)
     return folders.claim(out / "scenario.toml", scenarios.dumps(scenario), shared=shared)
-
-
-def conclude(folder: Path, *, workers: int | None = None) -> Run:
-    """The second half of `run`: judge the records, and keep the verdict in ``summary.json``."""
-    from gridsieve import judge
-
-    result = open_run(folder, workers=workers)
-    judge.save(result.verdict, folder)
-    return result
 
 
 def open_run(

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import gridsieve
 from gridsieve import api, cli
 from gridsieve.cli import verdict as words
+from gridsieve.cli.progress import RunBar
 from gridsieve.judge import PROMISES
 
 VIRTUAL = ("--engine", "virtual", "--no-report")
@@ -115,6 +116,27 @@ def test_a_bug_in_the_simulator_is_not_a_broken_promise(monkeypatch):
     assert "ZeroDivisionError" in result.stderr
 
 
+def test_a_failed_report_does_not_hide_the_verdict(shell, monkeypatch):
+    monkeypatch.chdir(shell.folder)
+    monkeypatch.setattr(api.Run, "report", lambda *_, **__: 1 / 0)
+    result = CliRunner().invoke(cli.gridsieve, "run small.toml --engine virtual --out o")
+    assert result.exit_code == 0
+    assert "No promise broke" in result.stdout
+    assert "no report was written" in result.stderr
+
+
+def test_progress_lists_only_what_honest_nodes_decide(shell, capsys):
+    bar = RunBar(gridsieve.load(shell.folder / "small.toml"), "virtual")
+    bar.isolated(210, "isle/2", "isle/0", "framed")
+    bar.isolated(211, "isle/1", "isle/2", "first")
+    bar.isolated(211, "isle/3", "isle/2", "second")
+    bar.isolated(212, "isle/3", "isle/4", "mistaken")
+    assert capsys.readouterr().err.splitlines() == [
+        "round 211: isle/2 isolated by isle/1 (first)",
+        "round 212: isle/4 isolated by isle/3 (mistaken), but it is honest",
+    ]
+
+
 def test_a_closed_pipe_leaves_the_status_alone(module_shell, first):
     reader, writer = os.pipe()
     os.close(reader)
@@ -126,7 +148,7 @@ def test_a_closed_pipe_leaves_the_status_alone(module_shell, first):
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
 def test_an_interrupted_run_can_be_verified(shell, number):
-    with shell.start("run", "small.toml", *VIRTUAL, "--rounds", 900_000, "--out", "o") as process:
+    with shell.start("run", "small.toml", *VIRTUAL, "--rounds", 200_000, "--out", "o") as process:
         next(line for line in process.stderr if "isolated" in line)
         process.send_signal(number)
         assert "gridsieve verify o" in process.stderr.read()

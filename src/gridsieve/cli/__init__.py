@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 
 import click
 
@@ -39,5 +40,6 @@ for command in (
 def main() -> None:
     # The matrices are small, and idle BLAS threads spin on cores that controllers need.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     gridsieve(prog_name="gridsieve")

@@ -60,13 +60,17 @@ class Bar:
 
 
 class RunBar(Bar):
-    """Follows an engine, and names each node as the first of its neighbors isolates it."""
+    """Follows an engine, and names each node as the first honest neighbor isolates it."""
 
     def __init__(self, scenario: Scenario, engine: str) -> None:
         super().__init__("round")
         self._rounds = scenario.rounds
         self._name = scenario.name
         self._engine = engine
+        self._hijacked_from: dict[str, int] = {}
+        for event in sorted(scenario.events, key=lambda event: event.at, reverse=True):
+            if event.do == "hijack":
+                self._hijacked_from |= dict.fromkeys(event.nodes, event.at)
         self._isolated: set[str] = set()
 
     def started(self, controllers: int, slowdown: float) -> None:
@@ -77,7 +81,14 @@ class RunBar(Bar):
         self.count(round, self._rounds)
 
     def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
-        if subject not in self._isolated:
+        if subject not in self._isolated and self._honest(observer, round):
             self._isolated.add(subject)
             self.remark = f", {terminal.count(len(self._isolated), 'node')} isolated"
-            self.note(f"round {round}: {subject} isolated by {observer} ({reason})", "yellow")
+            words = f"round {round}: {subject} isolated by {observer} ({reason})"
+            if self._honest(subject, round):
+                self.note(f"{words}, but it is honest", "red")
+            else:
+                self.note(words, "yellow")
+
+    def _honest(self, node: str, round: int) -> bool:
+        return round < self._hijacked_from.get(node, round + 1)

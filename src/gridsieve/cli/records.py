@@ -33,10 +33,14 @@ def explain(folder: Path, node: str) -> Answer:
     show_default=True,
     help="For --figures.",
 )
-@shell.outside_option
-def report(folder: Path, figures: Path | None, format: str, outside: Path | None) -> Answer:
+@click.option("--island", metavar="GLOB", help="Draw only the islands that match.")
+@shell.workers_option
+def report(
+    folder: Path, figures: Path | None, format: str, island: str | None, workers: int | None
+) -> Answer:
     """Write DIR/report.html, one file that works offline."""
-    page = api.open_run(folder, outside=outside).report(figures, format)
+    run = api.open_run(folder, workers=workers)
+    page = run.report(figures, format, island=island, workers=workers)
     return Answer({"report": page, "figures": figures}, f"Wrote {page}")
 
 

@@ -60,24 +60,44 @@ def run(
         if machines is not None and machines.is_guest:
             words = f"Host {machines.here} has done its part. Host 0 has the records."
             return Answer({"host_index": machines.here, "exit_code": 0}, words)
-        result = api.conclude(out, workers=workers)
+        terminal.note("judging the records")
+        result = api.open_run(out, workers=workers)
+        result.save()
+        closing = _report(result, workers) if report else []
     except KeyboardInterrupt as interrupt:
         if (out / "run.json").exists():
             again = terminal.command_line("verify", out)
             interrupt.add_note(f"To judge what was recorded: {again}")
         raise
-    closing = [f"Report: {result.report()}"] if report else []
     return _answer(result, *closing)
+
+
+def _report(result: api.Run, workers: int | None) -> list[str]:
+    """The verdict is in, so a report that fails must neither hide it nor change the status."""
+    try:
+        return [f"Report: {result.report(workers=workers)}"]
+    except Exception as error:
+        terminal.complain(f"no report was written: {shell.diagnose(error)[0]}")
+        return []
 
 
 @shell.command
 @shell.folder_argument
-@shell.outside_option
+@click.option(
+    "--outside",
+    type=shell.PATH,
+    metavar="FILE",
+    help="Faults that hit the run from outside the program. DIR keeps them, and the new verdict.",
+)
 @shell.workers_option
 def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
-    """Judge a run folder again, from its files alone. Changes nothing in it."""
+    """Judge a run folder again, from its files alone."""
     result = api.open_run(folder, outside=outside, workers=workers)
-    return _answer(result, _comparison(result))
+    closing = [_comparison(result)]
+    if outside is not None:
+        result.save()
+        closing.append("The folder now holds these outside faults, and this verdict.")
+    return _answer(result, *closing)
 
 
 def _comparison(result: api.Run) -> str:

@@ -39,7 +39,7 @@ def _written(file: Path) -> Answer:
 def check(source: str, overrides: dict[str, object]) -> Answer:
     """Validate a scenario, and say what each island can withstand."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
-    api.precheck(scenario, source)
+    api.precheck(scenario, source, plug_ins=False)
     from gridsieve import check
 
     result = check.analyse(scenario)

@@ -39,7 +39,7 @@ def command(body: Callable[..., Answer]) -> click.Command:
         try:
             data, words, status = body(**options)
         except BaseException as error:  # a plug-in's sys.exit() is a failure like any other
-            cause, status = _cause(error)
+            cause, status = diagnose(error)
             terminal.complain(cause)
             data, words = {"error": cause, "exit_code": status}, ""
         try:
@@ -59,7 +59,8 @@ def command(body: Callable[..., Answer]) -> click.Command:
     return made
 
 
-def _cause(error: BaseException) -> tuple[str, int]:
+def diagnose(error: BaseException) -> tuple[str, int]:
+    """What to tell the user of a failure, and the exit status that it means."""
     notes = getattr(error, "__notes__", [])
     if isinstance(error, InputError):
         return str(error), BAD_INPUT
@@ -68,7 +69,7 @@ def _cause(error: BaseException) -> tuple[str, int]:
     if isinstance(error, KeyboardInterrupt):
         return "\n".join(["interrupted", *notes]), INCONCLUSIVE
     trace = "".join(traceback.format_exception(error)).rstrip()
-    return f"the simulator itself failed, so there is no verdict.\n{trace}", INCONCLUSIVE
+    return f"the simulator itself failed.\n{trace}", INCONCLUSIVE
 
 
 def overrides(body: Callable[..., Answer]) -> Callable[..., Answer]:
@@ -106,12 +107,6 @@ def overrides(body: Callable[..., Answer]) -> Callable[..., Answer]:
 
 scenario_argument = click.argument("source", metavar="SCENARIO")
 folder_argument = click.argument("folder", metavar="DIR", type=PATH)
-outside_option = click.option(
-    "--outside",
-    type=PATH,
-    metavar="FILE",
-    help="Faults that hit the run from outside the program, such as a real partition.",
-)
 policy_option = click.option(
     "--policy", metavar="P", help="screened, average, trim, threshold, or a plug-in: FILE.py:Class."
 )

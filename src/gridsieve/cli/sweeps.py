@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -18,12 +19,12 @@ from gridsieve.cli.shell import Answer
 if TYPE_CHECKING:
     from gridsieve.sweep import Sweep
 
-PRINTED = {
-    "isolation_median": "isolation rounds",
-    "uncaught": "uncaught",
-    "false_isolations": "false isolations",
-    "settling_median": "settling rounds",
-    "voltage_deviation": "voltage error",
+PRINTED = {  # each column of the means, and its heading in two lines
+    "isolation_median": ("isolation", "rounds"),
+    "uncaught": ("uncaught", "liars"),
+    "false_isolations": ("false", "isolations"),
+    "settling_median": ("settling", "rounds"),
+    "voltage_deviation": ("voltage", "error"),
 }
 
 
@@ -100,9 +101,11 @@ def _describe(result: Sweep) -> Iterator[RenderableType]:
         ]
         for row in result.means.to_pylist()
     ]
-    yield terminal.table([*result.keys, "held", *PRINTED.values()], rows)
+    keys = [key.rpartition(".")[::2] for key in result.keys]
+    headings = [*keys, ("runs", "held"), *PRINTED.values()]
+    yield terminal.table(["\n".join(lines) for lines in headings], rows)
     yield ""
-    yield "Means over seeds [95% interval]. n: runs that gave a value, where not all did."
+    yield "Mean over seeds, with the wider side of its 95% interval. n: runs that had a value."
     runs = result.table.to_pylist()
     for status, words in (("broken", "broke a promise"), ("inconclusive", "gave no verdict")):
         if found := [run for run in runs if run["status"] == status]:
@@ -124,12 +127,12 @@ def _estimate(row: dict[str, Any], column: str) -> str:
     mean, low, high, count = (row[column + end] for end in ("", "_low", "_high", "_runs"))
     if mean is None:
         return "-"
-    interval = "" if low == high else f" [{_number(low)}, {_number(high)}]"
-    return f"{_number(mean)}{interval}{f' n={count}' if count < row['runs'] else ''}"
-
-
-def _number(value: float) -> str:
-    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
+    words = [f"{mean:.0f}" if mean >= 100 else f"{mean:.3g}"]
+    if low != high:
+        reach = max(mean - low, high - mean)
+        digits = max(0, -math.floor(math.log10(reach / 2)))  # of the mean, those that are known
+        words = [f"{mean:.{digits}f}", f"±{reach:.{digits}f}"]
+    return " ".join([*words, f"n={count}"] if count < row["runs"] else words)
 
 
 @shell.command

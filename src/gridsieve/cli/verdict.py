@@ -91,6 +91,7 @@ def _caveats(verdict: Verdict) -> Iterator[str]:
         ("Outside the promises' assumptions:", departures),
         ("Faults from outside the program:", verdict.outside_faults),
         ("Hosts lost:", verdict.hosts_lost),
+        ("Hosts that were away and came back:", verdict.hosts_absent),
         ("The records cannot settle everything:", verdict.inconclusive),
     ):
         if lines:

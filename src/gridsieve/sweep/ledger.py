@@ -52,7 +52,7 @@ def open_ledger(folder: Path, identity: Identity) -> Iterator[Ledger]:
     if resumed and mark.read_bytes() != text.encode():
         raise InputError(
             f"{folder}: this folder holds another sweep; the scenario, a plug-in, the options or "
-            "gridsieve's version differ. Name a new folder."
+            "gridsieve's own code differ. Name a new folder."
         )
     with folders.claim(mark, text, shared=resumed), ExitStack() as files:
         try:

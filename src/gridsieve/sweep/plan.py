@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from gridsieve import __version__, api, settings
+from gridsieve import api, settings
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.place import read_bytes
-from gridsieve.sweep.trial import Job, plug_in_files
+from gridsieve.sweep.trial import Job, build, plug_in_files
 
 FORMAT = 1
 MOST_VARIANTS = 1_000
@@ -61,8 +61,7 @@ class Plan:
         notes: list[str] = []
         for variant in self.variants:
             scenario = self._load(variant, notes.append)
-            api.precheck(scenario, str(source) if self._is_file else scenario.name)
-            api.load_plug_ins(scenario)
+            api.precheck(scenario, str(source) if self._is_file else scenario.name, plug_ins=True)
             digest.update(scenarios.dumps(scenario).encode())
             for file in plug_in_files(scenario):
                 digest.update(self._plug_ins.setdefault(file, read_bytes(Path(file))))
@@ -75,7 +74,7 @@ class Plan:
         self.name = scenario.name
         self.seeds = range(scenario.seed, scenario.seed + seeds)
         spelled = [(key, list(map(settings.spell, values))) for key, values in self.vary.items()]
-        self.identity = Identity(FORMAT, __version__, spelled, scenario.seed, digest.hexdigest())
+        self.identity = Identity(FORMAT, build(), spelled, scenario.seed, digest.hexdigest())
 
     @property
     def _is_file(self) -> bool:

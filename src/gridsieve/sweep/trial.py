@@ -3,6 +3,7 @@
 import copy
 import hashlib
 import tempfile
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -64,6 +65,16 @@ class Outcome(Struct, kw_only=True):
         )
 
 
+@cache
+def build() -> str:
+    """The version and a digest of the sources, because two commits may share a version."""
+    digest = hashlib.sha256()
+    for path in sorted(Path(api.__file__).parent.rglob("*")):
+        if path.suffix in (".py", ".c"):
+            digest.update(path.read_bytes())
+    return f"{__version__}+{digest.hexdigest()[:12]}"
+
+
 def plug_in_files(scenario: Scenario) -> list[str]:
     specs = [scenario.control.policy, *(event.attack or "" for event in scenario.events)]
     return sorted({spec.rpartition(":")[0] for spec in specs if ":" in spec})
@@ -81,10 +92,8 @@ def attempt(job: Job, scratch: Path) -> Outcome:
 
 def attempt_elsewhere(job: Job, scratch: Path) -> Outcome:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
-    if job.version != __version__:
-        raise InputError(
-            f"a worker has gridsieve {__version__}, and this machine has {job.version}"
-        )
+    if job.version != build():
+        raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")
     copies = {}
     for file, content in job.plug_ins.items():
         path = scratch / "plug-ins" / hashlib.sha256(content).hexdigest() / Path(file).name
