@@ -19,6 +19,7 @@ from gridsieve.engine.live.members import Fittings
 from gridsieve.engine.live.nursery import Child, Orders
 from gridsieve.engine.live.panel import CALM_COST, COST, DONE, EPOCH, PERIOD, STAGE, Panel
 from gridsieve.engine.live.part import Part
+from gridsieve.records.spool import Spool
 
 ENDING_S = 3.0
 _PIPE_BYTES = 1 << 20
@@ -33,6 +34,7 @@ class Crew:
         self, part: Part, briefs: Briefs, sockets: list[socket.socket], rejoining: bool
     ) -> None:
         self._controllers = len(part.layout.seats_on(part.host))
+        self._spool = Spool(part.scenario.rounds)
         self._gates = [os.eventfd(0) for _ in ("rehearsal", "start", "end")]
         self._news, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         with suppress(OSError):  # above the user's allowance, the usual size will do
@@ -52,13 +54,16 @@ class Crew:
                 offset = told.tell()
                 extent = told.write(pickle.dumps(brief)), offset
                 vital = len(children) >= self._controllers
-                children.append(Child(name, own.fileno(), extent, brief.phase, steps, vital))
+                areas = brief.reserve(self._spool, part.folder)
+                children.append(Child(name, own.fileno(), extent, brief.phase, steps, vital, areas))
             self._names = [child.name for child in children]
             orders = Orders(
                 scenario=replace(part.scenario, islands=[], events=[]),
                 folder=part.folder,
                 children=children,
-                fittings=Fittings(pages, writer, *self._gates[:2]),
+                fittings=Fittings(
+                    pages, writer, self._gates[0], self._gates[1], self._spool.descriptor
+                ),
                 end_gate=self._gates[2],
                 briefs=told.fileno(),
                 rejoining=rejoining,
@@ -124,6 +129,14 @@ class Crew:
         except BlockingIOError:
             return []
 
+    def flush(self) -> list[news.News]:
+        """Put the members' records so far on the disk. The news is of a failure."""
+        try:
+            self._spool.flush()
+        except OSError as error:
+            return [news.Failed(f"cannot write the records: {error.strerror}", True)]
+        return []
+
     def dismiss(self) -> list[news.News]:
         """End every process, and return the last news."""
         os.eventfd_write(self._gates[2], 1)
@@ -137,6 +150,7 @@ class Crew:
     def close(self) -> None:
         self.dismiss()
         self._panel.close()
+        self._spool.close()
         for descriptor in (*self._gates, self._news):
             os.close(descriptor)
 

@@ -27,6 +27,7 @@ from gridsieve.scenario.model import Scenario
 TICK_S = 0.1
 STALL_S = 0.5
 SYNC_S = 2.0
+FLUSH_S = 0.5
 SETTLING_S = 0.3  # a row is written within this time of its round, or a round later, or never
 _REHEARSAL_ROUND_S = 0.01
 _REHEARSAL_MEMBER_S = 250e-6  # more than a member is likely to need in a round
@@ -202,6 +203,7 @@ class Launcher:
         end = terms.epoch + (rounds + 1) * period + 0.05
         margin = 2 + math.ceil(SETTLING_S / period)
         recorded, moved, accounted = 0, time.monotonic(), terms.epoch
+        on_disk, flushed = 0, moved
         while True:
             before = self._clock.now()
             heard = crew.listen(min(TICK_S, max(end - before, 0.01)))
@@ -215,7 +217,10 @@ class Launcher:
             if plants != recorded:
                 recorded, moved = plants or 0, time.monotonic()
             reached = round if plants is None else min(round, plants)
-            settled, of_others = self._peers.poll(max(0, reached - margin))
+            if time.monotonic() > flushed + FLUSH_S:
+                heard += crew.flush()
+                on_disk, flushed = max(0, reached - margin), time.monotonic()
+            settled, of_others = self._peers.poll(on_disk)
             self._record(heard + of_others)
             if now > accounted + SYNC_S:
                 accounted = now
@@ -270,7 +275,7 @@ class Launcher:
         last = crew.dismiss()
         if self._patience.interrupted:  # the same signal may have reached the members
             last = [item for item in last if not isinstance(item, news.Failed)]
-        self._record(last)
+        self._record(last + crew.flush())
         self._account(rounds_run)
         self._peers.finish(early, self._failure)
         if self._archive is not None:

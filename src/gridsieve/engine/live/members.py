@@ -23,6 +23,7 @@ from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
 from gridsieve.plant.grid import Plant
 from gridsieve.records import logs
+from gridsieve.records.spool import Area, PlantLog, Spool, node_logs
 from gridsieve.runtime.drive import Drive
 from gridsieve.runtime.kit import Kit
 from gridsieve.runtime.node import Node
@@ -42,6 +43,7 @@ class Fittings(NamedTuple):
     news: int
     rehearsal_gate: int
     start_gate: int
+    spool: int
 
 
 class Birth(NamedTuple):
@@ -52,6 +54,7 @@ class Birth(NamedTuple):
     folder: Path
     first: int | None  # None: it is there from the start, and rehearses
     disks: list[tuple[str, int]]  # what a crash did to its disk
+    areas: list[Area]  # its logs in the spool
 
 
 class CableKeys(NamedTuple):
@@ -73,13 +76,16 @@ class ControllerBrief(NamedTuple):
     addresses: list[Address]  # the neighbors by slot, then the bay if there is a cable
     cable: CableKeys | None
 
+    def reserve(self, spool: Spool, folder: Path) -> list[Area]:
+        return spool.add_node(logs.island_folder(folder, self.island), self.kit.place)
+
     def live(self, birth: Birth, fittings: Fittings) -> None:
         kit = self.kit
         page = Panel(fittings.panel, birth.member, 1)
         os.close(fittings.panel)
         port = Port(birth.socket, self.addresses)
         folder = logs.island_folder(birth.folder, self.island)
-        rounds, notes = logs.open_node_logs(folder, kit.place)
+        rounds, notes = node_logs(fittings.spool, birth.areas)
         drive = Drive.real(birth.folder, kit.name, folder / str(kit.place))
         for disk, seed in birth.disks:
             drive.crash(disk, seed)
@@ -129,11 +135,17 @@ class BayBrief(NamedTuple):
     wirings: list[Wiring]  # by terminal number
     members: int  # on this host
 
+    def reserve(self, spool: Spool, folder: Path) -> list[Area]:
+        return [
+            spool.add_plant(logs.island_folder(folder, number), len(part.islands[0].converters))
+            for number, part in self.parts.items()
+        ]
+
     def live(self, birth: Birth, fittings: Fittings) -> None:
         panel = Panel(fittings.panel, 0, self.members)
         port = Port(birth.socket, [wiring.address for wiring in self.wirings])
         folders = [logs.island_folder(birth.folder, number) for number in self.parts]
-        plant_logs = [logs.PlantLog(folder) for folder in folders]
+        plant_logs = [PlantLog(fittings.spool, area) for area in birth.areas]
         parts = list(self.parts.values())
 
         def bay(plants: list[Plant], rehearsal: bool) -> Bay:

@@ -22,6 +22,7 @@ from gridsieve.engine.live import news
 from gridsieve.engine.live.members import Birth, Fittings
 from gridsieve.engine.live.panel import DONE, Panel
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.records.spool import Area
 from gridsieve.runtime.timeline import Step
 from gridsieve.scenario.model import Scenario
 from gridsieve.workers import cores, die_with
@@ -41,6 +42,7 @@ class Child(NamedTuple):
     phase: float
     steps: list[Step]  # its crashes and pauses
     vital: bool  # a bay, without which the run is pointless
+    areas: list[Area]  # its logs in the spool
 
 
 class Orders(NamedTuple):
@@ -197,7 +199,7 @@ class Nursery:
             brief = pickle.loads(os.pread(orders.briefs, *child.brief))
             self._panel.close()
             _close_all_but([child.socket, *orders.fittings])
-            birth = Birth(member, child.socket, orders.folder, first, disks)
+            birth = Birth(member, child.socket, orders.folder, first, disks, child.areas)
             gc.enable()
             brief.live(birth, orders.fittings)
             while True:

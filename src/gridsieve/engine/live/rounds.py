@@ -19,7 +19,7 @@ from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, SETPO
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
 from gridsieve.plant.grid import Plant
-from gridsieve.records.logs import PlantLog
+from gridsieve.records.spool import PlantLog
 from gridsieve.runtime.node import Node
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
