@@ -6,6 +6,7 @@ Throttle the disk first. journal/records.md quotes the results.
 """
 
 import os
+import subprocess
 import sys
 import threading
 import time
@@ -29,6 +30,13 @@ def commit_forever(store, syncs):
         store.sync()
         syncs.append(time.monotonic() - began)
         time.sleep(0.48)
+
+
+def sync_logs_forever(folder):
+    """As the launcher of a run on several machines does."""
+    while True:
+        time.sleep(2)
+        subprocess.run(["sync", "--file-system", folder], check=True)
 
 
 def controller(folder, index, rounds, descriptor, areas):
@@ -58,6 +66,7 @@ if __name__ == "__main__":
     places = [(spool.descriptor, spool.add_node(folder, index)) for index in range(count)]
     with ProcessPoolExecutor(count, get_context("fork")) as pool:
         futures = [pool.submit(controller, folder, i, rounds, *places[i]) for i in range(count)]
+        threading.Thread(target=sync_logs_forever, args=(folder,), daemon=True).start()
         while not all(future.done() for future in futures):
             time.sleep(0.5)
             spool.flush()

@@ -1,4 +1,4 @@
-"""Raw records, cheap to write and safe from SIGKILL at any instruction.
+"""The raw form of the records: cheap to write, and readable wherever their writer was killed.
 
 The row of round ``r`` lies at ``r`` times the row size, so a restart needs no recovery and the
 reader no sorting. A round that was not run is all zeros. A row counts only if its first field
@@ -9,8 +9,6 @@ for controller 5, and ``plant``.
 """
 
 import json
-import mmap
-import os
 from collections.abc import Callable
 from pathlib import Path
 from struct import Struct
@@ -27,7 +25,6 @@ _pack_row: Final = Struct("<IH5dxB").pack_into
 CLAIM_START: Final = 27
 CLAIM: Final = Struct("<2d8x2d")
 _pack_mark: Final = Struct("<d").pack
-_WINDOW: Final = mmap.ALLOCATIONGRANULARITY // 4  # rows; a whole number of pages
 
 
 def island_folder(out: Path, number: int) -> Path:
@@ -54,7 +51,7 @@ class RoundLog:
         late_ms: float,
     ) -> None:
         if not self._first <= round < self._end:
-            self._move(round)
+            self.clear(round, self._end - self._first)
         offset = (round - self._first) * ROW_SIZE
         # fmt: off
         _pack_row(
@@ -70,33 +67,8 @@ class RoundLog:
         self._first = first
         self._end = first + rounds
 
-    def _move(self, round: i64) -> None:
-        self.clear(round, self._end - self._first)
-
     def _written(self, offset: i64) -> None:
         """For a log that somebody reads meanwhile."""
-
-
-@final
-class MappedRoundLog(RoundLog):
-    """The window is a shared mapping of a file: no system call a row, and none is ever lost."""
-
-    def __init__(self, path: Path) -> None:
-        super().__init__(0)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        self._path = path
-        self._move(0)
-
-    def _move(self, round: i64) -> None:
-        self._first = round - round % _WINDOW
-        self._end = self._first + _WINDOW
-        offset, size = self._first * ROW_SIZE, _WINDOW * ROW_SIZE
-        descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
-        try:
-            os.posix_fallocate(descriptor, offset, size)  # else a full disk would be a SIGBUS
-            self.rows = mmap.mmap(descriptor, size, offset=offset)
-        finally:
-            os.close(descriptor)
 
 
 def plant_size(controllers: int) -> int:
@@ -109,20 +81,6 @@ def plant_row(round: int, plant: Any) -> bytes:
     mark = _pack_mark(round + 1)
     truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
     return b"".join([mark, *truth, mark])
-
-
-@final
-class PlantLog:
-    def __init__(self, folder: Path) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
-        self._descriptor = os.open(folder / "plant", os.O_WRONLY | os.O_CREAT, 0o644)
-
-    def write(self, round: int, plant: Any) -> None:
-        row = plant_row(round, plant)
-        os.pwrite(self._descriptor, row, round * len(row))
-
-    def close(self) -> None:
-        os.close(self._descriptor)
 
 
 @final
@@ -151,9 +109,3 @@ class Notes:
 
     def _add(self, fields: list[object]) -> None:
         self._write(b"\n" + json.dumps(fields).encode())
-
-
-def open_node_logs(folder: Path, index: int) -> tuple[MappedRoundLog, Notes]:
-    """The logs of a controller process. They need no closing, and go on after a restart."""
-    rounds = MappedRoundLog(folder / f"{index}.rounds")
-    return rounds, Notes((folder / f"{index}.notes").open("ab", buffering=0).write)
