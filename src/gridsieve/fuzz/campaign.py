@@ -112,8 +112,13 @@ def _write(policy: str, case: Case) -> None:
     scenario, failure = generate(case.seed, policy), case.failures[0]
     if case.shrunk:
         scenario, failure = shrink(scenario, failure, attempt)
-    heading = "".join(f"# {line}\n" for line in _in_words(failure).splitlines())
+    heading = "".join(f"# {_printable(line)}\n" for line in _in_words(failure).splitlines())
     folders.write_new(Path(case.file), heading + scenarios.dumps(scenario))
+
+
+def _printable(line: str) -> str:
+    """A plug-in's message may hold anything, and a TOML comment may not."""
+    return "".join(letter if letter.isprintable() else " " for letter in line)
 
 
 def _command(seeds: range, policy: str) -> str:

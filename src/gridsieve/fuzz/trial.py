@@ -1,5 +1,6 @@
 """One scenario, run on the virtual engine in this process and judged."""
 
+import re
 import tempfile
 import traceback
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from gridsieve import api
+from gridsieve.errors import SimulatorError
 from gridsieve.judge.verdict import Status
 from gridsieve.scenario.model import Scenario
 
@@ -55,9 +57,8 @@ def attempt(scenario: Scenario) -> Trial:
     )
 
 
-def _crash(error: BaseException) -> Failure:
-    while error.__cause__:
-        error = error.__cause__
-    frame = traceback.extract_tb(error.__traceback__)[-1]
-    where = f"{Path(frame.filename).name}:{frame.lineno}"
-    return Failure(f"error: {type(error).__name__} at {where}", str(error))
+def _crash(error: Exception) -> Failure:
+    """Named by the exception that ends its traceback; a SimulatorError has that in its text."""
+    words = str(error) if isinstance(error, SimulatorError) else traceback.format_exc()
+    causes = re.findall(r"^[\w.]+(?=: |$)", words, re.MULTILINE)
+    return Failure(f"error: {causes[-1] if causes else type(error).__name__}", words.rstrip())

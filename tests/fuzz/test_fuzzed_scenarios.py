@@ -1,0 +1,24 @@
+"""The controller against a fixed set of seeds, and against every failure that was kept."""
+
+from pathlib import Path
+
+import pytest
+
+from gridsieve import fuzz, scenario
+from gridsieve.fuzz.trial import attempt
+
+CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_promise_breaks_on_a_fixed_seed(seed):
+    trial = attempt(fuzz.generate(seed))
+    assert trial.failures == [], f"replay: gridsieve fuzz --start {seed} --seeds 1"
+    assert not trial.outside
+
+
+@pytest.mark.parametrize("path", CASES, ids=[path.stem for path in CASES])
+def test_a_shrunk_failure_stays_fixed(path):
+    trial = attempt(scenario.load(path))
+    assert trial.failures == []
+    assert not trial.outside

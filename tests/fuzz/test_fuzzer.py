@@ -1,0 +1,125 @@
+import shlex
+from collections import Counter
+from pathlib import Path
+
+import networkx as nx
+import pytest
+
+from gridsieve import fuzz, scenario
+from gridsieve.errors import InputError
+from gridsieve.fuzz import bounds, campaign
+from gridsieve.fuzz.shrink import shrink
+from gridsieve.fuzz.trial import Failure, Trial, attempt
+from gridsieve.scenario import events
+
+
+@pytest.fixture(scope="module")
+def many():
+    return [fuzz.generate(seed) for seed in range(200)]
+
+
+def test_a_seed_gives_one_scenario_and_a_file_can_hold_it(many):
+    for seed, case in enumerate(many[:60]):
+        assert fuzz.generate(seed) == case == scenario.loads(scenario.dumps(case))
+
+
+def test_scenarios_stay_inside_the_assumptions(many):
+    for case in many:
+        (island,) = case.islands
+        graph = nx.Graph((f"isle/{a}", f"isle/{b}") for a, b in island.links)
+        assert set(graph) == set(island.nodes)
+        assert nx.diameter(graph) <= 8
+        bad: set[str] = set()
+        for round in sorted({r for e in case.events for r in (e.at, e.until) if r is not None}):
+            for event in case.events:
+                if event.at == round and event.do == "reinstate":
+                    bad -= set(event.nodes)
+            bad |= {n for e in case.events if (e.do, e.at) == ("hijack", round) for n in e.nodes}
+            now = bad | {
+                n for e in case.events if e.do == "sensor" and e.active(round) for n in e.nodes
+            }
+            assert 2 * len(now) < len(graph)
+            assert all(len(now & set(graph[n])) <= case.control.f for n in set(graph) - now)
+
+
+def test_scenarios_cover_every_kind_of_event_and_island(many):
+    happened = [event for case in many for event in case.events]
+    assert {event.do for event in happened} == set(events.KINDS)
+    assert {event.attack for event in happened} == {None, *events.ATTACKS}
+    assert {event.disk for event in happened} == set(events.CRASH_DISKS)
+    assert {event.fault for event in happened} == {None, *events.SENSOR_FAULTS, *events.DISK_FAULTS}
+    sizes = Counter(len(case.islands[0].nodes) for case in many)
+    assert min(sizes) == 4
+    assert 56 <= max(sizes) <= 64
+    assert {case.control.f for case in many} == {1, 2}
+    assert any(bus.rating_kw is None for case in many for bus in case.islands[0].buses)
+    assert any(bus.load_kw < 0 for case in many for bus in case.islands[0].buses)
+
+
+def test_some_attacks_begin_with_a_load_step_or_a_neighbors_restart(many):
+    cues = Counter(
+        other.do
+        for case in many
+        for hijack in case.events
+        for other in case.events
+        if hijack.do == "hijack" and hijack.at == (other.at if other.do == "load" else other.until)
+    )
+    assert cues["load"] >= 3
+    assert cues["crash"] >= 3
+
+
+def test_shrinking_keeps_what_a_failure_needs_and_little_else(many):
+    def judge(case):
+        hijacks = [event for event in case.events if event.do == "hijack"]
+        if hijacks and case.network.loss and case.rounds > hijacks[0].at + 5:
+            return Trial(failures=[Failure("range: made up", "", hijacks[0].at + 5)])
+        return Trial(failures=[Failure("safe: another bug", "", 0)])
+
+    large = next(
+        case
+        for case in many
+        if len(case.islands[0].nodes) > 30 and judge(case).failures[0].kind == "range: made up"
+    )
+    small, failure = shrink(large, judge(large).failures[0], judge)
+    assert [event.do for event in small.events] == ["hijack"]
+    assert small.rounds <= failure.round + 20
+    assert (small.network.loss, small.network.spike_rate) == (large.network.loss, 0)
+    assert len(small.islands[0].buses) <= 8
+    assert bounds.inside(scenario.loads(scenario.dumps(small)))
+
+
+def test_an_undefended_policy_is_found_out_and_the_shrunk_file_fails_too(tmp_path, monkeypatch):
+    lie = {"at": 20, "do": "hijack", "nodes": ["isle/1"], "attack": "constant", "share": 0.0}
+    pause = {"at": 90, "do": "pause", "nodes": ["isle/3"]}
+    tables = {"rounds": 150, "island": [{"name": "isle", "controllers": 6}], "event": [lie, pause]}
+    monkeypatch.setattr(
+        campaign,
+        "generate",
+        lambda seed, policy: scenario.from_dict(tables, seed=seed, policy=policy),
+    )
+    seen = []
+    outcome = fuzz.run(range(7, 9), tmp_path / "out", 2, seen.append, policy="average")
+    assert (outcome.exit_code, len(seen)) == (1, 2)
+    assert [case.seed for case in outcome.failed] == [7, 8]
+    case = outcome.failed[0]
+    assert shlex.split(case.replay)[2:] == ["--start", "7", "--seeds", "1", "--policy", "average"]
+    assert case.replay in fuzz.describe(outcome)
+    small = scenario.load(Path(case.file))
+    assert "pause" not in [event.do for event in small.events]
+    assert (small.rounds < 100, small.control.policy) == (True, "average")
+    assert case.failures[0].kind in [failure.kind for failure in attempt(small).failures]
+    with pytest.raises(InputError, match="never overwritten"):
+        fuzz.run(range(1), tmp_path / "out")
+
+
+def test_a_crash_is_a_failure_and_not_the_end_of_the_search(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "from gridsieve.control.screened import Screened\n"
+        "class Brittle(Screened):\n"
+        "    def steer(self, own, message):\n"
+        "        raise ZeroDivisionError('no setpoint today')\n"
+    )
+    outcome = fuzz.run(range(1), tmp_path / "out", 1, policy=f"{tmp_path}/mine.py:Brittle")
+    assert outcome.exit_code == 3
+    assert "ZeroDivisionError" in outcome.failed[0].failures[0].kind
+    assert len(scenario.load(outcome.failed[0].file).events) == 0
