@@ -7,7 +7,7 @@ from msgspec import Meta, Struct, field
 
 from gridsieve.scenario import limits, shapes
 from gridsieve.scenario.graph import Edge
-from gridsieve.scenario.model import Bus, Droop, Island, Line, Positive
+from gridsieve.scenario.model import Bus, Droop, Island, Line, Volts
 from gridsieve.scenario.place import Place
 
 Degree = Annotated[int, Meta(ge=0, le=limits.LINKS_PER_NODE)]
@@ -26,7 +26,7 @@ class Recipe(Struct, kw_only=True, forbid_unknown_fields=True):
 
     name: str = "island"
     count: Annotated[int, Meta(ge=1, le=limits.CONTROLLERS)] | None = None
-    volts: Positive = 380.0
+    volts: Volts = 380.0
     droop: Droop = 0.05
     controllers: Annotated[int, Meta(ge=1, le=limits.CONTROLLERS_PER_ISLAND)] = 16
     degree: Degree | DegreeRange = field(default_factory=lambda: [3, 6])
@@ -103,7 +103,7 @@ def _buses(recipe: Recipe, random: Random) -> list[Bus]:
         kw = weight * kw_per_weight
         resistive, steady = (kw * random.choice((0.0, 0.2, 0.4)) for _ in range(2))
         bus.load_kw = rounded(kw - resistive - steady)
-        if resistive:
+        if resistive > 0.001:  # a resistor of less than a watt could be too large to write down
             bus.load_ohm = rounded(recipe.volts**2 / (1000 * resistive))
         if steady:
             bus.load_a = rounded(1000 * steady / recipe.volts)

@@ -17,6 +17,7 @@ Size = Annotated[float, Meta(ge=0, le=limits.MAGNITUDE)]
 Positive = Annotated[float, Meta(gt=0, le=limits.MAGNITUDE)]
 Chance = Annotated[float, Meta(ge=0, le=1)]
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
+Volts = Annotated[float, Meta(ge=0.1, le=1e6)]
 Droop = Annotated[float, Meta(gt=0, le=1)]
 Lie = Annotated[float, Meta(ge=-1e308, le=1e308)]
 Round = Annotated[int, Meta(ge=0, le=limits.ROUNDS)]
@@ -61,7 +62,7 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True):
 
 class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     name: str
-    volts: Positive = 380.0
+    volts: Volts = 380.0
     droop: Droop = 0.05
     buses: list[Bus]
     lines: list[Line] = []

@@ -1,0 +1,37 @@
+# Drawing nodes inside the assumptions
+
+**Problem.** `island = "skerry-*"` with `count = 3` has to give three liars in every island, such that
+no healthy node has two of them as neighbors. In a fleet, one island without a draw refuses the whole
+file. So a method that works for nine islands in ten does not work.
+
+**Measured** on 500 generated 16-node islands for each degree range, with `f = 1`, by listing all 560
+triples of each:
+
+| `degree` | triples that are valid | islands where picking one node at a time gets stuck | islands with no valid triple |
+|---|---|---|---|
+| 3 | 27% | 0 | 0 |
+| 3 to 6 | 9.4% | 65 | 0 |
+| 4 to 6 | 2.6% | 243 | 2 |
+
+**Options.**
+
+- *One node at a time, no going back.* At degree 3 to 6 it gets stuck in 13% of islands, so a fleet of 40
+  would almost never load.
+- *Sample whole sets until one fits.* Enough for three of 16, but the valid fraction falls steeply with
+  the count, and it can never say that no draw exists.
+- *Backtracking over all of an island's hijacks and sensor faults together.* Chosen. On small islands it
+  is exhaustive, and a test compares it with plain enumeration.
+
+The last column needed one more step. A generated island without room gets other links, with degrees
+nearer the low end of its range. That bends the rule that events never change an island, but only for a
+file that would otherwise be refused. In the table it happened to those 2 islands and no others.
+
+**Wrong guesses.**
+
+- The constraint is not monotone. It binds only healthy nodes, so a pair that exposes a node can become
+  valid when that node is the third liar. The search puts such choices last instead of pruning them.
+- A reinstated node was first counted as compromised for good, as the cautious choice. It is not
+  cautious: the node is healthy again, and can be exposed. The judge found this in a fuzzed scenario.
+- Forty islands of 256 took 64 s to load, and the search was blamed. A profile showed 0.5 s an island in
+  `numpy.linalg.solve`, used to size the lines, on a machine busy with other work. Eliminating row by
+  row, with no BLAS threads, and a cheaper search step brought it to 2 s.
