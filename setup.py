@@ -20,7 +20,8 @@ COMPILED = [
 
 sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))
 extensions = mypycify(
-    ["--follow-imports=silent", "--ignore-missing-imports", *sources],
+    # pip builds without the runtime libraries, so the project's strict settings cannot apply here.
+    ["--config-file=", "--follow-imports=silent", "--ignore-missing-imports", *sources],
     group_name="gridsieve.compiled",
     multi_file=False,
 )
