@@ -169,14 +169,15 @@ class Wiretap:
         values = [np.where(silent, np.nan, getattr(chunk, name)[chunk.new]) for name in _CLAIMED]
         rows = self.cursor.between(chunk.start, chunk.stop)
         cell = rows["round"] - chunk.start, rows["node"]
-        with np.errstate(over="ignore"):
+        with np.errstate(over="ignore", invalid="ignore"):
             errors = [rows[name] - true[cell] for name, true in zip(_CLAIMED, values, strict=True)]
             order = np.lexsort((np.abs(errors).sum(axis=0), *cell))  # NaN counts as furthest
         keys = np.ravel_multi_index(cell, silent.shape)[order]
         furthest = order[np.append(np.diff(keys) != 0, True)[: len(keys)]]
         cell = cell[0][furthest], cell[1][furthest]
         for name, value in zip(_CLAIMED, values, strict=True):
-            value[cell] = rows[name][furthest]
+            claimed = rows[name][furthest]
+            value[cell] = np.where(np.isnan(claimed), np.nan, claimed)  # never a signalling one
         lying = np.zeros(silent.shape, bool)
         lying[cell] = True
         return Sent._make([*values, lying])

@@ -88,7 +88,7 @@ def explain(folder: Path | str, node: str) -> Explanation:
     sections = (
         _headline(node, case, len(views)),
         *map(_isolation, case.isolations),
-        _reinstatements(case),
+        case.orders(node),
         _views(list(views.values())),
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
         _truth(events, case),
@@ -131,17 +131,6 @@ def _isolation(isolation: Isolation) -> Iterator[str]:
     )
     yield f"{isolation.observer} {act}: {isolation.reason}."
     yield from (f"  {sentence}" for sentence in isolation.words)
-
-
-def _reinstatements(case: Case) -> Iterator[str]:
-    for order in sorted({each.order_round for each in case.reinstatements}):
-        stored = ", ".join(
-            f"{each.observer} in round {each.round}"
-            for each in case.reinstatements
-            if each.order_round == order
-        )
-        yield f"The operator reinstated it in round {order}, with a good signature."
-        yield f"  The order was taken by {stored}."
 
 
 def _views(views: list[View]) -> Iterator[str]:

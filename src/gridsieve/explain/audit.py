@@ -6,6 +6,7 @@ stand in: they bear the same signature.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from functools import cache
 from typing import Literal, NamedTuple
 
@@ -13,7 +14,7 @@ from msgspec import Struct
 
 from gridsieve.archive import Change, Dossier, Hit
 from gridsieve.control.fields import Malformed
-from gridsieve.control.notice import Notice
+from gridsieve.control.notice import Notice, read_order
 from gridsieve.errors import InputError
 from gridsieve.explain.evidence import OUTCOMES, Evidence, Examiner
 from gridsieve.runtime import store
@@ -41,6 +42,7 @@ class Isolation(Struct, kw_only=True):
 
 class Reinstatement(Struct, kw_only=True):
     observer: str
+    cleaned: str  # the subject; or the observer, which then drops what it held against others
     order_round: int  # as the operator signed it
     round: int
 
@@ -51,6 +53,20 @@ class Case(Struct, kw_only=True):
     isolations: list[Isolation] = []
     reinstatements: list[Reinstatement] = []
     problems: list[str] = []  # each is a sign that evidence was altered or is missing
+
+    def orders(self, subject: str) -> Iterator[str]:
+        """Each of the operator's orders that bears on the subject, in words."""
+        takers: dict[tuple[int, str], list[str]] = defaultdict(list)
+        for each in self.reinstatements:
+            takers[each.order_round, each.cleaned].append(f"{each.observer} in round {each.round}")
+        for (round, cleaned), taken in sorted(takers.items()):
+            if cleaned == subject:
+                yield (
+                    f"The operator reinstated it in round {round}. "
+                    f"The signed order was taken by {', '.join(taken)}."
+                )
+            elif any(each.observer == cleaned for each in self.isolations):
+                yield f"{cleaned} withdrew its word when it was reinstated in round {round}."
 
 
 class _Shelf(NamedTuple):
@@ -103,8 +119,14 @@ class Audit:
         """Match one observer's reports with its notices."""
         orders = {notice.since: notice for notice in reversed(notices) if not notice.isolated}
         case.reinstatements += [
-            Reinstatement(observer=self._names[observer], order_round=since, round=notice.round)
+            Reinstatement(
+                observer=self._names[observer],
+                cleaned=self._names[read_order(notice.order, self._dossier.operator)[0]],
+                order_round=since,
+                round=notice.round,
+            )
             for since, notice in sorted(orders.items())
+            if notice.order
         ]
         own = self._shelf(observer).notices
         reports: dict[Notice, list[Change]] = {each: [] for each in notices if each.isolated}

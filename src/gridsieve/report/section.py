@@ -9,7 +9,7 @@ from typing import NamedTuple
 from markupsafe import Markup
 
 from gridsieve.archive import Change, Dossier
-from gridsieve.explain.audit import Audit, Isolation, Reinstatement
+from gridsieve.explain.audit import Audit, Isolation
 from gridsieve.judge.case import Case
 from gridsieve.judge.setting import Setting
 from gridsieve.report import charts, diagram, svg, timeline
@@ -30,7 +30,7 @@ class Job(NamedTuple):
 class Accused(NamedTuple):
     node: str
     isolations: list[Isolation]
-    reinstatements: list[Reinstatement]
+    orders: list[str]
 
     @property
     def slandered(self) -> bool:
@@ -82,7 +82,7 @@ def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
             case = audit.case(subject, rows[name])
             problems += case.problems
             if case.isolations:
-                accused.append(Accused(name, case.isolations, case.reinstatements))
+                accused.append(Accused(name, case.isolations, list(case.orders(name))))
     accused.sort(key=lambda each: (each.slandered, each.isolations[0].round or 0))
     return accused, list(dict.fromkeys(problems))
 
@@ -103,7 +103,7 @@ def _save(figure: Markup, path: Path) -> None:
     import matplotlib
     import resvg_py
 
-    # Matplotlib brings a font along, so the result does not depend on those of the machine.
+    # Matplotlib brings a font along, for a machine that has none.
     font = Path(matplotlib.get_data_path(), "fonts", "ttf")
     fonts = [str(font / name) for name in ("DejaVuSans.ttf", "DejaVuSans-Bold.ttf")]
     image = resvg_py.svg_to_bytes(

@@ -1,0 +1,231 @@
+import json
+import shutil
+
+import pytest
+from report_rigs import HIJACK, LIAR, copy, edit_table, first_notice, put_record, run, store_of
+
+from gridsieve import api, commission
+from gridsieve.control.message import decode_message
+from gridsieve.control.notice import Notice, sign_notice
+from gridsieve.errors import InputError
+from gridsieve.explain import explain
+from gridsieve.runtime import store
+
+OBSERVERS = {"isle/b", "isle/d", "isle/f"}
+
+
+def test_it_says_who_when_what_was_claimed_and_what_was_right(attacked):
+    found = explain(attacked.folder, LIAR)
+    rows = [row for row in attacked.table("verdicts").to_pylist() if row["verdict"] == "hijacked"]
+    truth = {
+        (row["node"], row["round"]): row["est_share"]
+        for row in attacked.table("rounds").to_pylist()
+    }
+    assert found.intact
+    assert {(each.observer, each.round, each.synced_round) for each in found.isolations} == {
+        (row["observer"], row["round"], row["synced_round"]) for row in rows
+    }
+    assert {each.observer for each in found.isolations} == OBSERVERS
+    for isolation in found.isolations:
+        (claim,) = isolation.evidence.claims
+        assert (claim.claimed, claim.expected) == (0.125, truth[LIAR, 60])
+        assert (isolation.evidence.outcome, isolation.kept) == ("proven", "original")
+        assert f"{isolation.observer} isolated it in round {isolation.round}" in found.text
+        assert f"synced to disk in round {isolation.synced_round}" in found.text
+    assert "claimed share 0.125" in found.text
+    assert f"should have been share {truth[LIAR, 60]:.6g}" in found.text
+    assert "convinces no third party" in found.text
+
+
+def test_a_node_never_isolated_gets_what_its_neighbors_held(attacked):
+    for node, verdict in (("isle/c", "faulty"), ("isle/e", "stale")):
+        found = explain(attacked.folder, node)
+        assert found.intact and not found.isolations
+        assert found.text.startswith(f"{node} was never isolated.")
+        assert len(found.neighbors) == 3
+        assert all(verdict in [spell.verdict for spell in view.doubts] for view in found.neighbors)
+    assert "It isolated isle/a" in explain(attacked.folder, "isle/b").text
+
+
+def test_an_unknown_node_or_folder_is_bad_input(attacked, tmp_path):
+    with pytest.raises(InputError, match="did you mean 'isle/a'"):
+        explain(attacked.folder, "Isle/A")
+    with pytest.raises(InputError, match="not a run folder"):
+        explain(tmp_path, LIAR)
+
+
+def test_any_altered_byte_of_a_stored_notice_fails(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    path = store_of(folder, "isle/b")
+    image, record = path.read_bytes(), first_notice(path)
+    start = record.page * store.PAGE
+    for offset in range(start, start + len(record.encode())):
+        path.write_bytes(image[:offset] + bytes([image[offset] ^ 1]) + image[offset + 1 :])
+        assert not explain(folder, LIAR).intact, offset
+    path.write_bytes(image)
+    assert explain(folder, LIAR).intact
+
+
+@pytest.mark.parametrize("holder", ["isle/b", "isle/c"], ids=["original", "copy"])
+@pytest.mark.parametrize("offset", [0, 65, 68, 80, -70, -1])
+def test_mending_the_checksum_does_not_help(attacked, tmp_path, holder, offset):
+    folder = copy(attacked, tmp_path)
+    record = first_notice(store_of(folder, holder))
+    payload = bytearray(record.payload)
+    payload[offset] ^= 1
+    put_record(store_of(folder, holder), record._replace(payload=bytes(payload)))
+    found = explain(folder, LIAR)
+    assert not found.intact
+    assert f"The store of {holder} or keys.json was altered" in found.text
+
+
+def test_an_observers_own_key_cannot_make_a_false_proof_hold(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    keys = commission.keys(b"virtual run with seed 1", attacked.scenario.islands[1])[1]
+    record = first_notice(store_of(folder, "isle/b"))
+    old = Notice(record.payload, keys.public, keys.operator)
+    message = decode_message(old.evidence[0])
+    message.est_share = explain(folder, LIAR).isolations[0].evidence.claims[0].expected
+    new = sign_notice(keys, 1, 0, True, old.round, b"", old.reason, [message.encode()])
+    put_record(store_of(folder, "isle/b"), record._replace(payload=new.signed))
+    assert (
+        "The evidence that isle/b signed does not prove its claim."
+        in explain(folder, LIAR).problems
+    )
+
+
+def _hijacked_rows(edit):
+    def spoil(folder):
+        def each(rows):
+            ours = [
+                row for row in rows if (row["observer"], row["verdict"]) == ("isle/b", "hijacked")
+            ]
+            return [row for row in rows if row not in ours] + edit(ours)
+
+        edit_table(folder / "verdicts.parquet", each)
+
+    return spoil
+
+
+def _swap_key(folder):
+    keys = json.loads((folder / "keys.json").read_text())
+    keys["nodes"]["isle/b"] = keys["nodes"]["isle/c"]
+    (folder / "keys.json").write_text(json.dumps(keys))
+
+
+SPOILERS = {
+    "store removed": lambda folder: shutil.rmtree(store_of(folder, "isle/b").parent),
+    "store emptied": lambda folder: store_of(folder, "isle/b").write_bytes(b""),
+    "all stores removed": lambda folder: shutil.rmtree(folder / "state"),
+    "another node's store": lambda folder: shutil.copy(
+        store_of(folder, "isle/d"), store_of(folder, "isle/b")
+    ),
+    "key swapped": _swap_key,
+    "keys removed": lambda folder: (folder / "keys.json").unlink(),
+    "verdicts unreadable": lambda folder: (folder / "verdicts.parquet").write_bytes(b"PAR1"),
+    "row removed": _hijacked_rows(lambda rows: []),
+    "row backdated": _hijacked_rows(lambda rows: [rows[0] | {"round": 20, "synced_round": 20}]),
+    "row unsynced": _hijacked_rows(lambda rows: [rows[0] | {"synced_round": None}]),
+    "row synced late": _hijacked_rows(lambda rows: [rows[0] | {"synced_round": 99}]),
+    "row reworded": _hijacked_rows(lambda rows: [rows[0] | {"reason": "misquoted this node"}]),
+    "row of a stranger": _hijacked_rows(lambda rows: [*rows, rows[0] | {"observer": "isle/c"}]),
+    "row without a round": _hijacked_rows(lambda rows: [rows[0] | {"round": None}]),
+}
+
+
+@pytest.mark.parametrize("name", SPOILERS)
+def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_path, name):
+    folder = copy(attacked, tmp_path)
+    SPOILERS[name](folder)
+    found = explain(folder, LIAR)
+    assert not found.intact
+    assert "The evidence does NOT stand" in found.text
+
+
+def test_the_command_exits_1_on_altered_evidence(attacked, shell):
+    folder = copy(attacked, shell.folder)
+    assert json.loads(shell("explain", folder, LIAR, "--json").stdout)["intact"]
+    SPOILERS["store emptied"](folder)
+    assert "MISSING" in shell("explain", folder, LIAR, expect=1).stdout
+
+
+@pytest.mark.parametrize("disk", ["keep", "unsynced", "old", "empty", "damaged"])
+def test_a_scheduled_crash_is_no_tampering_and_no_licence_for_it(tmp_path, disk):
+    crash = {"at": 120, "until": 150, "do": "crash", "nodes": ["isle/b"], "disk": disk}
+    folder = run(tmp_path / "run", HIJACK | {"until": 100}, crash).folder
+    found = explain(folder, LIAR)
+    (isolation,) = (each for each in found.isolations if each.observer == "isle/b")
+    assert found.intact and isolation.kept == "original" and isolation.reloaded_rounds
+    store_of(folder, "isle/b").write_bytes(b"")
+    assert not explain(folder, LIAR).intact
+
+
+@pytest.mark.parametrize(("unheard_from", "kept"), [(110, "copy"), (61, "lost")])
+def test_a_notice_lost_with_a_disk_is_explained(tmp_path, unheard_from, kept):
+    folder = run(
+        tmp_path / "run",
+        HIJACK,
+        {"at": unheard_from, "do": "cut", "nodes": ["isle/b"], "one_way": True},
+        {"at": 120, "until": 150, "do": "crash", "nodes": ["isle/b"], "disk": "empty"},
+        {"at": 119, "do": "cut", "nodes": ["isle/b"]},
+    ).folder
+    found = explain(folder, LIAR)
+    (isolation,) = (each for each in found.isolations if each.observer == "isle/b")
+    assert found.intact and isolation.kept == kept
+    assert (isolation.evidence is not None) == bool(isolation.copies) == (kept == "copy")
+    assert "in round 150 it came back on a disk that was empty" in found.text
+
+
+def test_reinstatement_and_a_second_isolation(tmp_path):
+    reinstate = {"at": 120, "do": "reinstate", "nodes": [LIAR]}
+    events = HIJACK | {"until": 100}, reinstate, HIJACK | {"at": 200, "share": 0.25}
+    found = explain(run(tmp_path / "run", *events).folder, LIAR)
+    assert found.intact
+    assert [each.evidence.claims[0].claimed for each in found.isolations] == [0.125] * 3 + [
+        0.25
+    ] * 3
+    assert {each.observer for each in found.reinstatements} == OBSERVERS
+    assert "The operator reinstated it in round 120" in found.text
+
+
+def test_a_framed_node_is_not_called_isolated(tmp_path):
+    frame = {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": "frame"}
+    folder = run(tmp_path / "run", frame | {"options": {"relay": "withhold"}}).folder
+    accounts = [explain(folder, node) for node in sorted(OBSERVERS)]
+    assert all(found.intact and "never isolated" in found.text for found in accounts)
+    slander = [each for found in accounts for each in found.isolations]
+    assert slander and all(each.hijacked_observer and not each.false for each in slander)
+
+
+PLUGIN = """
+from pathlib import Path
+from gridsieve.control.neighbor import Finding
+from gridsieve.control.screened import Screened
+
+Path(__file__).with_name("ran").touch()
+
+class Grudge(Screened):
+    def judge(self, own, neighbor):
+        if (self.site.index, neighbor.index) == (3, 2) and own.round > 100:
+            return Finding("hijacked", "<b>a hunch</b>")
+        return super().judge(own, neighbor)
+"""
+
+
+def test_a_plugin_is_never_run_and_its_hunch_is_no_proof(shell):
+    (shell.folder / "grudge.py").write_text(PLUGIN)
+    policy = f"{shell.folder / 'grudge.py'}:Grudge"
+    folder = run(shell.folder / "run", HIJACK, control={"policy": policy}).folder
+    (shell.folder / "ran").unlink()
+    liar, victim = (
+        json.loads(shell("explain", folder, n, "--json").stdout) for n in (LIAR, "isle/c")
+    )
+    shell("report", folder)
+    assert not (shell.folder / "ran").exists()
+    assert {each["evidence"]["outcome"] for each in liar["isolations"]} == {"needs_plugin"}
+    assert "is a plug-in, which this command never runs" in liar["text"]
+    (hunch,) = victim["isolations"]
+    assert hunch["false"] and hunch["evidence"]["outcome"] == "no_proof"
+    assert "FALSE isolation" in victim["text"]
+    page = api.open_run(folder).report().read_text()
+    assert "&lt;b&gt;a hunch" in page and "<b>a hunch" not in page

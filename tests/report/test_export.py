@@ -1,0 +1,100 @@
+import csv
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from report_rigs import HIJACK, LIAR, copy, island, run
+
+from gridsieve.errors import InputError
+from gridsieve.export import export, write_csv
+
+
+def read(path) -> pd.DataFrame:
+    return pd.read_csv(path, engine="pyarrow")
+
+
+@pytest.fixture(scope="module")
+def out(attacked, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("export")
+    assert set(export(attacked.folder, folder)) == set(folder.iterdir())
+    return folder
+
+
+@pytest.mark.parametrize("name", ["rounds", "plant", "verdicts", "events", "links", "lies"])
+def test_each_table_comes_back_bit_for_bit(attacked, out, name):
+    pd.testing.assert_frame_equal(
+        read(out / f"{name}.csv"), attacked.frame(name), check_dtype=False, check_exact=True
+    )
+
+
+def test_labels_follow_the_schedule(out):
+    rows = read(out / "labelled.csv")
+    assert len(rows) == 12 * 300
+    spans = rows[rows.label != "normal"].groupby(["node", "label", "kind"])["round"]
+    assert {key: (min(at), max(at) + 1, len(at)) for key, at in spans} == {
+        (LIAR, "hijack", "constant"): (60, 300, 240),
+        ("isle/c", "sensor", "dead"): (130, 170, 40),
+        ("isle/e", "crash", "keep"): (230, 260, 30),
+    }
+    assert rows.lying.equals(rows.is_hijack) and rows.is_hijack.equals(rows.label == "hijack")
+    assert rows[rows.is_crash].filter(like="sent_").isna().all(axis=None)
+    assert set(rows[rows.is_hijack & (rows["round"] > 65)].verdict) == {"hijacked"}
+    stored = pd.read_parquet(out / "labelled.parquet")
+    pd.testing.assert_frame_equal(rows, stored, check_dtype=False, check_exact=True)
+
+
+def test_features_are_what_was_sent(attacked, out):
+    rows = read(out / "labelled.csv").merge(attacked.frame("rounds"), on=["round", "node"])
+    lies, truths = rows[rows.lying], rows[~rows.lying]
+    assert (lies.sent_est_share == 0.125).all() and (lies.est_share != 0.125).all()
+    assert truths.sent_est_share.equals(truths.est_share)
+    sent = rows.pivot(index="round", columns="node", values="sent_est_share")
+    for node, heard in (("isle/b", "ace"), ("isle/d", "ace"), (LIAR, "bdf")):
+        median = sent[[f"isle/{bus}" for bus in heard]].median(axis=1)
+        np.testing.assert_allclose(rows[rows.node == node].neighbors_est_share, median)
+
+
+def test_a_liar_that_skips_rounds_and_overlapping_faults(tmp_path):
+    faced = HIJACK | {"attack": "two_faced", "every": 4}
+    pause = {"at": 80, "until": 90, "do": "pause", "nodes": [LIAR]}
+    garbage = {"at": 60, "do": "hijack", "nodes": ["isle/c"], "attack": "garbage"}
+    result = run(tmp_path / "run", faced, pause, garbage, rounds=100)
+    export(result.folder, tmp_path / "out")
+    rows = read(tmp_path / "out" / "labelled.csv").query("node == @LIAR").set_index("round")
+    assert rows.index[rows.lying].tolist() == [60, 64, 68, 72, 76, 92, 96]
+    assert rows.loc[85, ["label", "is_hijack", "is_pause"]].tolist() == ["hijack", True, True]
+    own = result.frame("rounds").query("node == @LIAR").set_index("round").est_share
+    assert abs(rows.sent_est_share[64] - own[64]) == pytest.approx(0.125)
+
+
+def test_names_are_never_formulas(tmp_path):
+    name = '=HYPERLINK("x"),'
+    events = HIJACK | {"nodes": [f"{name}/a"]}
+    result = run(tmp_path / "run", events, rounds=80, islands=[island(name)])
+    sheets = [path for path in export(result.folder, tmp_path / "out") if path.suffix == ".csv"]
+    for path in sheets:
+        cells = {cell for row in csv.reader(path.read_text().splitlines()) for cell in row}
+        assert f"'{name}/a" in cells and not any(cell.startswith("=") for cell in cells)
+
+
+def test_text_is_defused_and_numbers_are_not(tmp_path):
+    words = ["=1", "+1", "-1", "@a", "\tx", " =1", "a=b", None]
+    write_csv(pa.table({"-key": words, "number": [-1.5] * len(words)}), tmp_path / "a.csv")
+    header, *rows = csv.reader((tmp_path / "a.csv").read_text().splitlines())
+    assert header == ["'-key", "number"]
+    assert [row[0] for row in rows] == [*(f"'{word}" for word in words[:6]), "a=b", ""]
+    assert {row[1] for row in rows} == {"-1.5"}
+
+
+def test_nothing_is_overwritten(attacked, out):
+    with pytest.raises(InputError, match="never overwritten"):
+        export(attacked.folder, out)
+
+
+def test_a_damaged_table_is_named_and_leaves_nothing(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    (folder / "plant.parquet" / "00001.parquet").write_bytes(b"PAR1")
+    with pytest.raises(InputError, match=r"plant\.parquet/00001\.parquet is damaged"):
+        export(folder, tmp_path / "out")
+    assert not (tmp_path / "out").exists()
