@@ -134,3 +134,12 @@ def test_a_lone_converter_can_be_judged(tmp_path):
     isle = {"name": "i", "buses": [{"name": "a", "rating_kw": 50, "load_kw": 5}]}
     verdict = record(tmp_path / "run", {"rounds": 150, "island": [isle]}).judge()
     assert (verdict.exit_code, verdict.promises["hold"], verdict.link_rounds) == (0, "held", 0)
+
+
+def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(tmp_path):
+    tables = {"rounds": 100, "island": [island("i", 4)], "event": [liar(50, "i/0", every=30)]}
+    run = record(tmp_path / "run", tables)
+    assert run.judge().promises["caught"] == "held"
+    run.drop("verdicts", "subject == 'i/0' and round >= 50")
+    verdict = run.judge()
+    assert (verdict.promises["caught"], verdict.uncaught) == ("not_exercised", 1)

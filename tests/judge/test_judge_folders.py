@@ -242,5 +242,5 @@ def test_settling_lasts_until_the_last_bad_round(run):
     (step,) = settling.steps
     assert (step.round, step.watched, step.estimates_agree, step.grid_right) == (210, 240, 121, 131)
     assert (settling.estimates_agree.max, settling.unsettled) == (121, 0)
-    run.set("plant", "node == 'isle/5' and round == 449", share=0.0)
+    run.set("plant", "node == 'isle/5' and round == 430", share=0.0)
     assert run.judge().settling.unsettled == 1

@@ -9,7 +9,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import Step
 
-_SHORTEST = 20  # a step that the next event follows sooner than this says nothing
+_LASTS = 20  # good rounds before the next event; any fewer may be a swing through the limit
 
 
 class Stopwatch:
@@ -20,7 +20,7 @@ class Stopwatch:
         marks = [*map(int, setting.faults.marks), setting.case.rounds]
         starts = sorted({hit.start for hit in setting.case.hits if hit.event.do == "load"})
         spans = [(start, marks[bisect_right(marks, start)]) for start in starts]
-        self._spans = np.array([span for span in spans if span[1] - span[0] >= _SHORTEST], np.int64)
+        self._spans = np.array([span for span in spans if span[1] - span[0] >= _LASTS], np.int64)
         self._spans = self._spans.reshape(-1, 2)
         self._last_bad = np.full((2, len(self._spans)), -1)
 
@@ -36,7 +36,7 @@ class Stopwatch:
         steps, unsettled = [], 0
         for (start, end), last_bad in zip(self._spans.tolist(), self._last_bad.T, strict=True):
             agree, right = (
-                None if last == end - 1 else max(int(last) + 1 - start, 0) for last in last_bad
+                None if last >= end - _LASTS else max(int(last) + 1 - start, 0) for last in last_bad
             )
             unsettled += end - start >= QUIET and None in (agree, right)
             steps.append(

@@ -15,6 +15,18 @@ MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
 
 
+def above_lowest(chunk: Chunk, estimates: Array) -> Array:
+    """How far each estimate is above the lowest among the healthy nodes connected to its own."""
+    above = np.full(estimates.shape, np.nan)
+    for stretch in range(chunk.stretch[0], chunk.stretch[-1] + 1):
+        rows = slice(*np.searchsorted(chunk.stretch, (stretch, stretch + 1)))
+        piece = chunk.setting.timeline.piece[stretch]
+        for label in np.flatnonzero(np.bincount(piece) > 1):
+            values = estimates[rows, piece == label]
+            above[rows, piece == label] = values - np.fmin.reduce(values, axis=1)[:, None]
+    return above
+
+
 class Agreement(Check):
     promise = "agreement"
 
@@ -36,13 +48,7 @@ class Agreement(Check):
 
     def _estimates(self, chunk: Chunk, quiet: Array, what: str, estimates: Array) -> Array:
         """Judge one of the two estimates, and return the rounds in which it was not agreed."""
-        above = np.full(estimates.shape, np.nan)  # how far above the lowest of its piece
-        for stretch in range(chunk.stretch[0], chunk.stretch[-1] + 1):
-            rows = slice(*np.searchsorted(chunk.stretch, (stretch, stretch + 1)))
-            piece = self.timeline.piece[stretch]
-            for label in np.flatnonzero(np.bincount(piece) > 1):
-                values = estimates[rows, piece == label]
-                above[rows, piece == label] = values - np.fmin.reduce(values, axis=1)[:, None]
+        above = above_lowest(chunk, estimates)
 
         def describe(row: int, node: int) -> tuple[str, str]:
             piece = self.timeline.piece[chunk.stretch[row]]

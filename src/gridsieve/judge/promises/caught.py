@@ -64,6 +64,9 @@ class Caught(Check):
             self._broken_sensors(chunk)
 
     def close(self) -> None:
+        self.ledger.exercised |= any(
+            self._met_early(hijack, told) for hijack in self.liars.hijacks for told in hijack.told
+        )
         for clause, wait, cause, tests in self._duties:
             observer, subject = self.graph.ends(wait.edge)
             limit = wait.deadline - wait.start
@@ -82,6 +85,14 @@ class Caught(Check):
                 self.ledger.fail(
                     clause, wait.deadline, observer, words, standing(excused, doubtful)
                 )
+
+    def _met_early(self, hijack: Hijack, told: Told) -> bool:
+        """A liar that is caught has tested the promise, even if its deadline never comes."""
+        wait = told.left_out if hijack.hit.event.attack == "forge" else told.isolated
+        if wait.met is None or wait.already or hijack.hit.event.attack not in (*PLAIN, "forge"):
+            return False
+        bound = self._bound[self.timeline.during(wait.start, wait.met), wait.edge].all()
+        return bool(bound and not self.excused(wait.start, wait.met + 1).any())
 
     def _add(self, duty: tuple[str, str], edge: int, start: int, wanted: int, limit: int) -> None:
         wait = self._watch.add(edge, start, wanted, start + limit)
@@ -165,7 +176,7 @@ class Caught(Check):
             )
 
         excused = windows.count(self.excused(chunk.first, chunk.stop), PHYSICS) > 0
-        self.ledger.exercised |= bool(((lasted > PHYSICS) & ~excused[:, None]).any())
+        self.ledger.exercised |= bool(((named | (lasted > PHYSICS)) & ~excused[:, None]).any())
         self.ledger.gauge(
             chunk,
             "rounds until a sensor is faulty",
