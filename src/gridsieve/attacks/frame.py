@@ -6,7 +6,7 @@ from gridsieve.attacks.attack import encode, room
 from gridsieve.attacks.ballots import Ballots, Entry
 from gridsieve.attacks.disguise import Disguised
 from gridsieve.control import proof
-from gridsieve.control.courier import _pieces
+from gridsieve.control.courier import pieces_of
 from gridsieve.control.message import Message
 from gridsieve.control.notice import sign_notice
 from gridsieve.control.packet import Packet, Receipt, bitmap_bytes
@@ -108,7 +108,7 @@ class Frame(Disguised):
                 signed = sign_notice(
                     self.keys, me, victim, True, self.round, b"", proof.WRONG_RESULT, evidence
                 ).signed
-                pieces += _pieces(
+                pieces += pieces_of(
                     signed[:_OBSERVER_AT] + bytes([observer]) + signed[_OBSERVER_AT + 1 :]
                 )
         return pieces

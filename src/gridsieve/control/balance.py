@@ -4,6 +4,11 @@ Currents and voltages move together as ``A dv = rating * d(share)``, where ``A``
 conductance. Each node solves this for its own bus, with all shares made equal and the mean
 voltage nominal. Lines are known only roughly, so one census removes most of an error and the
 next most of the rest. How fast that goes depends neither on the links nor on the island's length.
+
+That much gain also magnifies a lie: 0.001 of setpoint that one converter takes and the next
+does not is 0.02 of share. So the balance is bold only for a few censuses after a disturbance
+that no minority can fake. At rest it takes no share from outside the fence, and trims the
+voltage in steps too small to matter.
 """
 
 from math import sqrt
@@ -16,11 +21,19 @@ from gridsieve.control.ranks import clip
 from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
+from gridsieve.control.windows import epoch_spacing
 
 # Loads are unknown. Resistive ones stiffen the grid by up to their size, per unit of rating;
 # assuming most of that keeps a correction from overshooting on any mix of loads.
 _LOAD_STIFFNESS: Final = 0.7
 _MOST_SHARE: Final = 1.2  # the voltage is not restored at the price of more than this
+
+_BOLD_CENSUSES: Final = 3  # after the one that shows a disturbance
+_CONVERGING: Final = 0.75  # it stays bold while each census narrows the fence to this part
+_BOLD_REACH: Final = 2.0  # fence widths by which a share may then lie outside it
+_DISTURBANCE: Final = 0.004  # of share, on top of the noise
+_GROSS_ERROR: Final = 0.006  # of the mean voltage; mended at once even at rest
+_TRIM: Final = 0.0012  # the most that a voltage step at rest is worth in share
 
 
 @final
@@ -31,6 +44,9 @@ class Balance:
         self.own = vec[float]()  # this bus's voltage per share moved at each node
         self.mean = vec[float]()  # the same for the mean voltage
         self.impedance = 0.0  # of this converter alone against the rest, per unit
+        self.earlier: Tally | None = None  # of the epoch before the latest
+        self.latest: Tally | None = None
+        self.bold_until: i64 = 0
 
     def correction(self, tally: Tally, mine: Reading) -> float:
         """How far this node's setpoint was from its balanced value."""
@@ -40,22 +56,47 @@ class Balance:
         ]
         if moving != self.moving:
             self._solve(moving)
+        grid = self.site.grid
+        bold = self._bold(tally)
+        reach = _BOLD_REACH * (tally.high_share - tally.low_share) if bold else 0.0
+        low, high = tally.low_share - reach, tally.high_share + reach
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
         for node, reading in enumerate(tally.readings):
             if reading is not None and moving[node]:
-                share = tally.fenced_share(reading)
+                share = clip(reading.share, low, high)
                 own_sum += self.own[node]
                 own_weighted += self.own[node] * share
                 mean_sum += self.mean[node]
                 mean_weighted += self.mean[node] * share
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
         if tally.majority:
-            restored = goal + (1.0 - tally.voltage) / mean_sum
+            error = 1.0 - tally.voltage
+            if not bold and abs(error) < _GROSS_ERROR:
+                error = clip(error, -_TRIM * grid.droop, _TRIM * grid.droop)
+            restored = goal + error / mean_sum
             goal = clip(restored, min(goal, -_MOST_SHARE), max(goal, _MOST_SHARE))
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
-        fenced = tally.fenced_share(mine)
-        together = own_sum * goal - own_weighted + self.site.grid.droop * (goal - fenced)
+        fenced = clip(mine.share, low, high)
+        together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
+
+    def _bold(self, tally: Tally) -> bool:
+        if self.latest is not None and self.latest.epoch != tally.epoch:
+            self.earlier = self.latest
+        self.latest = tally
+        grid, earlier = self.site.grid, self.earlier
+        disturbed = True
+        if earlier is not None:
+            usual = earlier.high_share - earlier.low_share
+            least = _DISTURBANCE + grid.accuracy.current_noise
+            width = tally.high_share - tally.low_share
+            moved = abs(tally.share - earlier.share)
+            disturbed = moved > least + usual or width > 2.0 * least + 4.0 * usual
+            if earlier.epoch <= self.bold_until and least / 2.0 < width < _CONVERGING * usual:
+                self.bold_until = max(self.bold_until, tally.epoch)
+        if disturbed:
+            self.bold_until = tally.epoch + _BOLD_CENSUSES * epoch_spacing(grid.size)
+        return tally.epoch <= self.bold_until
 
     def _solve(self, moving: list[bool]) -> None:
         grid = self.site.grid

@@ -2,8 +2,8 @@
 
 Epochs lie on a calendar that all nodes share, so the readings of one census are of the same
 rounds. Most epochs pass unused. A node opens one when its readings have moved, when a link has
-come or gone, and at each heartbeat; every node that hears of it adds its own reading. A relay
-can hold a reading back, but cannot alter it.
+come or gone, while the mean voltage is off, and at each heartbeat; every node that hears of it
+adds its own reading. A relay can hold a reading back, but cannot alter it.
 """
 
 from math import sqrt
@@ -15,16 +15,14 @@ from gridsieve.control.ballot import Ballot
 from gridsieve.control.message import MOST_AHEAD
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import PINNED, WHOLE, Reading, sign_reading
+from gridsieve.control.roll import Roll
 from gridsieve.control.sample import Sample
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Keys, Site
-from gridsieve.control.tally import Tally
+from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import MEMORY, WIDTH, Window, Windows
 
 _SAMPLE_WAIT: Final = 3  # rounds after an epoch for which its last sample is awaited
-_SETTLED: Final = 2  # rounds without a new reading, once all the expected ones are in
-_GIVE_UP: Final = 24  # rounds without a new reading, after which the missing count as gone
-_OLDEST_TALLY: Final = 180  # its readings must stay inside the range promise's 200 rounds
 _MOVED_SIGMAS: Final = 5.0
 _MOVED_LEAST: Final = 2e-4
 
@@ -36,6 +34,7 @@ class Census:
         self.keys = keys
         self.incarnation = incarnation
         self.windows = Windows(site.grid)
+        self.roll = Roll(site)
         self.ballots: list[Ballot] = []  # oldest first; none is older than the tally
         self.tally: Tally | None = None
         self.mine: Window | None = None  # what this node put into the tally
@@ -48,6 +47,7 @@ class Census:
         self.twins: list[tuple[Reading, Reading]] = []
         spread = _MOVED_SIGMAS * sqrt(2.0 / WIDTH)
         self.voltage_step = spread * site.grid.accuracy.voltage_noise + _MOVED_LEAST / 10.0
+        self.mean_step = self.voltage_step / sqrt(float(site.grid.size))
         self.share_step = spread * site.grid.accuracy.current_noise + _MOVED_LEAST
 
     def begin(self) -> None:
@@ -86,25 +86,26 @@ class Census:
         for ballot in self.ballots:
             ballot.start_over(slot)
 
-    def advance(self, round: i64, sample_round: i64) -> bool:
-        """Sign what is due, and count what is complete. True if there is a new tally."""
+    def advance(self, round: i64, sample_round: i64) -> None:
+        """Sign what is due, and count what is complete."""
         epoch = self.windows.latest_epoch(min(round, max(sample_round, round - _SAMPLE_WAIT)))
         if epoch > self.closed:
             self.closed = epoch
             self.ballots = [ballot for ballot in self.ballots if ballot.epoch >= round - MEMORY]
             if self._worth_opening(epoch):
                 self._ballot(epoch, round)
-        ready: Ballot | None = None
+        if self.tally is not None and self.tally.epoch < round - OLDEST_TALLY:
+            self.discard()
         for ballot in self.ballots:
             if not ballot.answered and ballot.epoch <= self.closed:
                 self._answer(ballot, round)
-            if ballot.answered and ballot.count > ballot.tallied and self._ready(ballot, round):
-                ready = ballot
-        if ready is not None:
-            self._count(ready)
-        elif self.tally is not None and self.tally.epoch < round - _OLDEST_TALLY:
-            self.tally = self.mine = None
-        return ready is not None
+            if ballot.answered and ballot.count > ballot.tallied:
+                tally = self.roll.count(ballot, round)
+                if tally is not None:
+                    self._adopt(ballot, tally)
+
+    def discard(self) -> None:
+        self.tally = self.mine = None
 
     def fill(self, packet: Packet, slot: i64, round: i64, room: i64) -> None:
         for ballot in self.ballots:
@@ -136,6 +137,9 @@ class Census:
         now, then = self.windows.find(epoch), self.signed
         if now is None:
             return False
+        tally = self.tally
+        if tally is not None and tally.majority and abs(1.0 - tally.voltage) > self.mean_step:
+            return True
         return (
             then is None
             or self.wanted
@@ -167,21 +171,9 @@ class Census:
         if self.signed is None or self.signed.epoch < window.epoch:
             self.signed = window
 
-    def _ready(self, ballot: Ballot, round: i64) -> bool:
-        waited = round - ballot.grown_at
-        if ballot.count == ballot.size or waited >= _GIVE_UP:
-            return True
-        if waited < _SETTLED:
-            return False
-        for origin in range(ballot.size):
-            expected = self.tally is None or self.tally.readings[origin] is not None
-            if expected and ballot.readings[origin] is None and origin != self.site.index:
-                return False
-        return True
-
-    def _count(self, ballot: Ballot) -> None:
+    def _adopt(self, ballot: Ballot, tally: Tally) -> None:
         ballot.tallied = ballot.count
         self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
-        self.tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:])
+        self.tally = tally
         counted = ballot.readings[self.site.index] is not None
         self.mine = self.windows.find(ballot.epoch) if counted else None

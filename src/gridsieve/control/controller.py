@@ -28,7 +28,7 @@ _FAULT_LINGERS: Final = 40  # rounds of good readings before a sensor counts as 
 _DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
 _AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
 _AWAIT_AGREEMENT: Final = 120  # ... and for those that it hears, and its disk
-_AWAIT_JOINER: Final = 20  # rounds for which a neighbor that is joining too counts as company
+_AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
 _VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
 
 
@@ -52,6 +52,7 @@ class Controller:
         self.links = Links(site, keys, policy, self.ledger, self.census)
         self.own = self.links.own
         self.status: i64 = _JOINING
+        self.joined = False
         self.holding = False
         self.serial: i64 = 0
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
@@ -94,7 +95,7 @@ class Controller:
         own.sensor_fault = round - self.fault_at < _FAULT_LINGERS
 
         self.census.begin()
-        judging = self.status != _JOINING and not own.sensor_fault
+        judging = self.joined and not own.sensor_fault
         for datagram in datagrams:
             links.receive(datagram, judging)
         links.review(round)
@@ -105,7 +106,7 @@ class Controller:
         message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
         message.flags = SENSOR_FAULT if own.sensor_fault else 0
-        if self.status == _JOINING and not self._join(round):
+        if not self.joined and not self._join(round):
             message.flags |= JOINING
         else:
             self._estimate(message)
@@ -126,7 +127,9 @@ class Controller:
             self.links.review(round)
 
     def order(self, round: i64, order: bytes) -> None:
-        self.links.reinstate(round, order)
+        if self.links.reinstate(round, order):
+            self.census.discard()
+            self._rejoin(round)
 
     def take_changes(self) -> list[Change]:
         changes, self.links.changes = self.links.changes, []
@@ -151,7 +154,7 @@ class Controller:
         if self.own.round < 0:
             self.links.started_at = round
         self.status = _JOINING
-        self.holding = self.own.pinned = False
+        self.joined = self.holding = self.own.pinned = False
         self.joining_since = round
         self.linked_since = -1
         self.census.wanted = True
@@ -172,6 +175,7 @@ class Controller:
         ready = self.ledger.settled() and links.caught_up(round - self.joining_since < _AWAIT_ALL)
         if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
             return False
+        self.joined = True
         self.joined_at = round
         own.est_voltage, own.est_share = self.sample.voltage, self.sample.share
         return True
@@ -197,9 +201,11 @@ class Controller:
 
     def _drive(self, message: Message) -> None:
         own, round = self.own, message.round
-        self.holding = not self.links.usable and not (
-            round - self.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
-        )
+        self.holding = not self.links.usable
+        waiting = self.status == _JOINING and round - self.joined_at < _AWAIT_JOINER
+        if self.holding and waiting and self.links.awaits_joiner():
+            self.holding = False
+            return
         frozen = self.ledger.overdue(round)
         if self.holding:
             if not isnan(self.ledger.committed):

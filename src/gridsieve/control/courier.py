@@ -37,7 +37,7 @@ class Courier:
         notices = [] if self.agreed() else list(self.own.notices.values())
         if self.their_own != self.held.digest:
             notices += self.held.notices.values()
-        pieces = [piece for notice in notices for piece in _pieces(notice.signed)]
+        pieces = [piece for notice in notices for piece in pieces_of(notice.signed)]
         if pieces:
             self.turn += 1
             packet.notice = pieces[self.turn % len(pieces)]
@@ -55,7 +55,7 @@ class Courier:
         return b"".join(self.open.pop(label)) if all(parts) else None
 
 
-def _pieces(signed: bytes) -> list[bytes]:
+def pieces_of(signed: bytes) -> list[bytes]:
     count = (len(signed) + _PIECE - 1) // _PIECE
     label = signed[:_LABEL]
     return [label + bytes([i, count]) + signed[i * _PIECE : (i + 1) * _PIECE] for i in range(count)]

@@ -18,7 +18,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.seal import TAG_BYTES, seal, unseal
 from gridsieve.control.site import Keys, Site
 
-_STARTING: Final = 17  # rounds after a start before silence counts
+_STARTING: Final = 18  # rounds after a start before silence counts
 
 
 @final
@@ -106,7 +106,9 @@ class Links:
         elif packet.echo == self.census.incarnation:
             quote = proof.quote_of(message, self.site.index)
             round = message.round - message.quoted_ages[quote] if quote >= 0 else -1
-            if self.own.remembers(round):
+            if self.own.remembers(round) and (
+                neighbor.cleared_at < 0 or round > neighbor.cleared_at + MOST_AHEAD
+            ):
                 voltage, share = self.own.said(round)
                 if proof.misquote(message, quote, voltage, share):
                     said = proof.SAID.pack(round, voltage, share)
@@ -161,10 +163,15 @@ class Links:
         me, round = self.site.index, self.own.round
         self._file(sign_notice(self.keys, me, neighbor.index, True, round, order, reason, evidence))
 
-    def reinstate(self, round: i64, order: bytes) -> None:
-        subject = read_order(order, self.keys.operator)[0]
+    def reinstate(self, round: i64, order: bytes) -> bool:
+        """Trust a cleaned node again. True if it is this one: then all that it held is void."""
         me = self.site.index
-        self._file(sign_notice(self.keys, me, subject, False, round, order, "reinstated", []))
+        cleaned = read_order(order, self.keys.operator)[0]
+        for subject in self.site.neighbors:
+            if cleaned in (me, subject):
+                notice = sign_notice(self.keys, me, subject, False, round, order, "reinstated", [])
+                self._file(notice)
+        return cleaned == me
 
     def _file(self, notice: Notice) -> None:
         if self.ledger.file(notice) and notice.observer == self.site.index:

@@ -48,14 +48,14 @@ class Notice:
         if not verify_signature(public[observer], signed):
             raise Malformed("a notice does not bear its observer's signature")
         cleared, since = read_order(order, operator) if order else (subject, -1)
-        if cleared != subject:
+        if cleared not in (observer, subject):
             raise Malformed("a notice cites an order for another node")
         self.signed = signed
         self.observer: i64 = observer
         self.subject: i64 = subject
         self.isolated: bool = isolated
         self.round: int = round
-        self.order = order  # the latest reinstatement, or empty
+        self.order = order  # the latest reinstatement of either node, or empty
         self.since: i64 = since  # its round, or -1
         self.rank: i64 = 2 * (since + 1) + isolated
         self.reason = reason.decode(errors="replace")

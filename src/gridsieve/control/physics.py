@@ -41,8 +41,11 @@ def obeys_converter(grid: Grid, voltage: float, share: float, reference: float) 
 def obeys_ohm(
     accuracy: Accuracy, near: float, far: float, resistance: float, current: float
 ) -> bool:
-    """Whether a line's current, as sensed at its near end, fits the voltages at its two ends."""
-    slack = voltage_tolerance(accuracy, near) + voltage_tolerance(accuracy, far)
+    """Whether a line's current, as sensed at its near end, fits the voltages at its two ends.
+
+    These are census readings. Half the noise of a sample is 8 sigma of the difference of two.
+    """
+    slack = 2.0 * _tolerance(max(near, far), accuracy.voltage_error, accuracy.voltage_noise / 2.0)
     current_slack = share_tolerance(accuracy, current)
     slack += resistance * (current_slack + accuracy.line_error * (abs(current) + current_slack))
     return abs(near - resistance * current - far) <= slack

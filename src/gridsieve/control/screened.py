@@ -11,9 +11,10 @@ from typing import Any, Final
 from librt.vecs import append, vec
 from mypy_extensions import i64, mypyc_attr
 
+from gridsieve.control.anchor import Anchor
 from gridsieve.control.balance import Balance
-from gridsieve.control.message import Message
-from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
+from gridsieve.control.message import OLDEST_QUOTE, Message
+from gridsieve.control.neighbor import NEVER, SUSPECT, TIMELY, Finding, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
 from gridsieve.control.policy import Policy
@@ -25,13 +26,16 @@ _INPUT_WEIGHT: Final = 0.2
 _BAND: Final = 0.04  # a node that the census found further than this from the mean share ...
 _SHARE_GAP: Final = 0.096  # ... enters no more than that, so honest estimates stay within this
 _VOLTAGE_GAP: Final = 0.010
-_JUMP_DOUBT: Final = 10.0
-_ENOUGH_DOUBT: Final = 30.0  # rounds apart
-_MOST_DOUBT: Final = 45.0
+_ENOUGH_DOUBT: Final = 25.0  # rounds apart
+_LITTLE_DOUBT: Final = 10.0
+_MOST_DOUBT: Final = 30.0
+_PATIENCE: Final = 0.58
+_FORGETTING: Final = 0.4
 
 _PULL: Final = 0.4  # toward the census's target, each round
 _SHARE_GAIN: Final = 0.6  # times the droop
-_VOLTAGE_GAIN: Final = 0.15
+_VOLTAGE_GAIN: Final = 0.25
+_VOLTAGE_BAND: Final = 0.006  # smaller errors are left to the census
 
 _APART: Final = Finding(SUSPECT, "its estimates stay far from this node's")
 _REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
@@ -55,7 +59,10 @@ class Screened(Policy):
         self._share_gap = _SHARE_GAP + 4.0 * accuracy.current_noise
         self._doubt = vec[float]([0.0] * slots)
         self._gap = vec[float]([0.0] * slots)
+        self._rise = vec[float]([0.0] * slots)
+        self._judged = vec[i64]([NEVER] * slots)
         self._apart = [False] * slots
+        self._anchor = Anchor()
         self._balance = Balance(site)
         self._tally: Tally | None = None  # that the target comes from
         self._target = nan
@@ -76,20 +83,38 @@ class Screened(Policy):
             abs(message.est_voltage - voltage) / self._voltage_gap,
             abs(message.est_share - share) / self._share_gap,
         )
-        rounds = float(min(message.round - neighbor.previous.round, 4))
-        # Until the census of a load step is in, honest estimates can lie apart too.
-        moving = own.counted is None or abs(share - own.counted.share) > _BAND
-        doubt = self._doubt[slot] + rounds * (-0.5 if gap <= 1.0 else 0.5 if moving else 1.0)
-        if abs(gap - self._gap[slot]) > 1.0:
-            doubt += _JUMP_DOUBT
-        self._gap[slot] = gap
+        doubt = self._doubt[slot] + self._weigh(own, neighbor, gap, share)
         self._doubt[slot] = clip(doubt, 0.0, _MOST_DOUBT)
-        self._apart[slot] = doubt >= _ENOUGH_DOUBT or (self._apart[slot] and doubt > _JUMP_DOUBT)
+        self._apart[slot] = doubt >= _ENOUGH_DOUBT or (self._apart[slot] and doubt > _LITTLE_DOUBT)
         if self._apart[slot]:
             return _APART
         if own.tally is not None and own.tally.refutes(neighbor.index, self.site.index):
             return _REFUTED
         return None
+
+    def _weigh(self, own: Own, neighbor: Neighbor, gap: float, share: float) -> float:
+        """The doubt that the time since the neighbor's last message adds, or takes away."""
+        slot = neighbor.slot
+        rounds = neighbor.message.round - self._judged[slot]
+        last_gap, last_rise = self._gap[slot], self._rise[slot]
+        fresh = rounds > OLDEST_QUOTE
+        self._judged[slot] = neighbor.message.round
+        self._gap[slot], self._rise[slot] = gap, 0.0 if fresh else gap - last_gap
+        if fresh:
+            return 0.0
+        if last_rise > 1.0 and last_gap - gap > 1.0:
+            return _ENOUGH_DOUBT  # out and straight back, which no average does
+        if last_gap <= 1.0:
+            return -_FORGETTING * float(rounds)
+        # Honest estimates can lie apart too, until a census covers a load step or a new link.
+        tally, counted = own.tally, own.counted
+        covered = (
+            tally is not None
+            and counted is not None
+            and tally.readings[neighbor.index] is not None
+            and abs(share - counted.share) <= _BAND
+        )
+        return float(rounds) * (1.0 if covered or rounds > TIMELY else _PATIENCE)
 
     def prepare(self, own: Own, message: Message) -> None:
         voltages = vec[float](capacity=len(message.quoted))
@@ -103,11 +128,13 @@ class Screened(Policy):
         low_share, high_share = widen(message.share, message.share, shares, f)
         tally, counted = own.tally, own.counted
         if tally is not None:
-            low_voltage = min(low_voltage, tally.low_voltage)
-            high_voltage = max(high_voltage, tally.high_voltage)
-            low_share = min(low_share, tally.low_share)
-            high_share = max(high_share, tally.high_share)
-            message.input_voltage = clip(tally.voltage, tally.low_voltage, tally.high_voltage)
+            self._anchor.follow(tally, self.site.index, own.round)
+            low_voltage = min(low_voltage, self._anchor.low)
+            high_voltage = max(high_voltage, self._anchor.high)
+            if tally.majority:
+                low_share = min(low_share, tally.low_share)
+                high_share = max(high_share, tally.high_share)
+            message.input_voltage = tally.voltage + self._anchor.bias
             if counted is not None and not own.sensor_fault:
                 message.input_voltage += message.voltage - counted.voltage
             if own.pinned or own.sensor_fault:
@@ -143,10 +170,8 @@ class Screened(Policy):
         grid = self.site.grid
         setpoint += _SHARE_GAIN * grid.droop * self._share_error(own, message)
         if tally is not None and tally.majority:
-            fenced = clip(tally.voltage, tally.low_voltage, tally.high_voltage)
-            error = 1.0 - message.est_voltage - (tally.voltage - fenced)
-            noise = 2.0 * grid.accuracy.voltage_noise
-            setpoint += _VOLTAGE_GAIN * (error - clip(error, -noise, noise))
+            error = 1.0 + self._anchor.bias - message.est_voltage
+            setpoint += _VOLTAGE_GAIN * (error - clip(error, -_VOLTAGE_BAND, _VOLTAGE_BAND))
         return setpoint
 
     def _share_error(self, own: Own, message: Message) -> float:
@@ -163,7 +188,7 @@ class Screened(Policy):
 
     def _retarget(self, own: Own, tally: Tally) -> None:
         grid = self.site.grid
-        level = (1.0 if tally.majority else tally.voltage) + grid.droop * tally.share
+        level = 1.0 + grid.droop * tally.share
         counted = own.counted
         if counted is not None and counted.reading is not None:
             reference = counted.reference

@@ -1,7 +1,4 @@
-"""What one census says about the island, whoever of a minority may be lying in it.
-
-Every node that holds the same readings computes the same tally.
-"""
+"""What one census says about the island, whoever of a minority may be lying in it."""
 
 from typing import Final, final
 
@@ -13,15 +10,17 @@ from gridsieve.control.ranks import clip
 from gridsieve.control.reading import PINNED, WHOLE, Reading
 from gridsieve.control.site import Grid
 
-_LEEWAY: Final = 0.002  # a bus voltage may lie this far, plus the fence's width, outside it
-_SHARE_REACH: Final = 2.0
+OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
+
+_LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
+_FURTHEST: Final = 0.02  # but no further than this, and they no further outside the fence
 
 
-def fence(grid: Grid, present: list[bool], ranked: list[tuple[float, int]]) -> float:
+def fence(grid: Grid, present: list[bool], ranked: list[tuple[float, int]], members: i64) -> float:
     """The first of the ranked values that some healthy node must reach.
 
     Suppose that the origins so far all lie. Then so does every node with more than ``f`` of
-    them as neighbors. Once that makes the liars no minority, the supposition is false.
+    them as neighbors. Once that makes the liars no minority of the members, it cannot be so.
     """
     liar = [False] * grid.size
     exposure = vec[i64]([0] * grid.size)
@@ -38,93 +37,55 @@ def fence(grid: Grid, present: list[bool], ranked: list[tuple[float, int]]) -> f
                 exposure[other] += 1
                 if present[other] and exposure[other] > grid.f:
                     pending.append(other)
-        if 2 * liars >= len(ranked):
+        if 2 * liars >= members:
             return value
-    raise ValueError("a census needs a reading")
+    raise ValueError("a census needs readings from half of its members")
 
 
-def _fences(
-    grid: Grid, present: list[bool], values: list[tuple[float, int]]
-) -> tuple[float, float]:
-    values.sort()
-    return fence(grid, present, values), fence(grid, present, values[::-1])
+def _unvouched(reading: Reading | None, grid: Grid) -> bool:
+    """For a reading that no line bears out: whether any line could have."""
+    return reading is not None and any(feeder.far >= 0 for feeder in grid.feeders[reading.origin])
 
 
 @final
 class Tally:
-    def __init__(self, grid: Grid, epoch: i64, readings: list[Reading | None]) -> None:
+    """``awaited`` gives, for each member whose reading is not in, its bus's last known rise."""
+
+    def __init__(
+        self, grid: Grid, epoch: i64, readings: list[Reading | None], awaited: dict[int, float]
+    ) -> None:
         self.epoch = epoch
         self.readings = readings
-        self._share_noise = grid.accuracy.current_noise
         held = [reading for reading in readings if reading is not None]
         present = [reading is not None for reading in readings]
+        self.count = len(held)
+        members = len(held) + len(awaited)
         # At most one part of a split island has this, so no two fight over the voltage.
         self.majority = 2 * len(held) + int(present[0]) > grid.size
-        self.low_voltage, self.high_voltage = _fences(
-            grid, present, [(reading.voltage, int(reading.origin)) for reading in held]
-        )
-        self.low_share, self.high_share = _fences(
-            grid, present, [(reading.share, int(reading.origin)) for reading in held]
-        )
+        voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
+        shares = sorted([(reading.share, int(reading.origin)) for reading in held])
+        self.low_voltage = fence(grid, present, voltages, members)
+        self.high_voltage = fence(grid, present, voltages[::-1], members)
+        self.low_share = fence(grid, present, shares, members)
+        self.high_share = fence(grid, present, shares[::-1], members)
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
         self.objectors: dict[int, list[int]] = {}
-        self.voltage = self._mean_voltage(grid, self._witness(grid, held))
+        self.buses = self._bus_voltages(grid, self._witness(grid, held))
+        total = 0.0
+        count = len(self.buses)
+        for voltage in self.buses.values():
+            total += voltage
+        for node, rise in awaited.items():
+            if node not in self.buses:
+                total += rise
+        self.voltage = total / count
         free = [reading for reading in held if not reading.flags & PINNED]
         self.share = self._mean_share(grid, free or held)
 
-    def _witness(self, grid: Grid, held: list[Reading]) -> dict[int, list[float]]:
-        """Check each line, and rebuild each missing or contested voltage from its far ends."""
-        rebuilt: dict[int, list[float]] = {}
-        for near in held:
-            for i, feeder in enumerate(grid.feeders[near.origin]):
-                if feeder.far < 0 or not near.flags & WHOLE:
-                    continue
-                far = self.readings[feeder.far]
-                if far is not None:
-                    if not far.flags & WHOLE:
-                        continue
-                    if obeys_ohm(
-                        grid.accuracy, near.voltage, far.voltage, feeder.resistance, near.lines[i]
-                    ):
-                        self.supporters[feeder.far] += 1
-                        continue
-                    self.objectors.setdefault(feeder.far, []).append(near.origin)
-                seen = near.voltage - feeder.resistance * near.lines[i]
-                rebuilt.setdefault(feeder.far, []).append(seen)
-        return rebuilt
-
-    def _mean_voltage(self, grid: Grid, rebuilt: dict[int, list[float]]) -> float:
-        middle = (self.low_voltage + self.high_voltage) / 2.0
-        reach = 1.5 * (self.high_voltage - self.low_voltage) + _LEEWAY
-        total = 0.0
-        count = 0
-        for node in range(grid.size):
-            reading = self.readings[node]
-            if node in rebuilt:
-                claims = rebuilt[node] + ([] if reading is None else [reading.voltage])
-                # Where accounts differ, take the one that moves the mean least.
-                voltage = min([(abs(claim - middle), claim) for claim in claims])[1]
-            elif reading is not None:
-                voltage = reading.voltage
-            else:
-                continue
-            total += clip(voltage, middle - reach, middle + reach)
-            count += 1
-        return total / count
-
-    def _mean_share(self, grid: Grid, readings: list[Reading]) -> float:
-        total = 0.0
-        rating = 0.0
-        for reading in readings:
-            total += grid.ratings[reading.origin] * self.fenced_share(reading)
-            rating += grid.ratings[reading.origin]
-        return clip(total / rating, self.low_share, self.high_share)
-
-    def fenced_share(self, reading: Reading) -> float:
-        """A share as the balance takes it: within the fence at rest, and further when it is wide."""
-        reach = _SHARE_REACH * max(0.0, self.high_share - self.low_share - self._share_noise)
-        return clip(reading.share, self.low_share - reach, self.high_share + reach)
+    def backed(self) -> bool:
+        """With too many readings awaited the fences can cross, and then vouch for nothing."""
+        return self.low_voltage <= self.high_voltage and self.low_share <= self.high_share
 
     def refutes(self, node: i64, witness: i64) -> bool:
         """Whether ``witness`` and another line neighbor contradict a node, and none backs it."""
@@ -132,3 +93,62 @@ class Tally:
         if objectors is None or self.supporters[node]:
             return False
         return witness in objectors and len(set(objectors)) > 1
+
+    def _witness(self, grid: Grid, held: list[Reading]) -> dict[int, list[float]]:
+        """Check each line, and rebuild each voltage that fails or escapes it from the far end."""
+        rebuilt: dict[int, list[float]] = {}
+        for near in held:
+            if not near.flags & WHOLE:
+                continue
+            for i, feeder in enumerate(grid.feeders[near.origin]):
+                if feeder.far < 0:
+                    continue
+                far = self.readings[feeder.far]
+                if far is not None and obeys_ohm(
+                    grid.accuracy, near.voltage, far.voltage, feeder.resistance, near.lines[i]
+                ):
+                    self.supporters[feeder.far] += 1
+                    continue
+                if far is not None and far.flags & WHOLE:
+                    self.objectors.setdefault(feeder.far, []).append(near.origin)
+                seen = near.voltage - feeder.resistance * near.lines[i]
+                rebuilt.setdefault(feeder.far, []).append(seen)
+        return rebuilt
+
+    def _bus_voltages(self, grid: Grid, rebuilt: dict[int, list[float]]) -> dict[int, float]:
+        """Each bus's voltage, believed the further from the usual the more lines bear it out."""
+        accounts: dict[int, list[float]] = {}
+        for node, reading in enumerate(self.readings):
+            seen = rebuilt.get(node, [])
+            if reading is not None and (self.supporters[node] or not seen):
+                accounts[node] = [reading.voltage]
+            elif reading is not None and len(seen) == 1:
+                accounts[node] = [reading.voltage, seen[0]]
+            elif seen:
+                accounts[node] = seen
+        middle = (self.low_voltage + self.high_voltage) / 2.0
+        # Where accounts differ, take the one that moves the mean least.
+        buses = {
+            node: min([(abs(voltage - middle), voltage) for voltage in voltages])[1]
+            for node, voltages in accounts.items()
+        }
+        ranked = sorted(buses.values())
+        quarter = (len(ranked) - 1) // 4
+        low = max(ranked[quarter], self.low_voltage - _FURTHEST)
+        high = min(ranked[-1 - quarter], self.high_voltage + _FURTHEST)
+        reach = min(high - low + _LEEWAY, _FURTHEST)
+        for node, voltage in buses.items():
+            reading = self.readings[node]
+            doubted = node in rebuilt if self.supporters[node] else _unvouched(reading, grid)
+            extra = 0.0 if doubted else reach
+            buses[node] = clip(voltage, low - extra, high + extra)
+        return buses
+
+    def _mean_share(self, grid: Grid, readings: list[Reading]) -> float:
+        total = 0.0
+        rating = 0.0
+        for reading in readings:
+            share = clip(reading.share, self.low_share, self.high_share)
+            total += grid.ratings[reading.origin] * share
+            rating += grid.ratings[reading.origin]
+        return clip(total / rating, self.low_share, self.high_share)

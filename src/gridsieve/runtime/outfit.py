@@ -48,7 +48,7 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
             neighbor_names=[names[other] for other in neighbors],
             site=sites[index],
             keys=keys[index],
-            orders=[(at, order) for at, subject, order in orders if subject in neighbors],
+            orders=[(at, order) for at, subject, order in orders if subject in (index, *neighbors)],
         )
         for index, neighbors in enumerate(island.neighbors())
     ]

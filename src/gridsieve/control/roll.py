@@ -1,0 +1,55 @@
+"""Who is expected in a census, and when one has enough readings to be counted."""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.ballot import Ballot
+from gridsieve.control.site import Site
+from gridsieve.control.tally import Tally
+
+# Rounds without a new reading, after which a census is counted ...
+_ALL_IN: Final = 2  # ... if every member's is in
+_MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
+_GIVE_UP: Final = 24  # ... in any case: the missing are cut off
+_MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
+
+
+@final
+class Roll:
+    """The members are the nodes that took part in a recent census, and at first everybody."""
+
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.seen: dict[int, int] = {}  # the last epoch that each member took part in
+        self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
+        self.fresh = True
+
+    def count(self, ballot: Ballot, round: i64) -> Tally | None:
+        """The ballot's tally, if it is time for one."""
+        lull = round - ballot.grown_at
+        if lull < _ALL_IN and ballot.count < ballot.size:
+            return None
+        awaited: dict[int, float] = {}
+        if lull < _GIVE_UP:
+            for node in range(ballot.size):
+                if ballot.readings[node] is None and self._member(node, ballot.epoch):
+                    awaited[node] = self.rise.get(node, 0.0)
+        if awaited and (lull < _MOST_IN or ballot.count < 3 * len(awaited)):
+            return None
+        tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
+        if not tally.backed():
+            return None
+        if lull >= _GIVE_UP:
+            self.seen.clear()
+        self.fresh = False
+        for node, reading in enumerate(tally.readings):
+            if reading is not None:
+                self.seen[node] = tally.epoch
+                self.rise[node] = tally.buses[node] - tally.voltage
+        return tally
+
+    def _member(self, node: int, epoch: i64) -> bool:
+        if node == self.site.index:
+            return False  # its own reading is in by now, or there is none
+        return self.fresh or (node in self.seen and self.seen[node] >= epoch - _MEMBERSHIP)
