@@ -1,0 +1,53 @@
+"""Folders and stores written by earlier versions still open.
+
+The samples are never remade. A new format gets a new sample beside the old ones.
+"""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from gridsieve import api
+from gridsieve.explain import explain
+from gridsieve.records import manifest
+from gridsieve.runtime import store
+from gridsieve.runtime.files import MemoryFile
+
+HERE = Path(__file__).parent
+NOTICES = [b"a short notice", b"a notice of two pages. " * 200]
+
+
+def test_there_is_a_sample_of_each_format():
+    runs = {json.loads(path.read_text())["format"] for path in HERE.glob("run-*/run.json")}
+    stores = {path.read_bytes()[8] for path in HERE.glob("store-*/store")}
+    assert runs == set(range(1, manifest.FORMAT + 1))
+    assert stores == set(range(1, store.FORMAT + 1))
+
+
+def test_a_store_of_format_1_opens_and_takes_more():
+    assert store.read(HERE / "store-1") == (1.046875, NOTICES, False)
+    file = MemoryFile((HERE / "store-1" / "store").read_bytes())
+    opened = store.Store(file)
+    opened.write(156, 1.0625, [b"one more"])
+    opened.sync()
+    assert store.parse(file.read()) == (1.0625, [*NOTICES, b"one more"], False)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return shutil.copytree(HERE / "run-1", tmp_path / "run")
+
+
+def test_a_run_folder_of_format_1_is_judged_and_reported(folder):
+    run = api.open_run(folder, workers=1)
+    assert (run.verdict.exit_code, run.verdict.false_isolations, run.verdict.uncaught) == (0, 0, 0)
+    assert run.table("rounds").num_rows == 4 * 120 - 10
+    assert "isle/mill" in run.report().read_text()
+
+
+def test_the_evidence_in_a_run_folder_of_format_1_still_holds(folder):
+    account = explain(folder, "isle/mill")
+    assert account.intact
+    assert all(f"isle/{observer}" in account.text for observer in ("quay", "kirk", "pier"))
