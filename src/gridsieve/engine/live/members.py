@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import news
 from gridsieve.engine.live.panel import CALM_COST, COST, PERIOD, READY, REHEARSED, STAGE, Panel
-from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
+from gridsieve.engine.live.rounds import Bay, Home, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
 from gridsieve.plant.grid import Plant
@@ -100,25 +100,21 @@ class ControllerBrief(NamedTuple):
 
         writer = ThreadWriter(kit, drive, 1.0)
         node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
+        home = Home(self.core)
         if birth.first is None:
-            os.sched_setaffinity(0, {self.core})
-            self._rehearse(page, pacer(True), fittings)
+            self._rehearse(page, pacer(True), home, fittings)
         real = pacer(False)
         page.set(0, STAGE, REHEARSED)
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
-        first, end = birth.first or 0, kit.scenario.rounds
-        warm = min(first + WARM_ROUNDS, end)
-        real.run(node, first, warm)  # a restarted one takes its page faults on any idle core
-        os.sched_setaffinity(0, {self.core})
-        real.run(node, warm, end)
+        real.run(node, home, birth.first or 0, kit.scenario.rounds)
 
-    def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
+    def _rehearse(self, page: Panel, pacer: Pacer, home: Home, fittings: Fittings) -> None:
         kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
         writer = Writer(kit, Drive.simulated())
         node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
-        _rehearse(page, 0, fittings, lambda round: pacer.run(node, round, round + 1))
+        _rehearse(page, 0, fittings, lambda round: pacer.run(node, home, round, round + 1))
 
 
 class Wiring(NamedTuple):

@@ -7,7 +7,9 @@ that is due. A late bay steps through every round, because physics has no gaps.
 from __future__ import annotations
 
 import math
-from time import monotonic
+import os
+import time
+from contextlib import suppress
 from typing import Any, Final, final
 
 from librt.strings import read_f64_le
@@ -25,6 +27,44 @@ from gridsieve.runtime.node import Node
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _COMMAND_SIZE: Final = 16
+_CROWDED: Final = 0.5  # of a round
+_ROAMING_ROUNDS: Final = 8
+_now: Final = time.monotonic
+
+
+@final
+class Home:
+    """Keeps a controller on its own core, which is cheaper, until that core makes it late.
+
+    Then it may use any core for some rounds, and for twice as many if that soon happens again.
+    """
+
+    def __init__(self, core: int) -> None:
+        self._core = {core}
+        self._everywhere = os.sched_getaffinity(0)
+        self._roaming = True  # a new process takes its page faults on any idle core
+        self._span: i64 = _ROAMING_ROUNDS
+        self._until: i64 = -1
+        self._round: i64 = 0
+
+    def note(self, round: i64, lateness: float) -> None:
+        """``lateness`` is a part of a round."""
+        if self._until < 0 or round < self._round:  # its first round, or the run's
+            self._until = round + _ROAMING_ROUNDS
+        self._round = round
+        if self._roaming:
+            if round >= self._until:
+                self._move(False)
+        elif lateness > _CROWDED:
+            soon = round < self._until + _ROAMING_ROUNDS
+            self._span = min(2 * self._span, 64 * _ROAMING_ROUNDS) if soon else _ROAMING_ROUNDS
+            self._until = round + self._span
+            self._move(True)
+
+    def _move(self, roaming: bool) -> None:
+        self._roaming = roaming
+        with suppress(OSError):  # the cores that it may use have changed
+            os.sched_setaffinity(0, self._everywhere if roaming else self._core)
 
 
 @final
@@ -46,7 +86,7 @@ class Pacer:
         self._head = slice(0, FRAMES + 2 * self._size)
         self._command = slice(0, _COMMAND_SIZE)
 
-    def run(self, node: Node, first: i64, end: i64) -> int:
+    def run(self, node: Node, home: Home, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
         memory: Any = self._memory
         period = self._page.get(0, PERIOD)
@@ -61,7 +101,8 @@ class Pacer:
                 inbox = self._take_samples(self._cable, inbox)
             head: bytes = memory[self._head]
             origin = read_f64_le(head, 8 * EPOCH) + lag
-            latest = i64((monotonic() - origin) / period)
+            latest = i64((_now() - origin) / period)
+            planned = origin + float(round) * period
             if latest > round:
                 if latest >= end:
                     break
@@ -75,9 +116,11 @@ class Pacer:
             self._send(outgoing)
             memory[self._command] = command
             due = origin + float(round) * period
-            node.finish(round, max(0.0, monotonic() - due) * 1000.0)
+            sent = _now()
+            node.finish(round, max(0.0, sent - due) * 1000.0)
             if node.isolating:
-                node.confirm(round, max(0.0, due + period - monotonic()))
+                node.confirm(round, max(0.0, due + period - _now()))
+            home.note(round, (sent - planned) / period)
             round += 1
             count += 1
         return count
@@ -147,7 +190,7 @@ class Bay:
             self._take_commands(self._port.receive(due))
             for plant in self._plants:
                 plant.step(round)
-            if monotonic() < due + 2.0 * panel.get(self._member, PERIOD) or round & 15 == 0:
+            if _now() < due + 2.0 * panel.get(self._member, PERIOD) or round & 15 == 0:
                 self._give_samples(round)  # while catching up, a few are enough
             for number, log in enumerate(logs):
                 log.write(round, self._plants[number])
