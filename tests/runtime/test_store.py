@@ -212,3 +212,6 @@ def test_folders_are_synced_once_and_a_commit_is_one_fdatasync(tmp_path, monkeyp
     assert calls == [("fdatasync", str(folder / "store"))]
     assert (folder / "store").stat().st_size == size
     assert store.read(folder) == (1.03, [b"notice"], False)
+    with contextlib.closing(RealFile(folder / "store", tmp_path)) as file:
+        Store(file)
+    assert [name for name, _ in calls] == ["fdatasync", "fdatasync"]

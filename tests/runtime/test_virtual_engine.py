@@ -89,9 +89,10 @@ def test_a_seed_gives_the_same_bytes_on_any_number_of_cores_and_any_hash_seed(tm
 @pytest.mark.skipif(world.__file__.endswith(".py"), reason="the package is not compiled")
 def test_compiled_and_interpreted_code_give_the_same_bytes(tmp_path):
     package, source = Path(gridsieve.__file__).parent, tmp_path / "source"
-    shutil.copytree(
-        package, source / "gridsieve", ignore=shutil.ignore_patterns("*.so", "__pycache__")
-    )
+    shutil.copytree(package, source / "gridsieve", ignore=shutil.ignore_patterns("__pycache__"))
+    for binary in source.rglob("*.so"):
+        if binary.with_name(binary.name.partition(".")[0] + ".py").exists():  # not written in C
+            binary.unlink()
     env = {**os.environ, "PYTHONPATH": str(source), "PYTHONDONTWRITEBYTECODE": ""}
     with launch(fleet(1, 400), tmp_path / "interpreted", 1, env=env) as process:
         errors = process.communicate()[1]

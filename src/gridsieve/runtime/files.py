@@ -17,6 +17,9 @@ class File(Protocol):
     def sync(self) -> None:
         """Return once all that was written would survive a power loss."""
 
+    def anchor(self) -> None:
+        """Sync the directory entries that lead to the file. Its data is no safer than they are."""
+
     def close(self) -> None: ...
 
 
@@ -38,20 +41,19 @@ class MemoryFile:
     def sync(self) -> None:
         pass
 
+    def anchor(self) -> None:
+        pass
+
     def close(self) -> None:
         pass
 
 
 class RealFile:
-    """A file that is made, with its folders, by the first write.
-
-    The first sync also syncs each folder from the file's own up to ``root``: data is no safer
-    than the directory entries that lead to it.
-    """
+    """A file that is made, with its folders, by the first write. It is anchored up to ``root``."""
 
     def __init__(self, path: Path, root: Path) -> None:
         self._path = path
-        self._unsynced_folders = [up for up in path.parents if up.is_relative_to(root)]
+        self._folders = [up for up in path.parents if up.is_relative_to(root)]
         self._descriptor = -1
 
     def read(self) -> bytes:
@@ -72,13 +74,14 @@ class RealFile:
 
     def sync(self) -> None:
         os.fdatasync(self._open())
-        for folder in self._unsynced_folders:
+
+    def anchor(self) -> None:
+        for folder in self._folders:
             descriptor = os.open(folder, os.O_RDONLY)
             try:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
-        self._unsynced_folders = []
 
     def close(self) -> None:
         if self._descriptor >= 0:

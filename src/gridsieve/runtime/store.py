@@ -151,6 +151,7 @@ class Store:
         self._touched = self._end  # a failed write may have left pages up to here
         self._size = len(image)
         self._goal = -(-self._size // PAGE) * PAGE  # the size to grow to, even after a failure
+        self._anchored = survey.sequence > 0  # no record is written before that
         self._staged: tuple[float, list[bytes], int] = (self._setpoint, [], self._end)
 
         # A full disk must not keep a controller from starting. The next write will report it.
@@ -159,6 +160,7 @@ class Store:
                 file.write(offset, bytes(size))
             self._reserve(self._end)
             file.sync()
+            self._anchor()
             return
         if self._notices:
             file.sync()  # the last process may have died before it synced them
@@ -174,6 +176,7 @@ class Store:
         if end > MAX_PAGES:
             raise OSError(errno.EFBIG, "the store is full")
         self._reserve(end)
+        self._anchor()
         self._touched = max(self._touched, end)
         if self._touched > self._end:
             data = b"".join(pages).ljust((self._touched - self._end) * PAGE, b"\0")
@@ -200,6 +203,11 @@ class Store:
                 record = Record(page, part, len(starts), self.sequence, round, piece)
                 pages.append(record.encode().ljust(PAGE, b"\0"))
         return pages
+
+    def _anchor(self) -> None:
+        if not self._anchored:
+            self._file.anchor()
+            self._anchored = True
 
     def _reserve(self, pages: int) -> None:
         if self._goal < pages * PAGE:
