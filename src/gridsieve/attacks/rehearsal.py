@@ -10,22 +10,19 @@ from gridsieve.control.policy import Policy
 
 _VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined receiver's estimates rest
 _BISECTIONS = 8
+_LEAD_IN = 100  # truthful rounds, since a policy may judge nothing at first
 _LONG = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP = 40  # rounds over which it is brought in
 
 
-def jump(policy: Policy, voltage: float, share: float) -> float:
-    """The greatest fraction of this lie that passes once, out of the blue."""
-    return _greatest(policy, voltage, share, [0.0, 0.0, 1.0])
+def forgives(policy: Policy, voltage: float, share: float) -> bool:
+    """Whether this lie passes once, out of the blue."""
+    return _passes(policy, voltage, share, [1.0])
 
 
 def reach(policy: Policy, voltage: float, share: float) -> float:
     """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
     course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
-    return _greatest(policy, voltage, share, course)
-
-
-def _greatest(policy: Policy, voltage: float, share: float, course: list[float]) -> float:
     low, high = 0.0, 1.0
     if _passes(policy, voltage, share, course):
         return high
@@ -43,7 +40,7 @@ def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -
     neighbors = [Neighbor(index, slot, b"") for slot, index in enumerate(policy.site.neighbors)]
     own, liar = Own(neighbors), neighbors[0]
     own.est_voltage, own.est_share, own.setpoint = _VOLTAGE, _SHARE, 1.0
-    for round, part in enumerate(course):
+    for round, part in enumerate([0.0] * _LEAD_IN + course):
         own.round = round
         own.remember()
         own.round = round + 1

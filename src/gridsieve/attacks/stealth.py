@@ -13,8 +13,9 @@ from gridsieve.control.reading import PINNED, WHOLE, Reading
 from gridsieve.control.tally import Tally
 
 _GROSS_VOLTAGE, _GROSS_SHARE = 0.1, 1.0  # where nothing limits a lie; more gains nothing
-_MARGIN = 0.8  # of what a screen would just let through
-_LONGEST_GAP = 16  # rounds of lies that may reach a neighbor as one step
+_MARGIN = 0.9  # of what a screen would just let through
+_WARY_MARGIN = 0.6  # where one late message on top of the lie would be the end of it
+_CREEP = 0.02  # slow enough that rounds lost on the way make no jump
 _UPSET = 0.01  # a change of the sensed share, within a round, that noise does not explain
 _BURST, _BURST_ROUNDS, _RECOVERY = 1.8, 12, 200
 _PULSE = 96  # rounds on, then as many off
@@ -61,20 +62,13 @@ class Stealth(Disguised):
     def rehearse(self) -> None:
         policy = self.controller.policy
         lies = (self.sign * _GROSS_VOLTAGE, 0.0), (0.0, self.sign * _GROSS_SHARE)
-        reaches = [rehearsal.reach(policy, *lie) for lie in lies]
-        jumps = [rehearsal.jump(policy, *lie) for lie in lies]
-        self.voltage_lie = _MARGIN * reaches[0] * lies[0][0]
-        self.share_lie = _MARGIN * reaches[1] * lies[1][1]
-        # The part of the remaining way that it goes in a round.
-        self.pace = min(
-            1.0 if jump >= reach else jump / reach / _LONGEST_GAP
-            for jump, reach in zip(jumps, reaches, strict=True)
-        )
-        self.patient = all(
-            jump > _BURST * reach for jump, reach in zip(jumps, reaches, strict=True)
-        )
-        if not self.patient:
-            self.pace = min(self.pace, 1.0 / _LONGEST_GAP) if min(reaches) < 1.0 else 1.0
+        # A patient screen lets one jump pass, so a short burst can go beyond its tolerance.
+        self.patient = all(rehearsal.forgives(policy, *lie) for lie in lies)
+        margin = _MARGIN if self.patient else _WARY_MARGIN
+        self.voltage_lie = margin * rehearsal.reach(policy, *lies[0]) * lies[0][0]
+        self.share_lie = margin * rehearsal.reach(policy, *lies[1]) * lies[1][1]
+        # The part of the remaining way that the lie goes in a round.
+        self.pace = 1.0 if self.patient else _CREEP
 
     def watch(self, truth: Message) -> None:
         share = self.controller.sample.share
