@@ -143,3 +143,15 @@ def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(t
     run.drop("verdicts", "subject == 'i/0' and round >= 50")
     verdict = run.judge()
     assert (verdict.promises["caught"], verdict.uncaught) == ("not_exercised", 1)
+
+
+def test_an_order_voids_what_a_framer_held_but_excuses_no_new_isolation(tmp_path):
+    events = [event(50, "hijack", "i/0", until=80, attack="frame"), event(90, "reinstate", "i/0")]
+    run = record(tmp_path / "run", {"rounds": 200, "island": [island("i")], "event": events})
+    run.drop("verdicts", "observer == 'i/0' and subject == 'i/1' and round >= 50")
+    run.mark(60, "i/0", "i/1", "hijacked")
+    assert ("durable", "rounds until a reinstatement") in broken(run.judge())
+    run.mark(90, "i/0", "i/1", "trusted")
+    assert run.judge().exit_code == 0
+    run.mark(95, "i/0", "i/1", "hijacked")
+    assert run.judge().false_isolations == 1

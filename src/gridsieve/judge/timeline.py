@@ -52,6 +52,11 @@ class Timeline:
         passes &= ~self._any("cut", graph.edges)
         near = passes & (loss < 1) & (steady <= TIMELY + _EPSILON)
         good = passes & (loss <= _CONNECTS_LOSS + _EPSILON) & (steady <= _CONNECTS_DELAY + _EPSILON)
+        # A reinstatement takes effect only once it is on the observer's disk.
+        cleaned = self.stained & self.honest
+        self.reinstated = cleaned[:, graph.observer] | cleaned[:, graph.subject]
+        self.pending = self.reinstated & (self.disk[:, graph.observer] > 0)
+        good &= ~(self.pending & self.honest[:, graph.subject])
         self.in_reach = near & near[:, graph.back]
         self.connects = good & good[:, graph.back]
         self.rough = ~passes | (loss > 0) | (self.flight > 0)

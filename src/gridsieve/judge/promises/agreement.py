@@ -125,7 +125,9 @@ class Agreement(Check):
             return observer, f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
 
         unwell = accompanied & chunk.present & (chunk.status != OK)
-        wary = self._mates[chunk.stretch] & (chunk.held & (SUSPECT | FAULTY) != 0)
+        wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
+            chunk.held & (SUSPECT | FAULTY) != 0
+        )
         for clause, bad, describe in (
             ("a connected node is ok", unwell, describe_status),
             ("a healthy neighbor is not left out", wary, describe_verdict),

@@ -93,14 +93,13 @@ class Isolations:
 
     def _overdue(self, chunk: Chunk) -> None:
         graph = self._graph
-        orders = [min(rounds, default=NEVER) for rounds in self._setting.faults.reinstated]
-        clean = chunk.honest & (chunk.rounds[:, None] >= orders)
+        clean = self._timeline.reinstated[chunk.stretch] & chunk.honest[:, graph.subject]
         able = chunk.honest & chunk.present & (self._timeline.disk[chunk.stretch] == 0)
-        overdue = (chunk.held == HIJACKED) & clean[:, graph.subject] & able[:, graph.observer]
+        overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
 
         def describe(_: int, edge: int) -> tuple[str, str]:
             observer, subject = graph.ends(edge)
-            return observer, f"it still holds {subject} hijacked, which an operator has reinstated"
+            return observer, f"it still holds {subject} hijacked, against an operator's order"
 
         self._ledger.gauge(
             chunk,
@@ -181,6 +180,7 @@ class Isolations:
         return not self._timeline.running[recent, node].all()
 
     def _orders(self, edge: int, after: int, last: int) -> bool:
-        """Whether the edge's subject was reinstated in these rounds."""
-        rounds = self._setting.faults.reinstated[self._graph.subject[edge]]
+        """Whether either end was reinstated in these rounds. That voids what it held, too."""
+        reinstated = self._setting.faults.reinstated
+        rounds = reinstated[self._graph.subject[edge]] + reinstated[self._graph.observer[edge]]
         return any(after < round <= last for round in rounds)

@@ -26,6 +26,7 @@ class Stale(Check):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
+        self._framed: set[tuple[int, int]] = set()  # the same, by observers that were hijacked
         tested = setting.case.hits or setting.faults.effects or self.timeline.rough.any()
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
 
@@ -42,6 +43,7 @@ class Stale(Check):
             )
             honest = chunk.honest[round - chunk.first]
             if not honest[observer]:
+                self._framed.add((observer, subject))
                 continue
             if subject == UNKNOWN:
                 name = "a node that is not in its island"
@@ -54,13 +56,13 @@ class Stale(Check):
             self.ledger.fail("no honest node is isolated", round, self.names[observer], words)
 
     def _order_pending(self, round: int, observer: int, subject: int) -> bool:
-        """Whether the subject was a liar, and the observer may not have its reinstatement yet."""
+        """Whether this is an isolation from before a reinstatement that may not be in force yet."""
         timeline = self.timeline
-        if not timeline.stained[timeline.at(round), subject]:
-            return False
         recent = timeline.during(round - ORDER - int(timeline.flight.max(initial=0)), round)
-        settled = timeline.honest[:, subject] & timeline.running[:, observer]
-        return not (settled & (timeline.disk[:, observer] == 0))[recent].all()
+        stained, syncing = timeline.stained[timeline.at(round)], timeline.disk[recent, observer]
+        framed = stained[observer] and ((observer, subject) in self._framed or syncing.any())
+        settled = timeline.honest[recent, subject] & timeline.running[recent, observer]
+        return bool((stained[subject] or framed) and (syncing.any() or not settled.all()))
 
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
@@ -69,10 +71,8 @@ class Stale(Check):
             return
         # A neighbor that is broken or hijacked as well may be left out for that, and so may
         # one whose reinstatement is waiting for the observer's disk.
-        timeline = self.timeline
-        pending = timeline.stained[:, graph.subject] & (timeline.disk[:, graph.observer] > 0)
         only_silent = (windows.streak(chunk.healthy) > NOTICE)[:, graph.subject]
-        only_silent &= ~pending[chunk.stretch]
+        only_silent &= ~self.timeline.pending[chunk.stretch]
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
 
         def describe(row: int, edge: int) -> tuple[str, str]:
@@ -111,5 +111,5 @@ class Stale(Check):
             return observer, f"it marked {subject} {verdict}, which was only late or missing"
 
         bad = (blamed != 0) & clean[:, None] & rough
-        bad &= ~self.timeline.stained[:, graph.subject][chunk.stretch]
+        bad &= ~self.timeline.reinstated[chunk.stretch]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
