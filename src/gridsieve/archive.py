@@ -19,6 +19,7 @@ from gridsieve.judge import case, manifest, outside, tables
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import OutsideFault
+from gridsieve.records.logs import CLAIM_ROUNDS
 from gridsieve.records.manifest import PublicKeys
 from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Event, Island, Scenario
@@ -49,6 +50,11 @@ class Hit(msgspec.Struct):
     kind: str | None
     first_lie: int | None
     what: str
+
+    def rows(self, start: int) -> slice:
+        """Where it lasts, in an array of rounds that begins at ``start``."""
+        stop = None if self.until is None else max(self.until - start, 0)
+        return slice(max(self.round - start, 0), stop)
 
     @property
     def words(self) -> str:
@@ -153,6 +159,7 @@ class Sent(NamedTuple):
     sensed_voltage: Array
     sensed_share: Array
     lying: Array
+    unknown: Array  # a hijack went on after the record of its claims was full; values are NaN
 
 
 class Wiretap:
@@ -163,6 +170,13 @@ class Wiretap:
         self.cursor = tables.Cursor(
             dossier.folder, dossier.groups["claims"], _CLAIMED, {"node": index}
         )
+        self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
+        self._hijacks = [
+            (node, hit)
+            for name, node in index.items()
+            for hit in dossier.hits.get(name, [])
+            if hit.do == "hijack"
+        ]
 
     def sent(self, chunk: Chunk) -> Sent:
         silent = np.isnan(chunk.est_voltage[chunk.new])
@@ -180,7 +194,15 @@ class Wiretap:
             value[cell] = np.where(np.isnan(claimed), np.nan, claimed)  # never a signalling one
         lying = np.zeros(silent.shape, bool)
         lying[cell] = True
-        return Sent._make([*values, lying])
+        claimed_rounds = self._claimed + lying.cumsum(axis=0)
+        self._claimed = claimed_rounds[-1]
+        unknown = np.zeros_like(lying)
+        for node, hit in self._hijacks:
+            unknown[hit.rows(chunk.start), node] = True
+        unknown &= (claimed_rounds >= CLAIM_ROUNDS) & ~lying & ~silent
+        for value in values:
+            value[unknown] = np.nan
+        return Sent._make([*values, lying, unknown])
 
 
 def _key(text: str) -> bytes:

@@ -8,6 +8,7 @@ from report_rigs import HIJACK, LIAR, copy, island, run
 
 from gridsieve.errors import InputError
 from gridsieve.export import export, write_csv
+from gridsieve.records.logs import CLAIM_ROUNDS
 
 
 def read(path) -> pd.DataFrame:
@@ -66,6 +67,19 @@ def test_a_liar_that_skips_rounds_and_overlapping_faults(tmp_path):
     assert rows.loc[85, ["label", "is_hijack", "is_pause"]].tolist() == ["hijack", True, True]
     own = result.frame("rounds").query("node == @LIAR").set_index("round").est_share
     assert abs(rows.sent_est_share[64] - own[64]) == pytest.approx(0.125)
+
+
+def test_a_lie_that_outlasts_its_record_is_not_passed_off_as_true(tmp_path):
+    full = 60 + CLAIM_ROUNDS
+    events = HIJACK | {"until": full + 20}
+    pair = island(buses="ab") | {"links": [["a", "b"]]}
+    result = run(tmp_path / "run", events, rounds=full + 40, islands=[pair])
+    export(result.folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == @LIAR")
+    unknown = rows[rows.lying.isna()]
+    assert unknown["round"].tolist() == list(range(full, full + 20))
+    assert unknown.sent_est_share.isna().all() and unknown.is_hijack.all()
+    assert rows[rows["round"] >= full + 20].sent_est_share.notna().all()
 
 
 def test_names_are_never_formulas(tmp_path):

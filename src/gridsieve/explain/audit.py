@@ -21,6 +21,7 @@ from gridsieve.runtime import store
 
 _LOSSY_DISKS = ("old", "empty", "damaged")
 _SLANDER = "This observer had been hijacked and could sign any bytes, so its word does not count."
+_NAMED = 6  # keepers of copies
 _REPORTED_WITHIN = 100  # rounds from signing a notice, on a sound disk
 
 
@@ -270,7 +271,9 @@ def _tell(isolation: Isolation, loss: Hit | None) -> list[str]:
         steps.append("never reported as in effect")
     words.append(f"{', '.join(steps).capitalize()}.")
 
-    copies = ", ".join(isolation.copies)
+    copies = ", ".join(isolation.copies[:_NAMED])
+    if len(isolation.copies) > _NAMED:
+        copies += f" and {len(isolation.copies) - _NAMED} more"
     if isolation.kept == "original":
         also = f" Copies are kept by {copies}." if copies else ""
         return [*words, f"The notice is in the observer's store, with a good signature.{also}"]

@@ -10,13 +10,13 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from gridsieve.archive import Dossier, Hit, Wiretap
+from gridsieve.archive import Dossier, Hit, Sent, Wiretap
 from gridsieve.errors import InputError
 from gridsieve.judge import chunks
 from gridsieve.judge.case import Case
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import NEVER, STATUS_NAMES, VERDICT_NAMES, Array
+from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
 
 CAUSES = ("hijack", "sensor", "crash", "pause", "cut", "link", "disk")  # the first one names a row
 
@@ -70,27 +70,28 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
             _numbers(chunk.voltage[new]),
             _numbers(chunk.share[new]),
             _words(np.where(held > 0, held, -1), verdicts),
-            *_labels(hits, chunk.start, sent.lying),
+            *_labels(hits, chunk.start, sent),
         ]
         yield pa.record_batch(columns, schema=SCHEMA)
     if problems := problems + wiretap.cursor.problems:
         raise InputError(f"{case.folder}: {problems[0]}")
 
 
-def _labels(hits: list[tuple[int, Hit]], start: int, lying: Array) -> list["pa.Array[Any]"]:
+def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Array[Any]"]:
+    lying = sent.lying
     label, kind = np.zeros(lying.shape, np.int32), np.full(lying.shape, -1)
     flags = np.zeros((len(CAUSES), *lying.shape), bool)
     kinds: dict[str, int] = {}
     for node, hit in sorted(hits, key=lambda pair: -CAUSES.index(pair[1].do)):
-        until = NEVER if hit.until is None else hit.until
-        cells = slice(max(hit.round - start, 0), max(until - start, 0)), node
+        cells = hit.rows(start), node
         flags[CAUSES.index(hit.do)][cells] = True
         label[cells] = 1 + CAUSES.index(hit.do)
         kind[cells] = kinds.setdefault(hit.kind, len(kinds)) if hit.kind else -1
     return [
         _words(label, ["normal", *CAUSES]),
         _words(kind, list(kinds)),
-        *(pa.array(flag.ravel()) for flag in (lying, *flags)),
+        pa.array(lying.ravel(), mask=sent.unknown.ravel()),
+        *(pa.array(flag.ravel()) for flag in flags),
     ]
 
 

@@ -22,6 +22,7 @@ FOLDER: Final = "records"
 ROW_SIZE: Final = 48
 _pack_row: Final = Struct("<IH5dxB").pack_into
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
+CLAIM_ROUNDS: Final = 3000  # by event and neighbor; more would hold up the end of a long run
 CLAIM_START: Final = 27
 CLAIM: Final = Struct("<2d8x2d")
 _pack_mark: Final = Struct("<d").pack

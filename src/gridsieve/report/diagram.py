@@ -79,9 +79,16 @@ def draw(island: Island, thinned: Thinned) -> Markup:
     dot = max(min(8.0, 2.3 * radius / len(island.buses)), 1.5)
     wires = "".join(circle.line(line.start, line.end) for line in island.lines)
     parts = [svg.tag("path", d=wires, style_="wire")]
-    for edge, (observer, subject) in enumerate(zip(graph.observer, graph.subject, strict=True)):
-        states = _states("link-half s", thinned.held[:, edge], LINK_STATES)
-        parts.append(svg.tag("path", d=circle.half(buses[subject], buses[observer]), **states))
+    halves = (
+        svg.tag(
+            "path",
+            d=circle.half(buses[graph.subject[edge]], buses[graph.observer[edge]]),
+            **_states("link-half s", thinned.held[:, edge], LINK_STATES),
+        )
+        for edge in thinned.held.max(axis=0).argsort(kind="stable")  # the troubled ones on top
+    )
+    # Among many links, the trusted ones fade; the styles keep the others solid.
+    parts.append(svg.tag("g", *halves, stroke_opacity=f"{min(150 / (graph.edges + 1), 1):.3f}"))
     for bus in island.buses:
         at, title = circle.at(bus.name), svg.tag("title", f"{island.name}/{bus.name}")
         states = {"style_": "passive"}

@@ -8,7 +8,7 @@ import numpy as np
 
 from gridsieve.archive import Dossier, Wiretap
 from gridsieve.judge import chunks
-from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT, above_lowest
 from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import QUIET, Array
@@ -114,14 +114,3 @@ class Thinned:
         if self.graph.edges:
             counted = (honest & chunk.present[new])[:, self.graph.observer]
             self.columns.fold(self.held, np.maximum, start, chunk.held[new] * counted)
-
-
-def above_lowest(chunk: chunks.Chunk, estimates: Array) -> Array:
-    above = np.full(estimates.shape, np.nan)
-    for stretch in range(chunk.stretch[0], chunk.stretch[-1] + 1):
-        rows = slice(*np.searchsorted(chunk.stretch, (stretch, stretch + 1)))
-        piece = chunk.setting.timeline.piece[stretch]
-        for label in np.flatnonzero(np.bincount(piece) > 1):
-            values = estimates[rows, piece == label]
-            above[rows, piece == label] = values - np.fmin.reduce(values, axis=1)[:, None]
-    return above

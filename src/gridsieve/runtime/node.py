@@ -19,7 +19,7 @@ from gridsieve.control.controller import Controller
 from gridsieve.control.sample import Sample
 from gridsieve.errors import SimulatorError
 from gridsieve.plugins import failure, policy
-from gridsieve.records.logs import Notes, RoundLog
+from gridsieve.records.logs import CLAIM_ROUNDS, Notes, RoundLog
 from gridsieve.runtime.weather import NO_LIE, Weather
 
 if TYPE_CHECKING:
@@ -28,7 +28,6 @@ if TYPE_CHECKING:
 
 _UDP_LIMIT: Final = 65507
 _WRITES_A_ROUND: Final = 4
-_CLAIMS: Final = 3000  # rounds, by event and neighbor; more would hold up the end of a long run
 
 
 @final
@@ -176,7 +175,7 @@ class Node:
             self._rounds_lied[event, slot] = before + 1
             if before == 0:
                 self._notes.lie(round, place, neighbors[slot], "sent", event)
-            if before < _CLAIMS:
+            if before < CLAIM_ROUNDS:
                 self._notes.claim(round, place, neighbors[slot], event, datagram)
         for event, slot in self._weather.lies:
             if (event, slot) not in self._delivered:
