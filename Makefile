@@ -2,6 +2,7 @@
 # editable, so that the tests see what a user gets and src/ never holds a stale binary.
 
 PYTHON ?= python3
+JOBS ?= $(shell nproc)
 VENV := .venv
 BIN := $(VENV)/bin
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
@@ -27,7 +28,7 @@ demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
 
 test: $(INSTALLED) $(VENV)/group-test
-	$(BIN)/python -m pytest -q -m "not serial" --numprocesses auto --maxprocesses 8 --dist loadfile
+	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 8 --dist loadfile
 	$(BIN)/python -m pytest -q -m serial
 
 lint: $(INSTALLED) $(VENV)/group-lint

@@ -1,0 +1,71 @@
+"""The manual's commands work as written.
+
+On the pages that are followed, each line of an `sh` block and each `python` block is run. A line
+ends with status 0 unless its comment says `exits N`, and breaks the promises listed after that.
+Only `--seeds` is cut down. On every page, the commands' options must at least exist.
+"""
+
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from gridsieve import cli
+
+ROOT = Path(__file__).parents[2]
+PAGES = sorted([*ROOT.glob("README.md"), *ROOT.glob("docs/*.md")])
+FOLLOWED = ["api", "commands", "own-grid", "study", "sweeps"]
+FOLLOWED_LIVE = [pytest.param("tutorial", marks=pytest.mark.serial)]
+
+
+def blocks(page: Path) -> list[tuple[str, str]]:
+    return re.findall(r"^```(\w*)\n(.*?)^```", page.read_text(), re.MULTILINE | re.DOTALL)
+
+
+def lines(block: str) -> list[str]:
+    return [line for line in block.replace("\\\n", " ").splitlines() if line.strip()]
+
+
+@pytest.mark.parametrize("name", FOLLOWED + FOLLOWED_LIVE)
+def test_following_the_page(name, shell):
+    shutil.copytree(ROOT / "examples", shell.folder / "examples")
+    found = blocks(ROOT / f"docs/{name}.md")
+    commands = [line for kind, block in found if kind == "sh" for line in lines(block)]
+    script = "\n".join(block for kind, block in found if kind == "python")
+    assert commands or script
+    for line in commands:
+        program, *words = shlex.split(re.sub(r"--seeds \d+", "--seeds 2", line), comments=True)
+        assert program == "gridsieve", line
+        status, _, promises = line.partition("# exits ")[2].partition(":")
+        printed = shell(*words, expect=int(status or 0)).stdout
+        for promise in re.findall(r"\w+", promises):
+            assert f"{promise} broke at" in printed, line
+        if words[0] == "explain":
+            assert "was isolated by" in printed, line
+    subprocess.run([sys.executable, "-c", script], cwd=shell.folder, check=True)
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_every_command_and_option_on_the_page_exists(page):
+    text = page.read_text().replace("\\\n", " ")
+    for name, rest in re.findall(r"(?:^|[`/$] *)gridsieve ([a-z]+)\b([^`#|\n]*)", text, re.M):
+        if rest.strip().startswith("-") or " --" in rest:
+            known = {flag for param in cli.gridsieve.commands[name].params for flag in param.opts}
+            known |= {flag.replace("--", "--no-") for flag in ("--report", "--figures")}
+            assert set(re.findall(r"(?<!\S)--[a-z-]+", rest)) <= known | {"--help"}, name + rest
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_every_link_on_the_page_leads_somewhere(page):
+    targets = re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
+    assert [target for target in targets if not (page.parent / target).exists()] == []
+
+
+def test_the_study_shows_its_detector_as_it_is():
+    source = (ROOT / "examples/cusum.py").read_text()
+    assert ("python", source) in blocks(ROOT / "docs/study.md")
+    assert len(source.splitlines()) <= 30
