@@ -73,7 +73,8 @@ class Isolations:
             return False
         since = self._timeline.during(ends[-1], self._timeline.rounds)
         clean = self._timeline.honest[since, self._graph.subject[edge]].all()
-        return bool(clean) and self._orders(edge, -1, ends[-1])
+        synced = not self._timeline.pending[self._timeline.at(ends[-1]), edge]
+        return bool(clean) and synced and self._orders(edge, -1, ends[-1])
 
     def _synced(self, chunk: Chunk) -> None:
         rows = chunk.changes
