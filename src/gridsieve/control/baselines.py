@@ -1,6 +1,6 @@
 """The policies that ``screened`` is compared with.
 
-Each constant below is the best that ``experiments/tune_baselines.py`` found on runs without
+Each constant below comes from ``experiments/tune_baselines.py``, which searches on runs without
 attacks, and ``[control.options]`` overrides it under the name given.
 """
 
@@ -40,7 +40,6 @@ class Consensus(Policy):
 
     def rule(self, message: Message) -> tuple[float, float]:
         voltage = self.mix(message, message.last_voltage, message.quoted_voltages)
-        voltage += message.voltage - message.input_voltage
         share = self.mix(message, message.last_share, message.quoted_shares)
         return (
             voltage + self.voltage_weight * (message.voltage - voltage),
@@ -59,30 +58,35 @@ class Consensus(Policy):
 class Average(Consensus):
     """Dynamic-average consensus with no defence.
 
-    The voltage estimate follows each change of the node's own reading, and Metropolis weights
-    keep the estimates' sum equal to the readings'. The small weight on the reading lets the
-    errors that losses and restarts put into that sum die away.
+    The voltage estimate follows each change of the node's own smoothed reading, and Metropolis
+    weights keep the estimates' sum equal to the readings'. The small weight on the reading lets
+    the errors that losses and restarts put into that sum die away.
     """
 
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
         degree = len(site.neighbors)
         self._weights = vec[float]([1.0 / (1 + max(degree, len(row))) for row in site.grid.links])
-        self._reading = 0.0
+        self.smoothing = float(options.get("smoothing", 0.15))  # the newest reading's part
+        self._smoothed = self._change = 0.0
 
     def tuned(self) -> dict[str, Any]:
         return {
-            "voltage_weight": 0.0026,
+            "voltage_weight": 0.01,
             "share_weight": 0.2,
-            "voltage_gain": 0.11,
+            "voltage_gain": 0.04,
             "share_gain": 1.0,
         }
 
     def prepare(self, own: Own, message: Message) -> None:
-        """The voltage input is the reading of the round before, unless the node has just joined."""
-        if message.last_voltage != message.voltage or message.last_share != message.share:
-            message.input_voltage = self._reading
-        self._reading = message.voltage
+        if message.last_voltage == message.voltage and message.last_share == message.share:
+            self._smoothed = message.voltage  # the node has just joined
+        self._change = self.smoothing * (message.voltage - self._smoothed)
+        self._smoothed += self._change
+
+    def rule(self, message: Message) -> tuple[float, float]:
+        voltage, share = super().rule(message)
+        return voltage + self._change, share
 
     def mix(self, message: Message, last: float, quoted: vec[float]) -> float:
         mixed = last

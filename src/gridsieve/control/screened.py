@@ -23,6 +23,8 @@ from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
 _INPUT_WEIGHT: Final = 0.2
+_JITTER: Final = 0.006  # differences in share up to this, plus the noise, are damped
+_JITTER_DAMPING: Final = 0.7
 _BAND: Final = 0.04  # a node that the census found further than this from the mean share ...
 _SHARE_GAP: Final = 0.096  # ... enters no more than that, so honest estimates stay within this
 _VOLTAGE_GAP: Final = 0.010
@@ -57,6 +59,7 @@ class Screened(Policy):
         slots = len(site.neighbors)
         self._voltage_gap = _VOLTAGE_GAP + 4.0 * accuracy.voltage_noise
         self._share_gap = _SHARE_GAP + 4.0 * accuracy.current_noise
+        self._jitter = _JITTER + 4.0 * accuracy.current_noise
         self._doubt = vec[float]([0.0] * slots)
         self._gap = vec[float]([0.0] * slots)
         self._rise = vec[float]([0.0] * slots)
@@ -131,18 +134,29 @@ class Screened(Policy):
             self._anchor.follow(tally, self.site.index, own.round)
             low_voltage = min(low_voltage, self._anchor.low)
             high_voltage = max(high_voltage, self._anchor.high)
-            if tally.majority:
-                low_share = min(low_share, tally.low_share)
-                high_share = max(high_share, tally.high_share)
             message.input_voltage = tally.voltage + self._anchor.bias
             if counted is not None and not own.sensor_fault:
                 message.input_voltage += message.voltage - counted.voltage
-            if own.pinned or own.sensor_fault:
-                message.input_share = tally.share
-            elif counted is None or abs(counted.share - tally.share) > _BAND:
-                message.input_share = clip(message.share, tally.share - _BAND, tally.share + _BAND)
+        if tally is not None and tally.count > 1:
+            message.input_share = self._share_input(own, tally, message.share)
+            if tally.majority:
+                low_share = min(low_share, tally.low_share)
+                high_share = max(high_share, tally.high_share)
+            if counted is not None:
+                low_share = min(low_share, counted.low_share)
+                high_share = max(high_share, counted.high_share)
         message.low_voltage, message.high_voltage = low_voltage, high_voltage
         message.low_share, message.high_share = low_share, high_share
+
+    def _share_input(self, own: Own, tally: Tally, share: float) -> float:
+        """The census's mean share, and as much of the node's own difference as is news."""
+        if own.pinned or own.sensor_fault:
+            return tally.share
+        difference = share - tally.share
+        difference -= _JITTER_DAMPING * clip(difference, -self._jitter, self._jitter)
+        if own.counted is None or abs(own.counted.share - tally.share) > _BAND:
+            difference = clip(difference, -_BAND, _BAND)
+        return tally.share + difference
 
     def rule(self, message: Message) -> tuple[float, float]:
         f = self.site.grid.f

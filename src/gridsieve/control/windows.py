@@ -1,5 +1,6 @@
 """The census calendar, and this node's own sensors averaged for each of its epochs."""
 
+from math import inf
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -23,13 +24,15 @@ def epoch_spacing(size: i64) -> i64:
 
 @final
 class Window:
-    """Running means."""
+    """Running means, and the extremes of the share."""
 
     def __init__(self, epoch: i64, lines: i64) -> None:
         self.epoch = epoch
         self.count: i64 = 0
         self.voltage = 0.0
         self.share = 0.0
+        self.low_share = inf
+        self.high_share = -inf
         self.reference = 0.0
         self.lines = [0.0] * lines
         self.pinned = False
@@ -40,6 +43,8 @@ class Window:
         weight = 1.0 / float(self.count)
         self.voltage += weight * (sample.voltage - self.voltage)
         self.share += weight * (sample.share - self.share)
+        self.low_share = min(self.low_share, sample.share)
+        self.high_share = max(self.high_share, sample.share)
         self.reference += weight * (sample.reference - self.reference)
         for i in range(len(self.lines)):
             self.lines[i] += weight * (sample.lines[i] - self.lines[i])
