@@ -1,0 +1,28 @@
+# Fuzzing inside the assumptions
+
+**Problem.** Written scenarios test the failures that their author thought of. In the first 600 fuzzed
+seeds, 120 broke a promise, in nine different clauses. Four of them broke `range`, which had been
+argued to hold by induction: the argument took the nodes in a census for the nodes in reach, and a liar
+that is a node's only relay decides who is in its census.
+
+**Staying inside.** The judge excuses whatever happens outside the assumptions, so a scenario that
+leaves them tests little. Two ways to avoid that:
+
+- *Use drawn events,* as a scenario file can. They respect `f`, but cannot be aimed. An attack next to a
+  restarting node, in the round of its restart, would be left to luck.
+- *Propose any event, and keep it if the island stays inside.* Chosen. Generating a scenario and checking
+  it this way took 14 ms, against about 1 s to run and judge it.
+
+The judge's own account of the assumptions checks the generator. It found two mistakes in the first 100
+seeds: an island with no healthy node left passed as fine, and a reinstated node was not counted as
+healthy again. After that it found none in 1,300.
+
+**Shrinking went too far at first.** It removed any link that it could. Of the first seven shrunk
+failures, all ended with a node of degree 1, and several as a chain. A chain agrees slowly for reasons of
+its own, so the small file broke the same clause but no longer showed the same bug. Shrinking now keeps
+the island's least degree, up to 3.
+
+**One clause is not one bug.** "Share estimates apart" covered 79 of the 120 failures. Removing one kind of
+event at a time from 60 of them separated stealth attacks, sensor noise magnified by a low droop, pieces
+too small for a census majority, and plain slowness on trees. Only three seeds of a clause are shrunk, so
+after a fix the campaign has to be run again, not just its kept files.
