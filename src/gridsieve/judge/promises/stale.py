@@ -71,8 +71,8 @@ class Stale(Check):
             return
         # A neighbor that is broken or hijacked as well may be left out for that, and so may
         # one whose reinstatement is waiting for the observer's disk.
-        only_silent = (windows.streak(chunk.healthy) > NOTICE)[:, graph.subject]
-        only_silent &= ~self.timeline.pending[chunk.stretch]
+        plain = chunk.healthy[:, graph.subject] & ~self.timeline.pending[chunk.stretch]
+        only_silent = windows.streak(plain) > NOTICE
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
 
         def describe(row: int, edge: int) -> tuple[str, str]:
