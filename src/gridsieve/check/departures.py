@@ -17,12 +17,6 @@ SLOWEST_SYNC = 50  # rounds; a moving setpoint must be committed every 100
 State = dict[Assumption, str]  # what is wrong, in words
 
 
-def _cleaned(hit: Hit, reinstatement: Hit) -> Hit:
-    if hit.event.do == "hijack" and hit.event.at < reinstatement.event.at:
-        return hit._replace(nodes=hit.nodes & ~reinstatement.nodes)
-    return hit
-
-
 def _blocks_commits(event: Event, settings: Settings) -> bool:
     slow = event.delay_ms > SLOWEST_SYNC * settings.round_ms
     return event.do == "disk" and (event.fault == "full" or slow)
@@ -42,11 +36,7 @@ def _event_states(
 
     for round in sorted({0, *turning_points(hits)}):
         while waiting and waiting[-1].event.at <= round:
-            due = waiting.pop()
-            if due.event.do == "reinstate":
-                current = [_cleaned(hit, due) for hit in current]
-            else:
-                current.append(due)
+            current.append(waiting.pop())
         current = [hit for hit in current if hit.event.active(round) or hit.compromises(round)]
         bad = compromised(current, round)
         links, running = standing.reach(current, round)
