@@ -91,6 +91,10 @@ class Crew:
         """The CPU seconds that a rehearsed round took: on average, and a light one."""
         return sum(self._panel.column(COST)), sum(self._panel.column(CALM_COST))
 
+    def is_going(self) -> bool:
+        """Whether a controller has run a round."""
+        return any(self._panel.column(DONE)[: self._controllers])
+
     def plant_rounds(self) -> int | None:
         """The rounds that all of this machine's plants have recorded, if it has any."""
         done = self._panel.column(DONE)[self._controllers : len(self._names)]
@@ -116,8 +120,7 @@ class Crew:
         """The news so far, waiting that long for the first."""
         poll = select.poll()
         poll.register(self._news, select.POLLIN)
-        poll.poll(wait_s * 1000)
-        heard = self._read()
+        heard = self._read() if poll.poll(wait_s * 1000) else []
         if self._nursery.poll() is not None:
             text = f"the nursery ended early, with status {self._nursery.returncode}"
             heard += self._read() or [news.Failed(text, True)]

@@ -26,7 +26,7 @@ from gridsieve.scenario.model import Scenario
 
 TICK_S = 0.1
 STALL_S = 0.5
-SYNC_S = 2.0
+SYNC_S = 1.0
 FLUSH_S = 0.5
 SETTLING_S = 0.3  # a row is written within this time of its round, or a round later, or never
 _REHEARSAL_ROUND_S = 0.01
@@ -62,6 +62,7 @@ class Launcher:
         self._archive: Archive | None = None
         self._failure: str | None = None
         self._shown: set[news.News] = set()
+        self._rejoining = False
         self._cpu_before = 0.0
         self._spent: dict[str, float] = {}  # CPU seconds, by nursery
 
@@ -75,11 +76,10 @@ class Launcher:
             try:
                 crew, terms = self._start(exits, saved)
             except (InputError, SimulatorError, KeyboardInterrupt) as error:
-                if saved is None:  # else only this attempt to rejoin has failed
+                if not self._rejoining:  # else only this attempt has failed, and not the run
                     self._give_up(error)
                 raise
-            rounds_run = self._watch(crew, terms)
-            self._finish(crew, rounds_run)
+            self._finish(crew, self._watch(crew, terms))
         if self._failure is not None:
             raise SimulatorError(self._failure)
         if self._patience.interrupted:
@@ -88,14 +88,13 @@ class Launcher:
     def _start(self, exits: ExitStack, saved: Saved | None) -> tuple[Crew, Terms]:
         """Start every process, and set the clock going. A rejoining host finds it going."""
         part, peers = self._part, self._peers
-        self._patience.meanwhile = self._look_around
-        if part.host == 0:
-            part.check_limits()
+        self._rejoining = saved is not None
         nonce, terms = peers.join(saved)
-        if part.host != 0:
-            part.check_limits()  # only now can host 0 be told
+        self._rejoining = rejoining = terms is not None
+        part.check_limits(rejoining)
         self._remotes.start()
-        rejoining = terms is not None
+        if not rejoining:
+            self._patience.meanwhile = self._look_around
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         briefs = Briefs(part, nonce, ports)
@@ -107,8 +106,6 @@ class Launcher:
             briefs.public_keys().save(part.out)
         if terms is None:
             terms = Terms(nonce, ports, *self._rehearse(crew))
-        else:
-            self._note_restart(terms)
 
         self._cpu_before = time.process_time()
         crew.start(terms.epoch - self._clock.offset, part.period(terms.slowdown))
@@ -125,6 +122,8 @@ class Launcher:
             self._archive.manifest.started_unix = started_unix
             self._archive.manifest.save(part.out)
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
+        if rejoining:
+            self._note_restart(crew, terms)
         return crew, terms
 
     def _look_around(self) -> None:
@@ -171,7 +170,9 @@ class Launcher:
             names = ", ".join(missing[:20]) + more
             raise SimulatorError(f"roll call: no answer from {names} in {wait_s:.0f} s")
 
-    def _note_restart(self, terms: Terms) -> None:
+    def _note_restart(self, crew: Crew, terms: Terms) -> None:
+        deadline = time.monotonic() + 2.0
+        self._patience.linger(lambda: crew.is_going() or time.monotonic() > deadline)
         alive = [item.round for item in news.read(self._journal) if isinstance(item, news.Spent)]
         now = self._part.round_at(terms, self._clock.now())
         self._record([news.Absent(self._part.host, max(alive, default=0), now, "restarted")])

@@ -18,8 +18,9 @@ RAW_ROW_BYTES = 88  # a controller's row and its converter's, in the logs
 TABLE_ROW_BYTES = 80  # the same in Parquet
 STORE_BYTES = 64 << 10
 SPARE_DESCRIPTORS = 64
-BUSY_SHARE = 0.72  # of its cores, the most that a machine can fill and still keep every round
+BUSY_SHARE = 0.6  # of the cores, for calm rounds; censuses and attacks need the rest
 
+_START_SHARE = 1.15  # a few rounds missed at the start are a fair price for real time
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -81,9 +82,10 @@ def least_slowdown(start_s: float, calm_s: float, round_ms: float, cores: float)
     A round takes ``start_s`` of CPU while every island holds its first census, and ``calm_s``
     between two. The first may fill the cores, because it passes.
     """
-    needed = max(start_s, calm_s / BUSY_SHARE) / (round_ms / 1000) / cores
-    if needed <= 1:
+    capacity = cores * round_ms / 1000
+    if calm_s <= BUSY_SHARE * capacity and start_s <= _START_SHARE * capacity:
         return 1.0
+    needed = max(start_s, calm_s / BUSY_SHARE) / capacity
     digits = 1 - math.floor(math.log10(needed))
     return round(math.ceil(needed * 10.0**digits) / 10.0**digits, digits)
 

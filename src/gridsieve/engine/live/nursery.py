@@ -225,7 +225,13 @@ def _cpu_seconds(pid: int) -> float:
 
 
 def _is_open(gates: list[int], wait_s: float) -> bool:
-    return bool(select.select(gates, [], [], max(0.0, wait_s))[0])
+    """poll counts in milliseconds, so it returns early, and a shorter wait is a sleep."""
+    poll = select.poll()
+    for gate in gates:
+        poll.register(gate, select.POLLIN)
+    if 0.0 < wait_s < 0.001:
+        time.sleep(wait_s)
+    return bool(poll.poll(max(0, int(wait_s * 1000))))
 
 
 def _close_all_but(kept: list[int]) -> None:

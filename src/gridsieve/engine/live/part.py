@@ -87,7 +87,7 @@ class Part:
     def names_on(self, host: int) -> list[str]:
         return [self.nodes[seat.island][seat.place] for seat in self.layout.seats_on(host)]
 
-    def check_limits(self) -> None:
+    def check_limits(self, rejoining: bool) -> None:
         members, rounds = self.layout.members[self.host], self.scenario.rounds
         fleet = sum(map(len, self.nodes))
         logged = fleet if self.host == 0 else members + fleet // len(self.hosts.names)
@@ -97,7 +97,7 @@ class Part:
         if self.host == 0:
             disk += fleet * rounds * limits.TABLE_ROW_BYTES
             descriptors = max(members, 2 * len(self.nodes)) + 3 * len(self.hosts.names)
-        limits.check(members, descriptors, self.folder, disk)
+        limits.check(members, descriptors, self.folder, 0 if rejoining else disk)
 
     def bind(self, exits: ExitStack, ports: list[int] | None) -> list[socket.socket]:
         """A socket for each member: on these ports, else on the first free ones.

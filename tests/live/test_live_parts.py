@@ -1,0 +1,186 @@
+"""The live engine's parts that need no clock: layout, limits, wires, sockets and news."""
+
+import importlib.util
+import os
+import pickle
+import select
+import socket
+import time
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from live_rigs import scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve.engine import live
+from gridsieve.engine.live import Hosts, limits, news, udp, wires
+from gridsieve.engine.live.briefs import Briefs
+from gridsieve.engine.live.layout import BAY_SIZE, Layout
+from gridsieve.engine.live.part import Part
+from gridsieve.errors import InputError
+from gridsieve.plant import Plant
+
+SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
+
+
+@given(SIZES, st.integers(1, 9), st.booleans())
+def test_every_controller_and_plant_has_one_place(sizes, hosts, spread):
+    layout = Layout(sizes, hosts, spread)
+    assert [len(seats) for seats in layout.seats] == sizes
+    plants = [island for host in range(hosts) for island in layout.plants_on(host)]
+    assert sorted(plants) == list(range(len(sizes)))
+    for host in range(hosts):
+        members = [place.member for place in (*layout.seats_on(host), *layout.bays_on(host))]
+        assert members == list(range(layout.members[host]))
+    for bay in layout.bays:
+        assert len(layout.terminals(bay)) <= BAY_SIZE or len(bay.islands) == 1
+    assert len({bay.phase for bay in layout.bays}) == len(layout.bays)
+
+
+@given(SIZES, st.integers(2, 9))
+def test_an_island_stays_with_its_plant_unless_it_is_spread(sizes, hosts):
+    together, spread = Layout(sizes, hosts, False), Layout(sizes, hosts, True)
+    for seats in together.seats:
+        assert {seat.host for seat in seats} == {together.bays[seats[0].bay].host}
+    loads = [len(together.seats_on(host)) for host in range(hosts)]
+    assert max(loads) - min(loads) <= max(sizes)
+    for seats in spread.seats:
+        shares = Counter(seat.host for seat in seats)
+        assert len(shares) == min(hosts, len(seats))
+        assert max(shares.values()) - min(shares.values()) <= 1
+    assert spread.plants_on(0) == []
+
+
+def test_a_brief_holds_no_other_members_keys(tmp_path):
+    hosts = Hosts(["127.0.0.1", "127.0.0.2"], index=1, spread=True)
+    part = Part(scenarios.loads(scenario(10, controllers=6)), tmp_path, hosts, None, b"s" * 32)
+    ports = [list(range(count)) for count in part.layout.members]
+    *controllers, bay = [brief for _, brief, _ in Briefs(part, "run", ports)]
+    for brief in [*controllers, bay]:
+        told = pickle.dumps(brief)
+        assert part.secret not in told and part.key("run", "keys") not in told
+        for other in controllers:
+            assert (other.kit.keys.signing in told) == (other is brief)
+
+
+@pytest.mark.parametrize(
+    ("start_ms", "calm_ms", "cores", "slowdown"),
+    [(200, 70, 32, 1), (360, 120, 32, 1), (400, 120, 32, 1.3), (200, 70, 2, 10), (9, 9, 1, 1.5)],
+)
+def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, slowdown):
+    assert limits.least_slowdown(start_ms / 1000, calm_ms / 1000, 10, cores) == slowdown
+
+
+@pytest.mark.parametrize(
+    ("files", "cores"),
+    [
+        ({"cpu.max": ["max 100000\n", "50000 100000\n"]}, 0.5),
+        ({"cpu.cfs_quota_us": ["25000", "-1"], "cpu.cfs_period_us": ["100000", "100000"]}, 0.25),
+        ({"cpu.max": ["max 100000\n"]}, len(os.sched_getaffinity(0))),
+    ],
+)
+def test_a_cpu_quota_counts(monkeypatch, files, cores):
+    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
+    assert limits.cores() == cores
+
+
+@pytest.mark.parametrize(
+    ("files", "disk", "fix"),
+    [
+        ({"memory.max": ["1000000"]}, 0, "--hosts"),
+        ({"pids.max": ["30"], "pids.current": ["10"]}, 0, "TasksMax"),
+        ({}, 1 << 60, "--rounds"),
+    ],
+)
+def test_a_machine_that_is_too_small_is_told_the_fix(monkeypatch, tmp_path, files, disk, fix):
+    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
+    with pytest.raises(InputError, match=fix):
+        limits.check(16, 16, tmp_path, disk)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"names": ["-oProxyCommand=x"]},
+        {"names": ["a b"]},
+        {"names": ["a", ""]},
+        {"names": ["a"], "index": 1},
+        {"names": ["a"], "port": 70000},
+        {"names": ["a"], "wait_s": float("nan")},
+    ],
+)
+def test_bad_host_options_are_refused(options):
+    with pytest.raises(InputError):
+        Hosts(**options)
+
+
+def test_the_default_secret_is_private_and_lasts(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    monkeypatch.delenv("GRIDSIEVE_SECRET", raising=False)
+    hosts = Hosts(["a", "b"])
+    assert hosts.secret() == hosts.secret()
+    assert (tmp_path / "gridsieve/secret").stat().st_mode & 0o077 == 0
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "short")
+    with pytest.raises(InputError, match="GRIDSIEVE_SECRET"):
+        hosts.secret()
+
+
+def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
+    model = scenarios.loads(scenario(10))
+    plant = Plant(model, model.islands[0])
+    plant.step(0)
+    old = wires.frame(plant, 1, 0)
+    plant.step(1)
+    new, expected = wires.frame(plant, 1, 1), plant.sample(1)
+    found = wires.sample(new, 0, len(expected.lines))
+    for field in ("round", "voltage", "share", "reference", "setpoint", "lines"):
+        assert getattr(found, field) == getattr(expected, field)
+    for cut in range(8, len(new), 8):
+        assert wires.sample(new[:cut] + old[cut:], 0, len(expected.lines)) is None
+
+
+def test_a_cable_takes_only_what_its_other_end_sealed():
+    cable, command = wires.Cable(3, b"k" * 32), wires.command(1.01, 7)
+    sealed = wires.Cable(3, b"k" * 32).seal(command)
+    assert wires.terminal_of(sealed) == 3
+    assert cable.open(sealed, len(command)) == command
+    assert cable.open(sealed, wires.frame_size(0)) is None
+    assert cable.open(wires.Cable(3, b"x" * 32).seal(command), len(command)) is None
+    for place in range(len(sealed)):
+        altered = sealed[:place] + bytes([sealed[place] ^ 1]) + sealed[place + 1 :]
+        assert cable.open(altered, len(command)) is None
+
+
+def plain_udp():
+    spec = importlib.util.spec_from_file_location("udp", Path(live.__file__).with_name("udp.py"))
+    module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+@pytest.mark.parametrize("module", [udp, plain_udp()], ids=["imported", "plain"])
+def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave(module):
+    own = socket.socket(type=socket.SOCK_DGRAM)
+    own.bind(("127.0.0.1", 0))
+    addresses = [own.getsockname(), ("127.0.0.1", 0)]
+    port = module.Port(own.detach(), addresses)
+    datagrams = [os.urandom(size) for size in (0, 1, 511, 512, 513, 65507, *range(20))]
+    refused = [(1, b"to port zero"), (0, bytes(70000))]
+    port.send([*refused, *((0, datagram) for datagram in datagrams), *refused])
+    due = time.monotonic() + 0.2
+    assert port.receive(due) == datagrams
+    assert time.monotonic() >= due
+    assert port.receive(-5.0) == []
+    with pytest.raises(IndexError):
+        port.send([(2, b"")])
+
+
+@given(st.text(min_size=1, max_size=8), st.integers(0, 5000))
+def test_any_traceback_fits_one_write_and_keeps_both_ends(filler, times):
+    line = news.line(news.failure(f"first{filler * times}last"))
+    assert len(line) <= select.PIPE_BUF
+    (failed,) = news.parse(b'\n{"torn' + line + b"\0\0")
+    assert failed.text.startswith("first") and failed.text.endswith("last")
