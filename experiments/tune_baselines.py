@@ -26,6 +26,7 @@ STEPS = [
     for at, scale in ((300, 1.5), (700, 0.6))
 ]
 START = {"voltage_weight": 0.02, "share_weight": 0.2, "voltage_gain": 0.04, "share_gain": 1.0}
+OBSERVER = {"voltage_weight": 0.005, "smoothing": 0.3}
 UNSETTLED = 400  # rounds, as which a step that never settled counts
 MARGIN = 1.1
 
@@ -56,9 +57,10 @@ def cost(policy, options):
 
 
 def tune_gains(policy):
-    best, least = START, cost(policy, START)
+    best = START | (OBSERVER if policy == "average" else {})
+    least = cost(policy, best)
     for factor in (2.0, 2.0, 1.4, 1.4):
-        for name in START:
+        for name in list(best):
             for move in (factor, 1 / factor):
                 trial = best | {name: float(f"{best[name] * move:.2g}")}
                 found = cost(policy, trial)

@@ -9,7 +9,8 @@ from gridsieve.control.message import JOINING, Message
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import WHOLE
 
-_STUTTER = 14  # rounds; a message this old is still used
+# Rounds for which one message is repeated: just under, and just over, the age that is still used.
+_REPEATS = {"steady": 1, "stutter": 14, "sparse": 17}
 
 
 class Forge(Disguised):
@@ -17,21 +18,20 @@ class Forge(Disguised):
 
     ``matching`` moves them to the forged value, ``unchecked`` also marks its census entries as
     unfit for the line check, and ``true`` leaves them alone, so that physics finds nothing. With
-    ``pace = "stutter"`` it repeats each message for as long as that is used, and so gives a
-    screen that counts messages few to count.
+    ``pace`` at ``stutter`` or ``sparse`` it repeats each message for as long as that is used, and
+    so gives a screen few to count, or none to compare with the one before.
     """
 
     variants: ClassVar = {
         "cover": ("restart", "renumber"),
         "readings": ("matching", "unchecked", "true"),
-        "pace": ("steady", "stutter"),
+        "pace": tuple(_REPEATS),
     }
 
     def start(self) -> None:
         super().start()
         self.readings = self.variant("readings")
-        stutter = self.variant("pace") == "stutter"
-        self.repeat = _STUTTER if stutter and self.event.every == 1 else 1
+        self.repeat = _REPEATS[str(self.variant("pace"))] if self.event.every == 1 else 1
         self.ballots = Ballots(self, self.edit)
 
     def forged(self, voltage: float, share: float) -> tuple[float, float]:
