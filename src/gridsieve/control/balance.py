@@ -29,8 +29,9 @@ _LOAD_STIFFNESS: Final = 0.7
 _MOST_SHARE: Final = 1.2  # the voltage is not restored at the price of more than this
 
 _BOLD_CENSUSES: Final = 3  # after the one that shows a disturbance
-_CONVERGING: Final = 0.75  # it stays bold while each census narrows the fence to this part
-_BOLD_REACH: Final = 2.0  # fence widths by which a share may then lie outside it
+_CONVERGING: Final = 0.75  # it stays bold while each census narrows the bulk to this part
+_BOLD_REACH: Final = 2.0  # widths of the bulk by which a share may then lie outside it
+_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
 _GROSS_ERROR: Final = 0.006  # of the mean voltage; mended at once even at rest
 _TRIM: Final = 0.0012  # the most that a voltage step at rest is worth in share
@@ -58,8 +59,11 @@ class Balance:
             self._solve(moving)
         grid = self.site.grid
         bold = self._bold(tally)
-        reach = _BOLD_REACH * (tally.high_share - tally.low_share) if bold else 0.0
-        low, high = tally.low_share - reach, tally.high_share + reach
+        low, high = tally.low_share, tally.high_share
+        if bold:
+            reach = _BOLD_REACH * _width(tally)
+            low = max(tally.bulk_low - reach, low - _FURTHEST)
+            high = min(tally.bulk_high + reach, high + _FURTHEST)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
         for node, reading in enumerate(tally.readings):
             if reading is not None and moving[node]:
@@ -87,9 +91,9 @@ class Balance:
         grid, earlier = self.site.grid, self.earlier
         disturbed = True
         if earlier is not None:
-            usual = earlier.high_share - earlier.low_share
+            usual = _width(earlier)
             least = _DISTURBANCE + grid.accuracy.current_noise
-            width = tally.high_share - tally.low_share
+            width = _width(tally)
             moved = abs(tally.share - earlier.share)
             disturbed = moved > least + usual or width > 2.0 * least + 4.0 * usual
             if earlier.epoch <= self.bold_until and least / 2.0 < width < _CONVERGING * usual:
@@ -116,6 +120,10 @@ class Balance:
             for node in range(size):
                 column[node] *= grid.ratings[node]
         self.own, self.mean, self.moving = own, mean, moving
+
+
+def _width(tally: Tally) -> float:
+    return tally.bulk_high - tally.bulk_low
 
 
 def _factor(matrix: vec[float], size: i64) -> None:

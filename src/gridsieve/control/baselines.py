@@ -132,7 +132,7 @@ class Threshold(Average):
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
         self.pull = float(options.get("pull", 0.5))
-        self.voltage_limit = float(options.get("voltage_limit", 0.015))
+        self.voltage_limit = float(options.get("voltage_limit", 0.0041))
         self.share_limit = float(options.get("share_limit", 0.058))
         self._judged_from = vec[i64]([-1] * len(site.neighbors))
 

@@ -11,10 +11,11 @@ from gridsieve.control.ledger import Ledger, Write
 from gridsieve.control.links import Change, Links
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
 from gridsieve.control.neighbor import NEVER, TIMELY
-from gridsieve.control.physics import at_limit, obeys_converter
+from gridsieve.control.physics import at_limit
 from gridsieve.control.policy import Policy
 from gridsieve.control.ranks import clip
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
+from gridsieve.control.selfcheck import SelfCheck, on_scale
 from gridsieve.control.site import Keys, Site
 
 STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
@@ -23,9 +24,6 @@ _DEGRADED: Final = 1
 _JOINING: Final = 2
 _SENSOR_FAULT: Final = 3
 
-_FULL_SCALE: Final = 500.0  # per unit; a small converter's lines can carry many times its rating
-_FAULT_LINGERS: Final = 40  # rounds of good readings before a sensor counts as mended
-_DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
 _AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
 _AWAIT_AGREEMENT: Final = 120  # ... and for those that it hears, and its disk
 _AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
@@ -52,15 +50,13 @@ class Controller:
         self.links = Links(site, keys, policy, self.ledger, self.census)
         self.own = self.links.own
         self.status: i64 = _JOINING
-        self.joined = False
         self.holding = False
         self.serial: i64 = 0
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
         self.joining_since: i64 = -1
         self.joined_at: i64 = NEVER
         self.linked_since: i64 = -1
-        self.fault_at: i64 = NEVER
-        self.zeros: i64 = 0
+        self.self_check = SelfCheck(site.grid)
         self.clamped = False
 
     @property
@@ -92,12 +88,10 @@ class Controller:
         if own.round < 0 or round - own.round > TIMELY or blind:
             self._rejoin(round)
         own.round = round
-        own.sensor_fault = round - self.fault_at < _FAULT_LINGERS
 
         self.census.begin()
-        judging = self.joined and not own.sensor_fault
         for datagram in datagrams:
-            links.receive(datagram, judging)
+            links.receive(datagram)
         links.review(round)
         if links.screens:
             self.census.advance(round, self.sample.round)
@@ -106,7 +100,7 @@ class Controller:
         message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
         message.flags = SENSOR_FAULT if own.sensor_fault else 0
-        if not self.joined and not self._join(round):
+        if not own.joined and not self._join(round):
             message.flags |= JOINING
         else:
             self._estimate(message)
@@ -136,25 +130,18 @@ class Controller:
         return changes
 
     def _sense(self, raw: Sample) -> None:
-        self.sample = sample = _on_scale(raw)
-        if not self.links.screens:
-            return
-        grid = self.site.grid
-        dead = sample.share == 0.0 and grid.accuracy.current_noise > 0.0
-        self.zeros = self.zeros + 1 if dead else 0
-        if self.zeros >= _DEAD_AFTER or not obeys_converter(
-            grid, sample.voltage, sample.share, sample.reference
-        ):
-            self.fault_at = sample.round + TIMELY  # as long as this sample may be in use
-        if sample.round - self.fault_at >= _FAULT_LINGERS:
-            self.census.sense(sample, self.own.pinned)
+        self.sample = sample = on_scale(raw)
+        if self.links.screens:
+            self.own.sensor_fault = not self.self_check.passes(sample)
+            if not self.own.sensor_fault:
+                self.census.sense(sample, self.own.pinned)
 
     def _rejoin(self, round: i64) -> None:
         """After a start, a pause or a time without samples, nothing known is current."""
         if self.own.round < 0:
             self.links.started_at = round
         self.status = _JOINING
-        self.joined = self.holding = self.own.pinned = False
+        self.own.joined = self.holding = self.own.pinned = False
         self.joining_since = round
         self.linked_since = -1
         self.census.wanted = True
@@ -175,7 +162,7 @@ class Controller:
         ready = self.ledger.settled() and links.caught_up(round - self.joining_since < _AWAIT_ALL)
         if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
             return False
-        self.joined = True
+        own.joined = True
         self.joined_at = round
         own.est_voltage, own.est_share = self.sample.voltage, self.sample.share
         return True
@@ -187,6 +174,7 @@ class Controller:
         message.share = message.input_share = sample.share
         message.low_share = message.high_share = sample.share
         message.reference = sample.reference
+        message.sensed_at = sample.round
         message.last_voltage, message.last_share = own.est_voltage, own.est_share
         for neighbor in own.neighbors:
             if neighbor.usable:
@@ -220,17 +208,3 @@ class Controller:
         limited = at_limit(self.site.grid.accuracy, self.sample.share)
         own.pinned = self.holding or frozen or self.clamped or limited
         self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
-
-
-def _on_scale(raw: Sample) -> Sample:
-    """The sample with nothing in it that neighbors would take for a malformed message."""
-    total = abs(raw.voltage) + abs(raw.share)
-    for current in raw.lines:
-        total += abs(current)
-    if total <= _FULL_SCALE:
-        return raw
-    voltage, share, *lines = [
-        0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
-        for reading in [raw.voltage, raw.share, *raw.lines]
-    ]
-    return Sample(raw.round, voltage, share, raw.reference, raw.setpoint, lines)

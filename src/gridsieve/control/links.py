@@ -63,7 +63,7 @@ class Links:
         for notice in ledger.own.notices.values():
             self.enact(notice)
 
-    def receive(self, datagram: bytes, judging: bool) -> None:
+    def receive(self, datagram: bytes) -> None:
         neighbor = self.by_index[datagram[0]] if len(datagram) > TAG_BYTES else None
         if neighbor is None:
             return
@@ -82,7 +82,7 @@ class Links:
         if message.round > self.own.round + MOST_AHEAD:
             return
         if message.round > neighbor.message.round:
-            self._adopt(neighbor, packet, judging)
+            self._adopt(neighbor, packet)
         if message.incarnation == neighbor.message.incarnation and packet.receipts:
             self.census.accept_receipts(neighbor.slot, packet)
         if neighbor.hears_us and not neighbor.accused():
@@ -114,7 +114,7 @@ class Links:
                     said = proof.SAID.pack(round, voltage, share)
                     self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
 
-    def _adopt(self, neighbor: Neighbor, packet: Packet, judging: bool) -> None:
+    def _adopt(self, neighbor: Neighbor, packet: Packet) -> None:
         message = packet.message
         if message.incarnation != neighbor.message.incarnation:
             self.census.start_over(neighbor.slot)
@@ -122,9 +122,9 @@ class Links:
         neighbor.hears_us = packet.echo == self.census.incarnation
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
-        if not judging or message.flags or not neighbor.hears_us or neighbor.accused():
+        if message.flags or not neighbor.hears_us or neighbor.accused():
             return
-        if self.own.round - message.round <= TIMELY or not self.screens:
+        if self.own.joined or self.screens:
             finding = self.policy.judge(self.own, neighbor)
             if finding is not None and finding.verdict == HIJACKED:
                 self.accuse(neighbor, finding.reason, [message.encode()])

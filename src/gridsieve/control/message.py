@@ -25,7 +25,7 @@ MOST_NEIGHBORS: Final = 32
 MOST_AHEAD: Final = 5  # rounds by which a neighbor's clock may lead
 OLDEST_QUOTE: Final = 18
 
-FIXED_BYTES: Final = 131
+FIXED_BYTES: Final = 139
 QUOTE_BYTES: Final = 18
 
 
@@ -40,7 +40,8 @@ class Message:
         self.serial = serial  # counts this incarnation's messages
         self.round = round
         self.flags: i64 = 0
-        # This round's readings.
+        # The newest readings, and their round.
+        self.sensed_at = round
         self.voltage = 0.0
         self.share = 0.0
         self.reference = 0.0
@@ -93,6 +94,7 @@ class Message:
         write_f64_le(out, self.high_voltage)
         write_f64_le(out, self.low_share)
         write_f64_le(out, self.high_share)
+        write_i64_le(out, self.sensed_at)
         for i in range(len(self.quoted)):
             out.append(self.quoted[i])
             out.append(self.quoted_ages[i] + MOST_AHEAD)
@@ -134,6 +136,7 @@ def decode_message(data: bytes) -> Message:
     message.high_voltage = double(data, 107)
     message.low_share = double(data, 115)
     message.high_share = double(data, 123)
+    message.sensed_at = read_i64_le(data, 131)
     at: i64 = FIXED_BYTES
     for _ in range(quotes):
         age: i64 = data[at + 1] - MOST_AHEAD

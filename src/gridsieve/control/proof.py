@@ -10,6 +10,7 @@ from typing import Final
 
 from gridsieve.control.fields import Malformed
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message, decode_message
+from gridsieve.control.neighbor import TIMELY
 from gridsieve.control.notice import Notice
 from gridsieve.control.packet import decode_packet
 from gridsieve.control.physics import obeys_converter
@@ -37,12 +38,13 @@ def wrong_result(message: Message, policy: Policy) -> bool:
 
 
 def broken_rules(message: Message, policy: Policy) -> bool:
-    """Bounds that leave out its own readings, a hidden sensor fault, or quotes of strangers."""
+    """Old readings, bounds that leave them out, a hidden sensor fault, or quotes of strangers."""
     if message.flags & JOINING:
         return False
     grid = policy.site.grid
     if not (
-        message.low_voltage <= message.voltage <= message.high_voltage
+        message.round - TIMELY <= message.sensed_at <= message.round
+        and message.low_voltage <= message.voltage <= message.high_voltage
         and message.low_share <= message.share <= message.high_share
     ):
         return True

@@ -12,6 +12,7 @@ from gridsieve.control.tally import Tally
 _ALL_IN: Final = 2  # ... if every member's is in
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
+_DRIFT: Final = 0.02  # per unit of voltage
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
 
 
@@ -24,6 +25,7 @@ class Roll:
         self.seen: dict[int, int] = {}  # the last epoch that each member took part in
         self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
         self.fresh = True
+        self.below = self.above = 2.0 * _DRIFT  # how far the buses reach from this one
 
     def count(self, ballot: Ballot, round: i64) -> Tally | None:
         """The ballot's tally, if it is time for one."""
@@ -40,6 +42,12 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
         if not tally.backed():
             return None
+        if not self._credible(tally):
+            mine = tally.readings[self.site.index]
+            if mine is None:
+                return None
+            alone = [reading if reading is mine else None for reading in tally.readings]
+            tally = Tally(self.site.grid, ballot.epoch, alone, {})
         if lull >= _GIVE_UP:
             self.seen.clear()
         self.fresh = False
@@ -48,6 +56,25 @@ class Roll:
                 self.seen[node] = tally.epoch
                 self.rise[node] = tally.buses[node] - tally.voltage
         return tally
+
+    def _credible(self, tally: Tally) -> bool:
+        """A census of a minority vouches for less than one of a majority.
+
+        The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
+        and so outnumber the honest nodes in sight. No node can tell which, so such a census
+        counts only if it puts the buses roughly where the last majority did.
+        """
+        mine = tally.readings[self.site.index]
+        if mine is None:
+            return tally.majority
+        if tally.majority:
+            self.below = mine.voltage - min(tally.buses.values())
+            self.above = max(tally.buses.values()) - mine.voltage
+            return True
+        return (
+            mine.voltage - tally.low_voltage <= self.below + _DRIFT
+            and tally.high_voltage - mine.voltage <= self.above + _DRIFT
+        )
 
     def _member(self, node: int, epoch: i64) -> bool:
         if node == self.site.index:

@@ -23,14 +23,15 @@ from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
 _INPUT_WEIGHT: Final = 0.2
-_JITTER: Final = 0.006  # differences in share up to this, plus the noise, are damped
-_JITTER_DAMPING: Final = 0.7
+_JITTER: Final = 0.008  # differences in share up to this, plus the noise, are damped
+_JITTER_DAMPING: Final = 0.8
 _BAND: Final = 0.04  # a node that the census found further than this from the mean share ...
 _SHARE_GAP: Final = 0.096  # ... enters no more than that, so honest estimates stay within this
 _VOLTAGE_GAP: Final = 0.010
 _ENOUGH_DOUBT: Final = 25.0  # rounds apart
 _LITTLE_DOUBT: Final = 10.0
 _MOST_DOUBT: Final = 30.0
+_CLOSE: Final = 0.3  # of the gap
 _PATIENCE: Final = 0.58
 _FORGETTING: Final = 0.4
 
@@ -81,7 +82,13 @@ class Screened(Policy):
         Estimates are compared round for round, so delay adds nothing to the gap.
         """
         message, slot = neighbor.message, neighbor.slot
-        voltage, share = own.said(message.round)
+        tally = own.tally
+        if own.joined and not own.sensor_fault:
+            voltage, share = own.said(message.round)
+        elif tally is not None and tally.count > 1:
+            voltage, share = clip(tally.voltage, tally.low_voltage, tally.high_voltage), tally.share
+        else:
+            return neighbor.doubt
         gap = max(
             abs(message.est_voltage - voltage) / self._voltage_gap,
             abs(message.est_share - share) / self._share_gap,
@@ -91,7 +98,7 @@ class Screened(Policy):
         self._apart[slot] = doubt >= _ENOUGH_DOUBT or (self._apart[slot] and doubt > _LITTLE_DOUBT)
         if self._apart[slot]:
             return _APART
-        if own.tally is not None and own.tally.refutes(neighbor.index, self.site.index):
+        if tally is not None and tally.refutes(neighbor.index, self.site.index):
             return _REFUTED
         return None
 
@@ -105,7 +112,7 @@ class Screened(Policy):
         self._gap[slot], self._rise[slot] = gap, 0.0 if fresh else gap - last_gap
         if fresh:
             return 0.0
-        if last_rise > 1.0 and last_gap - gap > 1.0:
+        if last_rise > 1.0 and max(gap, last_gap - last_rise) < _CLOSE and last_gap - gap > 1.0:
             return _ENOUGH_DOUBT  # out and straight back, which no average does
         if last_gap <= 1.0:
             return -_FORGETTING * float(rounds)
@@ -131,7 +138,7 @@ class Screened(Policy):
         low_share, high_share = widen(message.share, message.share, shares, f)
         tally, counted = own.tally, own.counted
         if tally is not None:
-            self._anchor.follow(tally, self.site.index, own.round)
+            self._anchor.follow(tally, own.round)
             low_voltage = min(low_voltage, self._anchor.low)
             high_voltage = max(high_voltage, self._anchor.high)
             message.input_voltage = tally.voltage + self._anchor.bias

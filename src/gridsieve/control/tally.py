@@ -12,6 +12,7 @@ from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
 
+_FEW: Final = 4
 _LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
 _FURTHEST: Final = 0.02  # but no further than this, and they no further outside the fence
 
@@ -68,6 +69,10 @@ class Tally:
         self.high_voltage = fence(grid, present, voltages[::-1], members)
         self.low_share = fence(grid, present, shares, members)
         self.high_share = fence(grid, present, shares[::-1], members)
+        # The bulk of the shares: wider than the fence where that must allow for many liars.
+        outliers = max(len(held) // 4, min(_FEW, (len(held) - 1) // 2))
+        self.bulk_low = min(self.low_share, shares[outliers][0])
+        self.bulk_high = max(self.high_share, shares[-1 - outliers][0])
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
         self.objectors: dict[int, list[int]] = {}

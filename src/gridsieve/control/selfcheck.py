@@ -1,0 +1,68 @@
+"""A controller's watch over its own sensors, so that a broken one accuses nobody else."""
+
+from math import isnan
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.neighbor import NEVER
+from gridsieve.control.physics import at_limit, obeys_converter
+from gridsieve.control.ranks import clip
+from gridsieve.control.sample import Sample
+from gridsieve.control.site import Grid
+
+_FULL_SCALE: Final = 500.0  # per unit; a small converter's lines can carry many times its rating
+_LINGER: Final = 40  # rounds of good readings before a sensor counts as mended
+_DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
+_JITTER_WEIGHT: Final = 1.0 / 32.0
+_JITTER_LIMIT: Final = 4.0  # times the variance on the data sheet
+_JITTER_CAP: Final = 16.0  # the most that one sample adds
+
+
+def on_scale(raw: Sample) -> Sample:
+    """The sample with nothing in it that neighbors would take for a malformed message."""
+    total = abs(raw.voltage) + abs(raw.share)
+    for current in raw.lines:
+        total += abs(current)
+    if total <= _FULL_SCALE:
+        return raw
+    voltage, share, *lines = [
+        0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
+        for reading in [raw.voltage, raw.share, *raw.lines]
+    ]
+    return Sample(raw.round, voltage, share, raw.reference, raw.setpoint, lines)
+
+
+@final
+class SelfCheck:
+    def __init__(self, grid: Grid) -> None:
+        self.grid = grid
+        self._fault_at: i64 = NEVER
+        self._zeros: i64 = 0
+        self._excess = 0.0  # by which the last readings missed the converter equation
+        self._jitter = 0.0
+        current_noise = grid.droop * grid.accuracy.current_noise
+        voltage_noise = grid.accuracy.voltage_noise
+        self._variance = (
+            2.0 * (voltage_noise * voltage_noise + current_noise * current_noise) + 1e-8
+        )
+
+    def passes(self, sample: Sample) -> bool:
+        """Take a new sample. False from a fault until some time after it."""
+        grid = self.grid
+        dead = sample.share == 0.0 and grid.accuracy.current_noise > 0.0
+        self._zeros = self._zeros + 1 if dead else 0
+        if not at_limit(grid.accuracy, sample.share):
+            excess = sample.voltage + grid.droop * sample.share - sample.reference
+            step, self._excess = excess - self._excess, excess
+            surprise = min(step * step / self._variance, _JITTER_CAP)
+            self._jitter += _JITTER_WEIGHT * (surprise - self._jitter)
+        else:
+            self._jitter -= _JITTER_WEIGHT * self._jitter
+        if (
+            self._zeros >= _DEAD_AFTER
+            or self._jitter > _JITTER_LIMIT
+            or not obeys_converter(grid, sample.voltage, sample.share, sample.reference)
+        ):
+            self._fault_at = sample.round
+        return sample.round - self._fault_at >= _LINGER
