@@ -43,5 +43,5 @@ class Anchor:
         self._wanted = clip(tally.voltage, tally.low_voltage, tally.high_voltage) - tally.voltage
         if not self._fences:
             self.bias = self._wanted
-        if tally.count > 1:
+        if tally.credible:
             self._fences.append((tally.epoch, tally.low_voltage, tally.high_voltage))

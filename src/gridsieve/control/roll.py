@@ -13,6 +13,7 @@ _ALL_IN: Final = 2  # ... if every member's is in
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DRIFT: Final = 0.02  # per unit of voltage
+_SHARE_DRIFT: Final = 0.05
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
 
 
@@ -42,12 +43,7 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
         if not tally.backed():
             return None
-        if not self._credible(tally):
-            mine = tally.readings[self.site.index]
-            if mine is None:
-                return None
-            alone = [reading if reading is mine else None for reading in tally.readings]
-            tally = Tally(self.site.grid, ballot.epoch, alone, {})
+        tally.credible = self._credible(tally)
         if lull >= _GIVE_UP:
             self.seen.clear()
         self.fresh = False
@@ -61,8 +57,8 @@ class Roll:
         """A census of a minority vouches for less than one of a majority.
 
         The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
-        and so outnumber the honest nodes in sight. No node can tell which, so such a census
-        counts only if it puts the buses roughly where the last majority did.
+        and so outnumber the honest nodes in sight. No node can tell which, so its fence counts
+        only if it lies near this node's share, and near where the last majority put the buses.
         """
         mine = tally.readings[self.site.index]
         if mine is None:
@@ -72,7 +68,10 @@ class Roll:
             self.above = max(tally.buses.values()) - mine.voltage
             return True
         return (
-            mine.voltage - tally.low_voltage <= self.below + _DRIFT
+            tally.count > 1
+            and mine.share - _SHARE_DRIFT <= tally.low_share
+            and tally.high_share <= mine.share + _SHARE_DRIFT
+            and mine.voltage - tally.low_voltage <= self.below + _DRIFT
             and tally.high_voltage - mine.voltage <= self.above + _DRIFT
         )
 

@@ -83,9 +83,11 @@ class Screened(Policy):
         """
         message, slot = neighbor.message, neighbor.slot
         tally = own.tally
+        if tally is not None and tally.count > 1 and not tally.credible:
+            return None  # nothing shows who is off, and leaving others out would keep it so
         if own.joined and not own.sensor_fault:
             voltage, share = own.said(message.round)
-        elif tally is not None and tally.count > 1:
+        elif tally is not None and tally.credible:
             voltage, share = clip(tally.voltage, tally.low_voltage, tally.high_voltage), tally.share
         else:
             return neighbor.doubt
@@ -144,11 +146,10 @@ class Screened(Policy):
             message.input_voltage = tally.voltage + self._anchor.bias
             if counted is not None and not own.sensor_fault:
                 message.input_voltage += message.voltage - counted.voltage
-        if tally is not None and tally.count > 1:
+        if tally is not None and tally.credible:
             message.input_share = self._share_input(own, tally, message.share)
-            if tally.majority:
-                low_share = min(low_share, tally.low_share)
-                high_share = max(high_share, tally.high_share)
+            low_share = min(low_share, tally.low_share)
+            high_share = max(high_share, tally.high_share)
             if counted is not None:
                 low_share = min(low_share, counted.low_share)
                 high_share = max(high_share, counted.high_share)

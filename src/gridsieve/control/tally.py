@@ -63,6 +63,7 @@ class Tally:
         members = len(held) + len(awaited)
         # At most one part of a split island has this, so no two fight over the voltage.
         self.majority = 2 * len(held) + int(present[0]) > grid.size
+        self.credible = True  # the roll may find that the fences vouch for nothing
         voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
         shares = sorted([(reading.share, int(reading.origin)) for reading in held])
         self.low_voltage = fence(grid, present, voltages, members)
