@@ -8,11 +8,22 @@ from gridsieve.judge.ledger import Describe, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
-from gridsieve.judge.terms import FAULTY, OK, QUIET, STATUS_NAMES, SUSPECT, VERDICT_NAMES, Array
+from gridsieve.judge.terms import (
+    FAULTY,
+    OK,
+    QUIET,
+    STALE,
+    STATUS_NAMES,
+    SUSPECT,
+    TIMELY,
+    VERDICT_NAMES,
+    Array,
+)
 
 ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
+SPIKE_GRACE = 30  # rounds
 
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
@@ -125,6 +136,12 @@ class Agreement(Check):
             return observer, f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
 
         unwell = accompanied & chunk.present & (chunk.status != OK)
+        settings = self.setting.case.settings
+        if settings.network.spike_rate and settings.network.spike_ms >= TIMELY * settings.round_ms:
+            # A run of such spikes is a slow link while it lasts, and promise 4 wants that stale.
+            fresh = self._mates[chunk.stretch] & (chunk.held != STALE)
+            late = ~graph.by_observer(np.logical_or, fresh, False)
+            unwell &= ~(late & (windows.streak(late) <= SPIKE_GRACE))
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
             chunk.held & (SUSPECT | FAULTY) != 0
         )
