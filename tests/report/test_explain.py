@@ -140,6 +140,7 @@ def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_p
     found = explain(folder, LIAR)
     assert not found.intact
     assert "The evidence does NOT stand" in found.text
+    assert "never isolated" not in found.text
 
 
 def test_the_command_exits_1_on_altered_evidence(attacked, shell):

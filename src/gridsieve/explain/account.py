@@ -117,6 +117,10 @@ def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:
             f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
             f"first in round {min(rounds)}."
         )
+    elif counted:
+        yield f"An isolation of {node} was signed, but none is recorded as having taken effect."
+    elif case.problems:
+        yield f"What is left of the records holds no isolation of {node} by an honest neighbor."
     else:
         yield f"{node} was never isolated{' by an honest neighbor' if slanderers else ''}."
     if slanderers:

@@ -49,15 +49,8 @@ class Scale:
 
 
 def estimates(name: str, thinned: Thinned) -> Markup:
-    keys = [
-        Key("f range", "honest range"),
-        Key("f healthy", "healthy"),
-        Key("f broken", "broken sensor"),
-        Key("f hijacked", "hijacked, as sent"),
-        Key("f outside", "out of bounds"),
-    ]
     axis = Axis(thinned.columns)
-    parts = list(svg.legend(keys, LEFT + 235, _HEAD - 11))
+    parts = _legend(Key("f range", "honest range"), "hijacked, as sent")
     top = _HEAD
     for quantity, honest in thinned.honest.items():
         # A lie or a dead sensor must not flatten the range that the chart is about.
@@ -73,15 +66,8 @@ def estimates(name: str, thinned: Thinned) -> Markup:
 
 
 def grid(name: str, thinned: Thinned) -> Markup:
-    keys = [
-        Key("f beyond", "past the limit"),
-        Key("f healthy", "healthy"),
-        Key("f broken", "broken sensor"),
-        Key("f hijacked", "hijacked"),
-        Key("f outside", "out of bounds"),
-    ]
     axis = Axis(thinned.columns)
-    parts = list(svg.legend(keys, LEFT + 235, _HEAD - 11))
+    parts = _legend(Key("f beyond", "past the limit"), "hijacked")
     bottom = 0
     for quantity, limits in LIMITS.items():
         bands = [thinned.bands[quantity, health] for health in HEALTH]
@@ -94,6 +80,17 @@ def grid(name: str, thinned: Thinned) -> Markup:
         bottom = scale.bottom
     parts += axis.labels(bottom)
     return svg.figure(f"{name}: true voltages and shares", WIDTH, bottom + 22, *parts)
+
+
+def _legend(ground: Key, hijacked: str) -> list[Markup]:
+    keys = [
+        ground,
+        Key("f healthy", "healthy"),
+        Key("f broken", "broken sensor"),
+        Key("f hijacked", hijacked),
+        Key("f outside", "out of bounds"),
+    ]
+    return list(svg.legend(keys, LEFT + 235, _HEAD - 11))
 
 
 def _agreement(thinned: Thinned, axis: Axis, top: int) -> Iterator[Markup]:

@@ -33,6 +33,7 @@ _CELLS = 190_000  # weight times columns
 _MOST_TILES = 1000
 _MOST_THUMBNAILS = 200
 _MOST_ISOLATIONS = 4000  # in words
+_DRAWING = 30_000  # an island's figures take as long as reading this many rows
 _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
 
 
@@ -85,7 +86,7 @@ def write(
             Job(cases[entry.number], entry.dossier, columns * (place < len(drawn)), figures, format)
             for place, entry in enumerate(chosen if figures else drawn)
         ]
-        rows = sum(len(job.case.island.buses) * job.case.rounds for job in jobs)
+        rows = sum(len(job.case.island.buses) * job.case.rounds + _DRAWING for job in jobs)
         worth = len(jobs) if figures else max(rows // _ROWS_PER_WORKER, 1)
         sections = each(section.build, jobs, min(workers or cores(), worth))
     if figures is not None:
