@@ -37,7 +37,7 @@ lint: $(INSTALLED) $(VENV)/group-lint
 	$(BIN)/mypy --strict src/gridsieve
 	PYTHONPATH=src $(BIN)/lint-imports
 
-bench: $(INSTALLED)
+bench: $(INSTALLED) $(VENV)/group-bench
 	$(BIN)/python -m bench $(ARGS)
 
 clean:
@@ -49,7 +49,7 @@ $(VENV)/ready:
 	@touch $@
 
 $(INSTALLED): $(VENV)/ready
-	@echo "Compiling and installing gridsieve into $(VENV). This takes a minute or two."
+	@echo "Compiling and installing gridsieve into $(VENV). This takes a few minutes."
 	@rm -rf build src/*.egg-info $(VENV)/installed-*
 	$(INSTALL) .
 	@touch $@

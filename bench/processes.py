@@ -1,0 +1,64 @@
+"""Commands as a user runs them, and what the kernel says of their processes."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+LOOK_S = 0.01
+
+
+class FailedError(Exception):
+    """A command ended in a way that leaves nothing to measure."""
+
+
+@dataclass(frozen=True)
+class Finished:
+    status: int
+    output: str
+    launched_unix: float
+    seconds: float
+    peak_mib: float  # the resident size of its largest process
+
+
+def python(
+    *words: object,
+    cores: int | None = None,
+    watch: Callable[[int], None] | None = None,
+    allowed: tuple[int, ...] = (0,),
+) -> Finished:
+    """Run ``python -m WORDS`` on the first ``cores``. ``watch`` is given its id while it runs."""
+    mine = sorted(os.sched_getaffinity(0))
+    command = [sys.executable, "-m", *map(str, words)]
+    pinned = ["taskset", "-c", ",".join(map(str, mine[:cores])), *command]
+    with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as errors:
+        launched, began = time.time(), time.monotonic()
+        with subprocess.Popen(pinned, stdout=output, stderr=errors) as process:
+            while True:
+                ended, status, usage = os.wait4(process.pid, os.WNOHANG if watch else 0)
+                if ended or watch is None:
+                    break
+                watch(process.pid)
+                time.sleep(LOOK_S)
+            process.returncode = os.waitstatus_to_exitcode(status)
+        seconds = time.monotonic() - began
+        output.seek(0)
+        errors.seek(0)
+        if process.returncode not in allowed:
+            said = (errors.read() + output.read())[-600:]
+            raise FailedError(f"{' '.join(command)} ended with {process.returncode}:\n{said}")
+        return Finished(
+            process.returncode, output.read(), launched, seconds, usage.ru_maxrss / 1024
+        )
+
+
+def cpu_seconds(pid: int) -> float:
+    """User and system time of all of a process's threads, from its clock_getcpuclockid(3)."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))

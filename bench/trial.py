@@ -1,0 +1,89 @@
+"""One run of the ``gridsieve`` command in a scratch folder, judged again by ``verify``."""
+
+import json
+import shutil
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from bench import processes
+from bench.fleets import Table
+from bench.processes import Finished
+from bench.sheet import Sheet
+
+VERDICTS = (0, 1, 3)  # exit statuses that come with one
+
+
+@dataclass(frozen=True)
+class Bench:
+    """What every section is given."""
+
+    sheet: Sheet
+    scratch: Path
+    seed: int
+    controllers: int  # in the large fleet
+    rounds: int
+    minutes: float  # of the long run
+    keep: Path | None  # for the folders of runs that fail
+
+    def folder(self) -> Path:
+        return Path(tempfile.mkdtemp(dir=self.scratch))
+
+    def write(self, scenario: Table) -> Path:
+        path = self.folder() / "fleet.toml"
+        path.write_text(tomli_w.dumps(scenario))
+        return path
+
+
+@dataclass(frozen=True)
+class Trial:
+    folder: Path
+    run: Finished
+    verify: Finished
+    summary: dict[str, Any]
+
+    @property
+    def cpu_us(self) -> float:
+        return float(self.summary["cpu_us_per_controller_round"])
+
+
+def run(
+    bench: Bench,
+    case: str,
+    scenario: Table,
+    *options: object,
+    cores: int | None = None,
+    watch: Callable[[int, Path], None] | None = None,
+) -> Trial:
+    """A run that ``verify`` does not pass is still measured, and listed as a failure."""
+    source = bench.write(scenario)
+    out = source.with_name("run")
+    words = ("gridsieve", "run", source, "--out", out, "--no-report", *options)
+    look = None if watch is None else lambda pid: watch(pid, out)
+    ran = processes.python(*words, cores=cores, watch=look, allowed=VERDICTS)
+    verified = processes.python("gridsieve", "verify", out, "--json", cores=cores, allowed=VERDICTS)
+    summary = json.loads(verified.output)
+    if verified.status != 0:
+        bench.sheet.fail(f"{case}, seed {scenario['seed']}: {_reason(summary)}")
+        if bench.keep is not None:
+            shutil.copytree(out, bench.keep / f"{scenario['seed']}-{out.parent.name}")
+    return Trial(out, ran, verified, summary)
+
+
+def started_unix(folder: Path) -> float | None:
+    """When round 0 of a live run is due, once its launcher has settled that."""
+    manifest = folder / "run.json"
+    started = json.loads(manifest.read_text()).get("started_unix") if manifest.exists() else None
+    return float(started) if started else None
+
+
+def _reason(summary: dict[str, Any]) -> str:
+    for promise, finding in summary["findings"].items():
+        if finding["status"] == "broken":
+            first = finding["violations"][0]
+            return f"{promise} broken: {first['clause']}, {first['node']}, round {first['round']}"
+    return f"inconclusive: {summary['inconclusive'][0]}"
