@@ -72,5 +72,6 @@ class Replay(Attack):
         if self.whole and (old.est_voltage, old.est_share) != (now.est_voltage, now.est_share):
             swap_message(packet, old)
             packet.message.serial, packet.message.round = now.serial, now.round
+            packet.message.sensed_at = now.sensed_at
         else:
             now.est_voltage, now.est_share = old.est_voltage, old.est_share

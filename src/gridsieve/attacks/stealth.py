@@ -26,6 +26,9 @@ _TRIES = 3  # rounds in which a late entry is sent
 class Stealth(Disguised):
     """Its estimates sit just inside each receiver's tolerance, on the side of ``direction``.
 
+    With option ``voltage = "against"`` the voltage goes to the other side: a high share and a low
+    voltage both make the neighbors raise their setpoints, where two high values partly cancel.
+
     Option ``census`` says how it lies in its signed readings:
 
         edge        as far off as the lines at its bus allow
@@ -42,13 +45,15 @@ class Stealth(Disguised):
 
     variants: ClassVar = {
         "cover": COVERS,
+        "voltage": ("along", "against"),
         "census": ("edge", "contest", "unchecked", "equivocate", "stall", "absent"),
         "timing": ("steady", "pulse", "ambush"),
     }
 
     def start(self) -> None:
         super().start()
-        self.sign = float(self.event.direction or 1)
+        self.share_sign = float(self.event.direction or 1)
+        self.voltage_sign = self.share_sign * (1.0 if self.variant("voltage") == "along" else -1.0)
         self.census = self.variant("census")
         self.timing = self.variant("timing")
         self.ballots = Ballots(self, self.edit)
@@ -61,7 +66,7 @@ class Stealth(Disguised):
 
     def rehearse(self) -> None:
         policy = self.controller.policy
-        lies = (self.sign * _GROSS_VOLTAGE, 0.0), (0.0, self.sign * _GROSS_SHARE)
+        lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
         # A patient screen lets one jump pass, so a short burst can go beyond its tolerance.
         self.patient = all(rehearsal.forgives(policy, *lie) for lie in lies)
         margin = _MARGIN if self.patient else _WARY_MARGIN
@@ -108,7 +113,10 @@ class Stealth(Disguised):
             slot,
             packet,
             (voltage + level * self.voltage_lie, share + level * self.share_lie),
-            (truth.voltage + self.sign * _GROSS_VOLTAGE, truth.share + self.sign * _GROSS_SHARE),
+            (
+                truth.voltage + self.voltage_sign * _GROSS_VOLTAGE,
+                truth.share + self.share_sign * _GROSS_SHARE,
+            ),
         )
 
     def relay(self, slot: int, packet: Packet) -> None:
@@ -116,7 +124,7 @@ class Stealth(Disguised):
         kept = []
         for reading in packet.readings:
             if reading.origin != me:
-                helps = tally is None or self.sign * (reading.voltage - tally.voltage) > 0.0
+                helps = tally is None or self.voltage_sign * (reading.voltage - tally.voltage) > 0.0
                 if helps or reading.origin in self.accomplices:
                     kept.append(reading)
             elif self.census == "stall":
@@ -134,8 +142,8 @@ class Stealth(Disguised):
             return
         if self.timing == "ambush" and self.round - self.upset_at >= _RECOVERY:
             return
-        sign = -self.sign if face else self.sign
-        entry.share += sign * _GROSS_SHARE
+        sign = -self.voltage_sign if face else self.voltage_sign
+        entry.share += (-self.share_sign if face else self.share_sign) * _GROSS_SHARE
         entry.flags &= ~PINNED
         tally = self.controller.own.tally
         if self.census in ("unchecked", "equivocate"):
@@ -166,7 +174,7 @@ class Stealth(Disguised):
                     and not obeys_ohm(
                         grid.accuracy,
                         theirs.voltage,
-                        mine.voltage + self.sign * lie,
+                        mine.voltage + self.voltage_sign * lie,
                         feeder.resistance,
                         theirs.lines[line],
                     )

@@ -1,0 +1,94 @@
+"""One island in memory, with perfect links and disks, and every datagram in view."""
+
+from gridsieve import commission, plugins, scenario
+from gridsieve.attacks import Malware
+from gridsieve.control.controller import Controller
+from gridsieve.control.packet import decode_packet
+from gridsieve.control.seal import unseal
+from gridsieve.plant import Plant
+
+LIAR = 0
+
+
+def island_with(*events, controllers=6, degree=3, policy="screened", seed=1):
+    """A scenario whose events, unless they say otherwise, hijack node 0 in round 60."""
+    hijack = {"at": 60, "do": "hijack", "nodes": [f"isle/{LIAR}"]}
+    return scenario.from_dict(
+        {
+            "seed": seed,
+            "control": {"policy": policy},
+            "island": [{"name": "isle", "controllers": controllers, "degree": degree}],
+            "event": [hijack | event for event in events],
+        }
+    )
+
+
+class Bench:
+    def __init__(self, setting):
+        (island,) = setting.islands
+        self.plant = Plant(setting, island)
+        policy = plugins.policy(setting)
+        self.controllers = [
+            Controller(site, keys, policy(site, {}), 100 + site.index, None, [])
+            for site, keys in zip(
+                commission.sites(setting, island), commission.keys(b"bench", island), strict=True
+            )
+        ]
+        self.malware = [Malware(setting, island, each) for each in self.controllers]
+        self.liar = self.controllers[LIAR]
+        self.inboxes = [[] for _ in self.controllers]
+        self.round = 0
+        self.true = []  # what the liar's controller meant to send in the latest round, by slot
+        self.sent = []  # what left instead: slot, datagram, event
+        self.verdicts = {}  # each (observer, subject, verdict) so far, and its first round
+
+    def step(self):
+        round, inboxes = self.round, self.inboxes
+        self.inboxes = [[] for _ in inboxes]
+        self.plant.step(round)
+        for index, controller in enumerate(self.controllers):
+            outgoing = controller.step(round, self.plant.sample(index), inboxes[index])
+            sent = self.malware[index].intercept(round, inboxes[index], outgoing)
+            for slot, datagram, _ in sent:
+                self.inboxes[controller.site.neighbors[slot]].append(datagram)
+            if index == LIAR:
+                self.true, self.sent = outgoing, sent
+            self.plant.setpoints[index] = controller.setpoint
+            while controller.take_write() is not None:
+                controller.confirm(round, True)
+            for change in controller.take_changes():
+                self.verdicts.setdefault((index, change.subject, change.verdict), round)
+        self.round += 1
+
+    def run_until(self, round):
+        while self.round < round:
+            self.step()
+        return self
+
+    def rounds(self, start, end):
+        """Runs up to ``end``, and yields after each round from ``start`` on."""
+        self.run_until(start)
+        while self.round < end:
+            self.step()
+            yield self.round - 1
+
+    def read(self, slot, datagram):
+        """A datagram of the liar's, decoded."""
+        return decode_packet(unseal(self.liar.keys.links[slot], datagram), self.liar.site.grid)
+
+    def pairs(self):
+        """The true message and the sent one, for each datagram of the latest round."""
+        return [
+            (self.read(slot, self.true[slot]).message, self.read(slot, datagram).message)
+            for slot, datagram, _ in self.sent
+        ]
+
+    def holders(self, subject, *verdicts):
+        """The nodes, but for the liar, that ever held one of these verdicts on ``subject``."""
+        found = {key[0] for key in self.verdicts if key[1] == subject and key[2] in verdicts}
+        return sorted(found - {LIAR})
+
+    def slandered(self):
+        """The nodes but the liar that any other of them ever doubted or isolated."""
+        others = range(1, len(self.controllers))
+        return [node for node in others if self.holders(node, "hijacked", "suspect", "faulty")]
