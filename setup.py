@@ -1,5 +1,6 @@
 """Compile the modules that run every round. They are plain typed Python, and work uncompiled."""
 
+import sys
 from glob import glob
 
 from mypyc.build import mypycify
@@ -18,17 +19,26 @@ COMPILED = [
     "engine/live/wires.py",
 ]
 
-sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))
-extensions = mypycify(
-    # pip builds without the runtime libraries, so the project's strict settings cannot apply here.
-    ["--config-file=", "--follow-imports=silent", "--ignore-missing-imports", *sources],
-    group_name="gridsieve.compiled",
-    multi_file=False,
-)
-for extension in extensions:
-    # Neighbors redo each other's arithmetic bit for bit, so no machine may fuse a multiply-add.
-    extension.extra_compile_args = [*extension.extra_compile_args, "-ffp-contract=off"]
 
+def compiled() -> list[Extension]:
+    sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))
+    # pip builds without the runtime libraries, so the project's strict settings cannot apply here.
+    options = ["--config-file=", "--follow-imports=silent", "--ignore-missing-imports"]
+    extensions = mypycify([*options, *sources], group_name="gridsieve.compiled", multi_file=False)
+    for extension in extensions:
+        # Neighbors redo each other's arithmetic bit for bit, so no machine may fuse a multiply-add.
+        # A newer compiler's warning about generated code must not fail an install.
+        flags = ["-ffp-contract=off", "-Wno-error"]
+        extension.extra_compile_args = [*extension.extra_compile_args, *flags]
+    return extensions
+
+
+# pip runs this file twice for metadata before it builds, and translating to C is slow.
+only_metadata = {"egg_info", "dist_info", "sdist"} & set(sys.argv) and "bdist_wheel" not in sys.argv
+heap = Extension("gridsieve.engine.live.heap", ["src/gridsieve/engine/live/heap.c"])
 udp = Extension("gridsieve.engine.live.udp", ["src/gridsieve/engine/live/udp.c"])
 siphash = Extension("gridsieve.control.siphash", ["src/gridsieve/control/siphash.c"])
-setup(ext_modules=[*extensions, siphash, udp])
+setup(
+    ext_modules=[*([] if only_metadata else compiled()), heap, siphash, udp],
+    options={"build_ext": {"parallel": True}},
+)

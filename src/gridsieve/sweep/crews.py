@@ -4,7 +4,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -54,9 +54,12 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
 
     def size() -> int:
         nonlocal workerless_since
-        if client.status != "running":
+        threads = None
+        with suppress(OSError):
+            threads = sum(client.nthreads().values()) if client.status == "running" else None
+        if threads is None:
             raise SimulatorError(f"lost the scheduler at {address}")
-        if threads := sum(client.nthreads().values()):
+        if threads:
             workerless_since = None
         elif workerless_since is None:
             workerless_since = time.monotonic()

@@ -5,6 +5,7 @@ each. Without such a key, each variant gets a row. Markers and dashes differ as 
 that a figure survives being printed in gray.
 """
 
+import re
 import textwrap
 from functools import partial
 from itertools import cycle
@@ -92,7 +93,7 @@ class Layout:
                 if key != self.along
             ]
             self.series.setdefault(", ".join(words) or name, []).append(row)
-        self.labels = [_short(label) for label in self.series]
+        self.labels = _labels(list(self.series))
         self.looks: list[dict[str, Any]] = [
             {"color": color, "marker": marker, "linestyle": dash}
             for _, color, marker, dash in zip(
@@ -136,10 +137,8 @@ class Layout:
             axes.errorbar(x, y, yerr=_whiskers(rows, panel), capsize=1.5, elinewidth=0.7, **look)
             for row, point in zip(rows, zip(x, y, strict=True), strict=True):
                 _mark_count(axes, row, panel, point)
-        valued = f"{panel.column}_runs"
-        if none := [
-            _short(n) for n, rows in self.series.items() if not any(r[valued] for r in rows)
-        ]:
+        named = zip(self.labels, self.series.values(), strict=True)
+        if none := [name for name, rows in named if all(row[panel.column] is None for row in rows)]:
             words = textwrap.fill(f"{panel.absent}: {'; '.join(none)}", 40, max_lines=3)
             axes.text(0.03, 0.07, words, transform=axes.transAxes, **NOTE)
         if panel.limit is not None:
@@ -196,9 +195,11 @@ def _single(layout: Layout, panel: Panel) -> Figure:
     return figure
 
 
-def _short(label: str) -> str:
-    """A label that leaves room for the plot. Of a plug-in's path, the end says most."""
-    return label if len(label) <= 40 else f"...{label[-37:]}"
+def _labels(names: list[str]) -> list[str]:
+    """Labels that leave room for the plot. A plug-in goes by its class, if that is unambiguous."""
+    bare = [re.sub(r"[^,\s][^,]*\.py:", "", name) for name in names]
+    chosen = bare if len(set(bare)) == len(names) else names
+    return [label if len(label) <= 40 else f"{label[:18]}...{label[-19:]}" for label in chosen]
 
 
 def _whiskers(rows: list[Row], panel: Panel) -> list[list[float]]:
