@@ -11,7 +11,7 @@ SOURCES := pyproject.toml setup.py MANIFEST.in \
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
 INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
 
-.PHONY: help install demo test lint bench clean
+.PHONY: help install tools demo test lint bench clean
 .NOTPARALLEL:
 
 help:
@@ -31,7 +31,9 @@ test: $(INSTALLED) $(VENV)/group-test
 	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 8 --dist loadfile
 	$(BIN)/python -m pytest -q -m serial
 
-lint: $(INSTALLED) $(VENV)/group-lint
+tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
+
+lint: tools
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy --strict src/gridsieve
@@ -45,13 +47,17 @@ clean:
 
 $(VENV)/ready:
 	$(PYTHON) -m venv $(VENV)
-	$(INSTALL) "pip>=25.1"
+	$(INSTALL) "pip>=26.3"
 	@touch $@
 
 $(INSTALLED): $(VENV)/ready
 	@echo "Compiling and installing gridsieve into $(VENV). This takes a few minutes."
 	@rm -rf build src/*.egg-info $(VENV)/installed-*
 	$(INSTALL) .
+	@touch $@
+
+$(VENV)/libraries: pyproject.toml $(VENV)/ready
+	$(INSTALL) --only-deps .
 	@touch $@
 
 $(VENV)/group-%: pyproject.toml $(VENV)/ready
