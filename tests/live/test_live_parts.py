@@ -1,13 +1,13 @@
 """The live engine's parts that need no clock: layout, limits, wires, sockets and news."""
 
-import importlib.util
 import os
 import pickle
 import select
 import socket
+import subprocess
+import sys
 import time
 from collections import Counter
-from pathlib import Path
 
 import pytest
 from hypothesis import given
@@ -15,7 +15,6 @@ from hypothesis import strategies as st
 from live_rigs import scenario
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine import live
 from gridsieve.engine.live import Hosts, limits, news, udp, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.layout import BAY_SIZE, Layout
@@ -154,19 +153,11 @@ def test_a_cable_takes_only_what_its_other_end_sealed():
         assert cable.open(altered, len(command)) is None
 
 
-def plain_udp():
-    spec = importlib.util.spec_from_file_location("udp", Path(live.__file__).with_name("udp.py"))
-    module = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(module)
-    return module
-
-
-@pytest.mark.parametrize("module", [udp, plain_udp()], ids=["imported", "plain"])
-def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave(module):
+def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave():
     own = socket.socket(type=socket.SOCK_DGRAM)
     own.bind(("127.0.0.1", 0))
     addresses = [own.getsockname(), ("127.0.0.1", 0)]
-    port = module.Port(own.detach(), addresses)
+    port = udp.Port(own.detach(), addresses)
     datagrams = [os.urandom(size) for size in (0, 1, 511, 512, 513, 65507, *range(20))]
     refused = [(1, b"to port zero"), (0, bytes(70000))]
     port.send([*refused, *((0, datagram) for datagram in datagrams), *refused])
@@ -176,6 +167,36 @@ def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave(modu
     assert port.receive(-5.0) == []
     with pytest.raises(IndexError):
         port.send([(2, b"")])
+
+
+HEAP_TRIAL = """
+import random
+from gridsieve.engine.live import heap
+
+def churn(held, seed):
+    draw = random.Random(seed)
+    for _ in range(150_000):
+        place = draw.randrange(len(held))
+        held[place] += draw.randbytes(draw.randrange(300))  # resizes in place
+        if draw.random() < 0.1:
+            held[place] = bytearray(draw.randrange(3000))
+    return held
+
+older = [bytearray(b"from before") for _ in range(6000)]
+expected = churn([bytearray(b"from before") for _ in range(6000)], 1)
+heap.warm()
+heap.adopt()
+fresh = [object() for _ in range(100)]
+assert len({id(one) >> 21 for one in fresh}) == 1 and all(id(one) % 16 == 0 for one in fresh)
+assert churn(older, 1) == expected and sum(map(len, older)) > 4 << 20
+heap.warm()
+"""
+
+
+@pytest.mark.parametrize("allocator", ["pymalloc", "debug"])
+def test_the_heap_keeps_objects_whole_when_they_grow_and_when_it_is_full(allocator):
+    environment = os.environ | {"PYTHONMALLOC": allocator}
+    subprocess.run([sys.executable, "-c", HEAP_TRIAL], env=environment, check=True)
 
 
 @given(st.text(min_size=1, max_size=8), st.integers(0, 5000))

@@ -1,6 +1,5 @@
 """What each member of this machine is told. A brief holds its own member's keys and no others."""
 
-import os
 from collections.abc import Iterator
 
 from gridsieve import commission
@@ -40,16 +39,15 @@ class Briefs:
 
     def __iter__(self) -> Iterator[Briefing]:
         """By member number."""
-        homes = self._layout.homes(self._part.host, list(os.sched_getaffinity(0)))
-        for seat, core in zip(self._seats, homes, strict=True):
-            brief = self._controller(seat, core)
+        for seat in self._seats:
+            brief = self._controller(seat)
             steps = [step for step in self._steps[seat.island] if step.place == seat.place]
             yield brief.kit.name, brief, steps
         for bay in self._layout.bays_on(self._part.host):
             names = ", ".join(self._part.scenario.islands[number].name for number in bay.islands)
             yield f"the plant of {names}", self._bay(bay), []
 
-    def _controller(self, seat: Seat, core: int) -> ControllerBrief:
+    def _controller(self, seat: Seat) -> ControllerBrief:
         kit = self._kits[seat.island][seat.place]
         island, bay = self._part.scenario.islands[seat.island], self._layout.bays[seat.bay]
         bus = island.converters[seat.place].name
@@ -59,7 +57,6 @@ class Briefs:
             rehearsal_keys=self._rehearsal_keys[seat.island][seat.place],
             island=seat.island,
             phase=bay.phase,
-            core=core,
             lines=sum(bus in (line.start, line.end) for line in island.lines),
             addresses=[*map(self._address, neighbors), self._address(bay)],
             cable=self._cable(seat),

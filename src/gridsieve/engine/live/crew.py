@@ -31,7 +31,7 @@ class Crew:
     """Starts the nursery. It and its children die with the thread that makes this object."""
 
     def __init__(
-        self, part: Part, briefs: Briefs, sockets: list[socket.socket], rejoining: bool
+        self, part: Part, briefs: Briefs, sockets: list[socket.socket], absence: news.Absent | None
     ) -> None:
         self._controllers = len(part.layout.seats_on(part.host))
         self._spool = Spool(part.scenario.rounds)
@@ -66,7 +66,7 @@ class Crew:
                 ),
                 end_gate=self._gates[2],
                 briefs=told.fileno(),
-                rejoining=rejoining,
+                absence=absence,
             )
             pickle.dump(orders, ordered)
             told.flush()
@@ -90,10 +90,6 @@ class Crew:
     def costs(self) -> tuple[float, float]:
         """The CPU seconds that a rehearsed round took: on average, and a light one."""
         return sum(self._panel.column(COST)), sum(self._panel.column(CALM_COST))
-
-    def is_going(self) -> bool:
-        """Whether a controller has run a round."""
-        return any(self._panel.column(DONE)[: self._controllers])
 
     def plant_rounds(self) -> int | None:
         """The rounds that all of this machine's plants have recorded, if it has any."""

@@ -98,7 +98,7 @@ class Launcher:
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         briefs = Briefs(part, nonce, ports)
-        crew = self._crew = Crew(part, briefs, sockets, rejoining)
+        crew = self._crew = Crew(part, briefs, sockets, self._absence() if rejoining else None)
         exits.callback(crew.close)
         if part.host == 0:
             self._archive = Archive(part)
@@ -122,8 +122,6 @@ class Launcher:
             self._archive.manifest.started_unix = started_unix
             self._archive.manifest.save(part.out)
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
-        if rejoining:
-            self._note_restart(crew, terms)
         return crew, terms
 
     def _look_around(self) -> None:
@@ -170,12 +168,10 @@ class Launcher:
             names = ", ".join(missing[:20]) + more
             raise SimulatorError(f"roll call: no answer from {names} in {wait_s:.0f} s")
 
-    def _note_restart(self, crew: Crew, terms: Terms) -> None:
-        deadline = time.monotonic() + 2.0
-        self._patience.linger(lambda: crew.is_going() or time.monotonic() > deadline)
+    def _absence(self) -> news.Absent:
+        """From the last sign of this host's earlier life. Its nursery will say until when."""
         alive = [item.round for item in news.read(self._journal) if isinstance(item, news.Spent)]
-        now = self._part.round_at(terms, self._clock.now())
-        self._record([news.Absent(self._part.host, max(alive, default=0), now, "restarted")])
+        return news.Absent(self._part.host, max(alive, default=0), None, "restarted")
 
     def _keep_safe(self, saved: Saved, ended: Event) -> None:
         """Bound what a power loss takes of the logs. A slow disk holds up only this thread."""

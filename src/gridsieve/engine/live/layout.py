@@ -1,4 +1,4 @@
-"""Which machine runs which controller and plant, on which core, and when within a round.
+"""Which machine runs which controller and plant, and when within a round.
 
 Plants are grouped into *bays* of a few islands. A bay is one process, and its islands share a
 phase. The bays' phases are spread over the round, so that every core is busy all the time
@@ -6,13 +6,11 @@ instead of all cores at once. Every host computes the same layout from the scena
 """
 
 import heapq
-from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import count, groupby
+from itertools import count
 from typing import NamedTuple
 
 BAY_SIZE = 64  # controllers; an island that is larger has a bay to itself
-SHIFT_SIZE = 8  # controllers that wake together on one core
 
 
 class Seat(NamedTuple):
@@ -71,22 +69,6 @@ class Layout:
     def terminals(self, bay: Bay) -> list[Seat]:
         """The controllers that a bay serves, by terminal number."""
         return [seat for island in bay.islands for seat in self.seats[island]]
-
-    def homes(self, host: int, cores: list[int]) -> list[int]:
-        """A core for each of a host's controllers. The least loaded takes the next shift."""
-        loads = [(0, core) for core in sorted(cores)]
-        homes: list[int] = []
-        for size in self._shifts(host):
-            load, core = loads[0]
-            heapq.heapreplace(loads, (load + size, core))
-            homes += [core] * size
-        return homes
-
-    def _shifts(self, host: int) -> Iterator[int]:
-        for _, seats in groupby(self._local[host], key=lambda seat: seat.bay):
-            size = len(list(seats))
-            shifts = -(-size // SHIFT_SIZE)
-            yield from ((size + shift) // shifts for shift in range(shifts))
 
 
 def _bays(sizes: list[int], hosts: range) -> list[Bay]:

@@ -4,7 +4,9 @@ The rehearsal is a few rounds with throwaway controllers, plants and keys. It ta
 faults that follow a fork before round 0 and not in it, and it measures what a round costs.
 """
 
+import gc
 import os
+import pickle
 import secrets
 import select
 import struct
@@ -16,9 +18,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gridsieve.control.site import Keys
-from gridsieve.engine.live import news
+from gridsieve.engine.live import heap, news
 from gridsieve.engine.live.panel import CALM_COST, COST, PERIOD, READY, REHEARSED, STAGE, Panel
-from gridsieve.engine.live.rounds import Bay, Home, Pacer, Terminal
+from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
 from gridsieve.plant.grid import Plant
@@ -71,7 +73,6 @@ class ControllerBrief(NamedTuple):
     rehearsal_keys: Keys
     island: int
     phase: float
-    core: int
     lines: int
     addresses: list[Address]  # the neighbors by slot, then the bay if there is a cable
     cable: CableKeys | None
@@ -99,22 +100,28 @@ class ControllerBrief(NamedTuple):
             return Pacer(page, port, self.phase, self.lines, cable, len(kit.neighbors))
 
         writer = ThreadWriter(kit, drive, 1.0)
-        node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
-        home = Home(self.core)
         if birth.first is None:
-            self._rehearse(page, pacer(True), home, fittings)
+            self._rehearse(page, pacer(True), fittings)
+        gc.collect()
+        commissioned = pickle.dumps((kit.site, kit.keys))
+        heap.adopt()  # only now, so that it holds nothing but what the rounds use
+        site, keys = pickle.loads(commissioned)
         real = pacer(False)
+        incarnation = secrets.randbits(62)
+        node = Node(
+            kit._replace(site=site, keys=keys), incarnation, writer, rounds, notes, announce
+        )
         page.set(0, STAGE, REHEARSED)
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
-        real.run(node, home, birth.first or 0, kit.scenario.rounds)
+        real.run(node, birth.first or 0, kit.scenario.rounds)
 
-    def _rehearse(self, page: Panel, pacer: Pacer, home: Home, fittings: Fittings) -> None:
+    def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
         kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
         writer = Writer(kit, Drive.simulated())
         node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
-        _rehearse(page, 0, fittings, lambda round: pacer.run(node, home, round, round + 1))
+        _rehearse(page, 0, fittings, lambda round: pacer.run(node, round, round + 1))
 
 
 class Wiring(NamedTuple):

@@ -13,9 +13,11 @@ import sys
 import time
 import traceback
 from collections import deque
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple, NoReturn
+
+from msgspec.structs import replace
 
 from gridsieve import plugins
 from gridsieve.engine.live import news
@@ -54,7 +56,7 @@ class Orders(NamedTuple):
     fittings: Fittings
     end_gate: int
     briefs: int
-    rejoining: bool
+    absence: news.Absent | None  # that this start ends, if the host is rejoining
 
 
 class Nursery:
@@ -69,7 +71,7 @@ class Nursery:
 
     def serve(self) -> None:
         orders = self._orders
-        if not orders.rejoining:
+        if orders.absence is None:
             for member in self._children:
                 self._fork(member, None, [])
                 self._reap()
@@ -104,7 +106,7 @@ class Nursery:
         agenda: list[tuple[int, Step]] = []
         for member, child in self._children.items():
             steps = child.steps
-            if self._orders.rejoining:
+            if self._orders.absence is not None:
                 now = max(0, self._panel.round(member, child.phase))
                 past = [step for step in steps if step.round <= now]
                 steps = steps[len(past) :]
@@ -250,6 +252,8 @@ def main() -> None:
         orders: Orders = pickle.load(file)
     with suppress(Exception):  # to share what it imports; each member reports its own failure
         plugins.policy(orders.scenario)
+    if orders.absence is not None:
+        _announce_return(orders, orders.absence)
     gc.freeze()
     members, parent = len(orders.children), os.getpid()
     count = max(1, min(members // BROOD, cores()))
@@ -263,6 +267,15 @@ def main() -> None:
         if os.wait()[1] != 0:
             os._exit(1)
     os._exit(0)
+
+
+def _announce_return(orders: Orders, absence: news.Absent) -> None:
+    while not _is_open([orders.fittings.start_gate, orders.end_gate], LOOK_S):
+        pass
+    if _is_open([orders.fittings.start_gate], 0.0):
+        with closing(Panel(orders.fittings.panel, 0, 1)) as page:
+            until = max(absence.round, min(page.round(0, 1.0), orders.scenario.rounds))
+        news.tell(orders.fittings.news, replace(absence, until=until))
 
 
 def _nurse(orders: Orders, members: range) -> NoReturn:

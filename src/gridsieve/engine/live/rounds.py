@@ -7,16 +7,14 @@ that is due. A late bay steps through every round, because physics has no gaps.
 from __future__ import annotations
 
 import math
-import os
 import time
-from contextlib import suppress
 from typing import Any, Final, final
 
 from librt.strings import read_f64_le
 from mypy_extensions import i64
 
 from gridsieve.control.sample import Sample
-from gridsieve.engine.live import wires
+from gridsieve.engine.live import heap, wires
 from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, SETPOINT, Panel
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
@@ -27,44 +25,9 @@ from gridsieve.runtime.node import Node
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _COMMAND_SIZE: Final = 16
-_CROWDED: Final = 0.5  # of a round
-_ROAMING_ROUNDS: Final = 8
+# Bound once, so that compiled callers look nothing up.
 _now: Final = time.monotonic
-
-
-@final
-class Home:
-    """Keeps a controller on its own core, which is cheaper, until that core makes it late.
-
-    Then it may use any core for some rounds, and for twice as many if that soon happens again.
-    """
-
-    def __init__(self, core: int) -> None:
-        self._core = {core}
-        self._everywhere = os.sched_getaffinity(0)
-        self._roaming = True  # a new process takes its page faults on any idle core
-        self._span: i64 = _ROAMING_ROUNDS
-        self._until: i64 = -1
-        self._round: i64 = 0
-
-    def note(self, round: i64, lateness: float) -> None:
-        """``lateness`` is a part of a round."""
-        if self._until < 0 or round < self._round:  # its first round, or the run's
-            self._until = round + _ROAMING_ROUNDS
-        self._round = round
-        if self._roaming:
-            if round >= self._until:
-                self._move(False)
-        elif lateness > _CROWDED:
-            soon = round < self._until + _ROAMING_ROUNDS
-            self._span = min(2 * self._span, 64 * _ROAMING_ROUNDS) if soon else _ROAMING_ROUNDS
-            self._until = round + self._span
-            self._move(True)
-
-    def _move(self, roaming: bool) -> None:
-        self._roaming = roaming
-        with suppress(OSError):  # the cores that it may use have changed
-            os.sched_setaffinity(0, self._everywhere if roaming else self._core)
+_warm: Final = heap.warm
 
 
 @final
@@ -86,7 +49,7 @@ class Pacer:
         self._head = slice(0, FRAMES + 2 * self._size)
         self._command = slice(0, _COMMAND_SIZE)
 
-    def run(self, node: Node, home: Home, first: i64, end: i64) -> int:
+    def run(self, node: Node, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
         memory: Any = self._memory
         period = self._page.get(0, PERIOD)
@@ -97,12 +60,12 @@ class Pacer:
         count: i64 = 0
         while round < end:
             inbox = self._receive(origin + float(round) * period)
+            _warm()
             if self._cable is not None:
                 inbox = self._take_samples(self._cable, inbox)
             head: bytes = memory[self._head]
             origin = read_f64_le(head, 8 * EPOCH) + lag
             latest = i64((_now() - origin) / period)
-            planned = origin + float(round) * period
             if latest > round:
                 if latest >= end:
                     break
@@ -116,11 +79,9 @@ class Pacer:
             self._send(outgoing)
             memory[self._command] = command
             due = origin + float(round) * period
-            sent = _now()
-            node.finish(round, max(0.0, sent - due) * 1000.0)
+            node.finish(round, max(0.0, _now() - due) * 1000.0)
             if node.isolating:
                 node.confirm(round, max(0.0, due + period - _now()))
-            home.note(round, (sent - planned) / period)
             round += 1
             count += 1
         return count

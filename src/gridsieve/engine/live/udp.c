@@ -1,4 +1,4 @@
-/* udp.py with recvmmsg and sendmmsg.
+/* A UDP socket that sleeps, receives and sends in batches.
  *
  * A member wakes with cold caches, so its cost follows the memory that it touches. Hence the
  * first HEAD bytes of each datagram land on the stack, and only longer ones reach `tails`.
