@@ -108,6 +108,14 @@ def test_a_reinstated_node_is_healthy_again():
         build([named, STEALTH | {"at": 4, "count": 1}], controllers=4)
 
 
+def test_each_liar_has_a_neighbor_to_lie_to():
+    built = build([STEALTH | {"count": 3}], count=30, degree=2, controllers=9)
+    liars = set(built.events[0].nodes)
+    for island in built.islands:
+        for node, row in zip(island.nodes, island.neighbors(), strict=True):
+            assert not {node, *(island.nodes[other] for other in row)} <= liars
+
+
 def test_drawn_crashes_spare_the_liar():
     crash = {"at": 5, "do": "crash", "island": "*", "count": 2}
     crashed, hijacked = build([crash, STEALTH | {"count": 1}], count=30).events

@@ -10,6 +10,7 @@ from typing import Any
 from msgspec import structs
 
 from gridsieve.fuzz import bounds, grids
+from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
 from gridsieve.scenario.generate import rounded
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
@@ -42,7 +43,7 @@ class _Script:
     ) -> None:
         self.events: list[Event] = []
         self._island, self._settings, self._starts, self._random = island, settings, starts, random
-        self._nodes = island.nodes
+        self._nodes, self._standing = island.nodes, Standing(island, settings)
         self._neighbors = {
             node: [self._nodes[other] for other in row]
             for node, row in zip(self._nodes, island.neighbors(), strict=True)
@@ -68,6 +69,8 @@ class _Script:
 
     def _fits(self, event: Event) -> bool:
         if any(_masks(event, other) or _masks(other, event) for other in self.events):
+            return False
+        if event.do == "hijack" and self._standing.walled_in(self._standing.hit(event)):
             return False
         holds = bounds.carries if event.do == "load" else bounds.withstands
         return holds(self._island, [*self.events, event], self._settings)

@@ -55,6 +55,10 @@ class Standing:
             tuple((index[a], index[b]) for a, b in event.links if a in index),
         )
 
+    def walled_in(self, hit: Hit) -> int:
+        """How many of a hit's nodes have no neighbor outside it, and so nobody to lie to."""
+        return sum(not self.links[node] & ~hit.nodes for node in graph.members(hit.nodes))
+
     def strain(self, hits: Sequence[Hit]) -> Strain:
         exposed = outnumbered = stranded = splits = 0
         for round in turning_points(hits):

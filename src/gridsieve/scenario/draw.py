@@ -165,6 +165,7 @@ def _least_strain(
             before = standing.strain(fixed + [Hit(hit.event, 0) for hit in hits])
         strain = standing.strain(fixed + hits)
         clashes = sum((hit.nodes & occupied(fixed, hit.event)).bit_count() for hit in hits)
+        clashes += sum(standing.walled_in(hit) for hit in hits if hit.event.do == "hijack")
         score = (strain.outnumbered, strain.stranded, clashes, strain.splits)
         if least is None or score < least:
             best, least = hits, score
