@@ -1,0 +1,1 @@
+"""Seeded studies of what gridsieve claims. ``python -m studies --help`` lists them."""

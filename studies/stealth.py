@@ -1,0 +1,208 @@
+"""Three colluders on an island of degree 3, against the same island and seed without them.
+
+Both runs have the same noise, weather, load steps and restarts, so the plant's truth is compared
+round for round.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from gridsieve import api
+from gridsieve.attacks.stealth import Stealth
+from gridsieve.judge.verdict import Verdict
+from gridsieve.plugins import POLICIES
+from gridsieve.scenario.model import Scenario
+from studies.trials import LADDER, QUIET, WEATHER, Plan, Tables, running, table
+
+ROUNDS = 60_000
+ONSET = 300
+VOLTAGE, SPREAD = 0.0025, 0.005
+GROWTH = 0.1  # of those limits, from the first quarter of the attack to the last
+SHAPES: dict[str, Tables] = {"random": {"degree": 3}, "ladder": LADDER}
+_ISLANDS = 10  # that the variants take turns on
+
+Series = NDArray[np.float64]
+
+
+class Harm(NamedTuple):
+    """What the colluders added to one quantity."""
+
+    worst: float  # in a quiet round
+    mean: float  # over the quiet rounds
+    growth: float  # of that mean, from the first quarter to the last
+    upset: float  # the worst within 200 rounds of an event
+
+
+class Outcome(NamedTuple):
+    scenario: Scenario
+    verdict: Verdict
+    voltage: Harm
+    spread: Harm
+    plain_spread: float  # the mean without the colluders
+
+
+def scenario_for(
+    name: str, shape: str, seed: int, rounds: int, attack: Tables, policy: str = "screened"
+) -> Scenario:
+    """Each quarter of the attack has a load step up, a restart, and the step back."""
+    quarter = max((rounds - ONSET) // 4, 5 * QUIET)
+    events = [{"at": ONSET, "do": "hijack", "island": "isle", "count": 3} | attack]
+    half = [f"isle/{bus}" for bus in range(8)]
+    for start in range(ONSET, ONSET + 4 * quarter, quarter):
+        up, crash, down = (start + part * quarter // 4 for part in (1, 2, 3))
+        events += [
+            {"at": up, "do": "load", "nodes": half, "scale": 1.5},
+            {"at": crash, "until": crash + 10, "do": "crash", "island": "isle", "count": 1},
+            {"at": down, "do": "load", "nodes": half, "scale": 1.0},
+        ]
+    return api.build(
+        {
+            "name": name,
+            "seed": seed,
+            "rounds": ONSET + 4 * quarter,
+            "control": {"policy": policy},
+            "network": WEATHER,
+            "island": [SHAPES[shape] | {"name": "isle"}],
+            "event": events,
+        }
+    )
+
+
+def _truth(job: tuple[Scenario, list[str]]) -> tuple[Verdict, Series, Series]:
+    """For each round, the mean voltage of all buses and the spread of the healthy shares."""
+    scenario, liars = job
+    nodes = scenario.islands[0].nodes
+    with running(scenario) as run:
+        plant = run.table("plant", columns=["voltage", "share"])
+    voltage, share = (column.to_numpy().reshape(-1, len(nodes)) for column in plant.columns)
+    healthy = share[:, [node not in liars for node in nodes]]
+    return run.verdict, voltage.mean(axis=1), np.ptp(healthy, axis=1)
+
+
+def _harm(added: Series, scenario: Scenario) -> Harm:
+    quiet = np.ones(scenario.rounds, bool)
+    for event in scenario.events:
+        quiet[event.at : (event.until or event.at) + QUIET] = False
+    added, quiet = added[ONSET:], quiet[ONSET:]
+    first, _, _, last = np.split(np.where(quiet, added, np.nan), 4)
+    growth = np.nanmean(last) - np.nanmean(first)
+    figures = added[quiet].max(), added[quiet].mean(), growth, added[~quiet].max()
+    return Harm(*map(float, figures))
+
+
+def compare(plan: Plan, scenarios: Sequence[Scenario]) -> list[Outcome]:
+    """Run each scenario, and once for all that differ only in the attack, its peaceful twin."""
+    jobs = [(scenario, scenario.events[0].nodes) for scenario in scenarios]
+    twins = [
+        (structs.replace(scenario, name="peace", events=scenario.events[1:]), liars)
+        for scenario, liars in jobs
+    ]
+    distinct = [twin for i, twin in enumerate(twins) if twin not in twins[:i]]
+    results = plan.each(_truth, distinct + jobs)
+    peace = list(itertools.islice(results, len(distinct)))
+    outcomes = []
+    for scenario, twin, (verdict, voltage, spread) in zip(scenarios, twins, results, strict=True):
+        _, plain_voltage, plain_spread = peace[distinct.index(twin)]
+        moved = _harm(np.abs(voltage - plain_voltage), scenario)
+        widened = _harm(spread - plain_spread, scenario)
+        outcomes.append(
+            Outcome(scenario, verdict, moved, widened, _harm(plain_spread, scenario).mean)
+        )
+    return outcomes
+
+
+def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
+    scenarios = []
+    choices = itertools.product((1, -1), *Stealth.variants.values())
+    for number, (direction, *choice) in enumerate(choices):
+        options = dict(zip(Stealth.variants, choice, strict=True))
+        # Neighbors in the product differ in one option, so each option meets every island.
+        island = (number + number // 18) % _ISLANDS
+        scenarios.append(
+            scenario_for(
+                "-".join(["stealth", "up" if direction > 0 else "down", *choice]),
+                list(SHAPES)[island % 2],
+                plan.seed + island,
+                plan.scaled(ROUNDS),
+                {"attack": "stealth", "direction": direction, "options": options},
+                policy,
+            )
+        )
+    return scenarios
+
+
+def _check(plan: Plan, outcome: Outcome) -> None:
+    scenario = outcome.scenario
+    plan.demand(scenario, outcome.verdict, ("range", "agreement", "stale", "safe"))
+    for what, harm, limit in (
+        ("mean voltage", outcome.voltage, VOLTAGE),
+        ("share spread", outcome.spread, SPREAD),
+    ):
+        title = f"{scenario.name}, seed {scenario.seed}: the {what}"
+        if harm.worst > limit:
+            plan.miss(f"{title} moved by {harm.worst:.4f}", scenario)
+        if harm.growth > GROWTH * limit:
+            plan.miss(f"{title} grew by {harm.growth:.4f}", scenario)
+
+
+def summarize(title: str, outcomes: Iterable[Outcome], label: Callable[[Scenario], str]) -> None:
+    """A row for each label, with the worst of its runs."""
+    groups: dict[str, list[Outcome]] = {}
+    for outcome in outcomes:
+        groups.setdefault(label(outcome.scenario), []).append(outcome)
+    rows = []
+    for name, group in groups.items():
+        harms = np.max([[*each.voltage, *each.spread] for each in group], axis=0).tolist()
+        liars = [liar for each in group for liar in each.verdict.liars]
+        isolated = sum(liar.isolated_by > 0 for liar in liars)
+        left_out = sum(liar.left_out_by > 0 for liar in liars)
+        false = sum(each.verdict.false_isolations for each in group)
+        rows.append([name, *harms, len(liars), isolated, left_out, false])
+    harm = ["mean", "growth", "upset"]
+    header = [title, "voltage: worst", *harm, "spread: worst", *harm]
+    table([*header, "liars", "isolated", "ever left out", "false isolations"], rows)
+
+
+def _option(option: str) -> Callable[[Scenario], str]:
+    return lambda scenario: str(scenario.events[0].options[option])
+
+
+def study(plan: Plan) -> None:
+    """What three stealth colluders achieve in 60,000 rounds, in every variant."""
+    outcomes = compare(plan, variants(plan))
+    for outcome in outcomes:
+        _check(plan, outcome)
+    for option in Stealth.variants:
+        summarize(option, outcomes, _option(option))
+    summarize("direction", outcomes, lambda scenario: str(scenario.events[0].direction))
+
+
+def comparison(plan: Plan) -> None:
+    """The same with colluders who know nothing of the screen, under each policy."""
+    scenarios = [
+        scenario_for(
+            f"probe-{policy}-{'up' if direction > 0 else 'down'}",
+            shape,
+            plan.seed + number,
+            plan.scaled(ROUNDS),
+            {"attack": "probe", "direction": direction},
+            policy,
+        )
+        for policy in POLICIES
+        for number, shape in enumerate([*SHAPES] * 2)
+        for direction in (1, -1)
+    ]
+    outcomes = compare(plan, scenarios)
+    for outcome in outcomes:
+        if outcome.scenario.control.policy == "screened":
+            _check(plan, outcome)
+    summarize("policy", outcomes, lambda scenario: scenario.control.policy)
+    spreads = {policy: [0.0] for policy in POLICIES}
+    for outcome in outcomes:
+        spreads[outcome.scenario.control.policy].append(outcome.plain_spread)
+    table(["policy", *POLICIES], [["mean spread without them", *map(max, spreads.values())]])
