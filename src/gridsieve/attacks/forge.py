@@ -5,12 +5,12 @@ from typing import ClassVar
 from gridsieve.attacks.attack import swap_message
 from gridsieve.attacks.ballots import Ballots, Entry
 from gridsieve.attacks.disguise import Disguised
-from gridsieve.control.message import JOINING, Message
+from gridsieve.control.message import JOINING, OLDEST_QUOTE, Message
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import WHOLE
 
 # Rounds for which one message is repeated: just under, and just over, the age that is still used.
-_REPEATS = {"steady": 1, "stutter": 14, "sparse": 17}
+_REPEATS = {"steady": 1, "stutter": OLDEST_QUOTE - 2, "sparse": OLDEST_QUOTE + 1}
 
 
 class Forge(Disguised):

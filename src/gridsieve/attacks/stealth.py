@@ -14,7 +14,7 @@ from gridsieve.control.tally import Tally
 
 _GROSS_VOLTAGE, _GROSS_SHARE = 0.1, 1.0  # where nothing limits a lie; more gains nothing
 _MARGIN = 0.9  # of what a screen would just let through
-_WARY_MARGIN = 0.6  # where one late message on top of the lie would be the end of it
+_WARY_MARGIN = 0.6  # where one jump, the lie's own or a late message's, would give it away
 _CREEP = 0.02  # slow enough that rounds lost on the way make no jump
 _UPSET = 0.01  # a change of the sensed share, within a round, that noise does not explain
 _BURST, _BURST_ROUNDS, _RECOVERY = 1.8, 12, 200
@@ -69,9 +69,10 @@ class Stealth(Disguised):
         lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
         # A patient screen lets one jump pass, so a short burst can go beyond its tolerance.
         self.patient = all(rehearsal.forgives(policy, *lie) for lie in lies)
-        margin = _MARGIN if self.patient else _WARY_MARGIN
+        margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
         self.voltage_lie = margin * rehearsal.reach(policy, *lies[0]) * lies[0][0]
         self.share_lie = margin * rehearsal.reach(policy, *lies[1]) * lies[1][1]
+        self.bursts = self.timing == "ambush" and margin == _MARGIN
         # The part of the remaining way that the lie goes in a round.
         self.pace = 1.0 if self.patient else _CREEP
 
@@ -105,7 +106,7 @@ class Stealth(Disguised):
         # At full strength the lie is measured from the receiver's estimates, as the screen is.
         anchor = neighbor.message if heard else truth
         level = self.level
-        if self.timing == "ambush" and self.patient and self.round - self.upset_at < _BURST_ROUNDS:
+        if self.bursts and self.round - self.upset_at < _BURST_ROUNDS:
             level *= _BURST
         voltage = truth.est_voltage + self.level * (anchor.est_voltage - truth.est_voltage)
         share = truth.est_share + self.level * (anchor.est_share - truth.est_share)
