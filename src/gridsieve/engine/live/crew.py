@@ -17,7 +17,7 @@ from gridsieve.engine.live import news, panel
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.members import Fittings
 from gridsieve.engine.live.nursery import Child, Orders
-from gridsieve.engine.live.panel import CALM_COST, COST, DONE, EPOCH, PERIOD, STAGE, Panel
+from gridsieve.engine.live.panel import DONE, EPOCH, PERIOD, STAGE, Panel
 from gridsieve.engine.live.part import Part
 from gridsieve.records.spool import Spool
 
@@ -87,9 +87,8 @@ class Crew:
         reached = zip(self._names, self._panel.column(STAGE), strict=False)
         return [name for name, at in reached if at < stage]
 
-    def costs(self) -> tuple[float, float]:
-        """The CPU seconds that a rehearsed round took: on average, and a light one."""
-        return sum(self._panel.column(COST)), sum(self._panel.column(CALM_COST))
+    def total(self, cell: int) -> float:
+        return sum(self._panel.column(cell))
 
     def plant_rounds(self) -> int | None:
         """The rounds that all of this machine's plants have recorded, if it has any."""

@@ -16,7 +16,7 @@ from gridsieve.engine.live.courier import Courier
 from gridsieve.engine.live.crew import Crew
 from gridsieve.engine.live.hosts import Hosts
 from gridsieve.engine.live.members import REHEARSED_ROUNDS
-from gridsieve.engine.live.panel import READY, REHEARSED
+from gridsieve.engine.live.panel import CALM_COST, COST, READY, REHEARSED, SPENT
 from gridsieve.engine.live.part import Part, Saved, Terms, sync_disk
 from gridsieve.engine.live.patience import Patience
 from gridsieve.engine.live.remote import Remotes
@@ -145,14 +145,14 @@ class Launcher:
         wanted = part.layout.members[part.host] * _REHEARSAL_MEMBER_S / cores
         met = self._peers.meet("ready", [max(_REHEARSAL_ROUND_S, wanted)])
         period = max(values[0] for values in met.values)
-        lead = 0.05 + 2 * period + (0.0 if part.alone else _NETWORK_LEAD_S)
+        lead = 0.05 + 2 * period + (_NETWORK_LEAD_S if part.networked else 0.0)
         crew.rehearse(met.time + lead - self._clock.offset, period)
         self._patience.until(lambda: self._clock.now() > met.time + lead, lead)
 
         meter = limits.Meter()
         self._call_roll(crew, REHEARSED, REHEARSED_ROUNDS * period)
-        mean, calm = crew.costs()
-        cores = min(cores, meter.free_cores(mean / period))
+        mean, calm = crew.total(COST), crew.total(CALM_COST)
+        cores = min(cores, meter.free_cores(crew.total(SPENT), mean * REHEARSED_ROUNDS))
         least = limits.least_slowdown(mean, calm, part.scenario.round_ms, cores)
         met = self._peers.meet("rehearsed", [part.slowdown or least])
         slowdown = max(values[0] for values in met.values)

@@ -66,10 +66,15 @@ class Meter:
         self._cores = os.sched_getaffinity(0)
         self._since, self._idle = time.monotonic(), self._idle_seconds()
 
-    def free_cores(self, own: float) -> float:
-        """What others have left, if the run itself kept ``own`` cores busy. At least half."""
-        idle = (self._idle_seconds() - self._idle) / (time.monotonic() - self._since)
-        return max(len(self._cores) / 2, idle + own)
+    def free_cores(self, spent_s: float, wanted_s: float) -> float:
+        """The cores that the run can count on, if it has meanwhile had this much CPU time.
+
+        It has those that it used and those that idled. If it got all that it wanted, it can also
+        expect a fair share of the busy ones.
+        """
+        unclaimed_s = self._idle_seconds() - self._idle + spent_s
+        served = 1.0 if spent_s >= wanted_s else spent_s / wanted_s
+        return max(unclaimed_s / (time.monotonic() - self._since), served * len(self._cores) / 2)
 
     def _idle_seconds(self) -> float:
         times = enumerate(psutil.cpu_times(percpu=True))

@@ -19,7 +19,16 @@ from msgspec.structs import replace
 
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import heap, news
-from gridsieve.engine.live.panel import CALM_COST, COST, PERIOD, READY, REHEARSED, STAGE, Panel
+from gridsieve.engine.live.panel import (
+    CALM_COST,
+    COST,
+    PERIOD,
+    READY,
+    REHEARSED,
+    SPENT,
+    STAGE,
+    Panel,
+)
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
@@ -185,6 +194,7 @@ def _rehearse(panel: Panel, member: int, fittings: Fittings, play: Callable[[int
         if play(round):
             costs.append(time.process_time() - before)
     warm = sorted(costs[len(costs) * WARM_ROUNDS // REHEARSED_ROUNDS :]) or [0.0]
+    panel.set(member, SPENT, sum(costs))
     panel.set(member, COST, sum(warm) / len(warm))
     panel.set(member, CALM_COST, warm[len(warm) // 4])
 

@@ -12,15 +12,16 @@ from typing import Final, final
 
 PAGE: Final = mmap.ALLOCATIONGRANULARITY
 
-# The doubles at the start of a page. The member writes the first five, the launcher the others.
+# The doubles at the start of a page. The member writes the first six, the launcher the others.
 SETPOINT: Final = 0  # for the converter; NaN commands nothing
 DONE: Final = 1  # its last round, plus one
 STAGE: Final = 2
-COST: Final = 3  # CPU seconds a round in the rehearsal, on average
-CALM_COST: Final = 4  # the same in its lighter rounds
-EPOCH: Final = 5  # when round 0 is due at phase 0, on the monotonic clock
-PERIOD: Final = 6  # seconds
-FRAMES: Final = 56  # the byte at which the converter's last two samples lie
+SPENT: Final = 3  # CPU seconds in the rehearsal
+COST: Final = 4  # the same for a round, on average, once it was warm
+CALM_COST: Final = 5  # the same for its lighter rounds
+EPOCH: Final = 6  # when round 0 is due at phase 0, on the monotonic clock
+PERIOD: Final = 7  # seconds
+FRAMES: Final = 64  # the byte at which the converter's last two samples lie
 
 READY: Final = 1.0
 REHEARSED: Final = 2.0

@@ -9,6 +9,7 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from hashlib import blake2b
+from ipaddress import ip_address
 from pathlib import Path
 
 import msgspec
@@ -61,6 +62,7 @@ class Part:
         self.folder = hosts.folder(out).absolute()
         self.life = os.urandom(8).hex()
         self.addresses = hosts.addresses()
+        self.networked = not all(ip_address(address).is_loopback for address in self.addresses)
         self.secret = secret or (os.urandom(32) if self.alone else hosts.secret())
         self.nodes = [island.nodes for island in scenario.islands]
         self.layout = Layout([len(nodes) for nodes in self.nodes], len(hosts.names), hosts.spread)
