@@ -7,7 +7,7 @@ next most of the rest. How fast that goes depends neither on the links nor on th
 
 That much gain also magnifies a lie: 0.001 of setpoint that one converter takes and the next
 does not is 0.02 of share. So the balance is bold only for a few censuses after a disturbance
-that no minority can fake. At rest it takes no share from outside the fence, and trims the
+that no minority can fake. At rest it takes no share from outside the bulk, and trims the
 voltage in steps too small to matter.
 """
 
@@ -27,11 +27,13 @@ from gridsieve.control.windows import epoch_spacing
 # assuming most of that keeps a correction from overshooting on any mix of loads.
 _LOAD_STIFFNESS: Final = 0.7
 _MOST_SHARE: Final = 1.2  # the voltage is not restored at the price of more than this
+_MOST_SHARE_ALONE: Final = 0.98  # ... or this, against converters that do not follow
 
 _BOLD_CENSUSES: Final = 3  # after the one that shows a disturbance
 _CONVERGING: Final = 0.75  # it stays bold while each census narrows the bulk to this part
 _BOLD_REACH: Final = 2.0  # widths of the bulk by which a share may then lie outside it
-_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
+_BOLD_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
+_FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
 _GROSS_ERROR: Final = 0.006  # of the mean voltage; mended at once even at rest
 _TRIM: Final = 0.0012  # the most that a voltage step at rest is worth in share
@@ -59,11 +61,10 @@ class Balance:
             self._solve(moving)
         grid = self.site.grid
         bold = self._bold(tally)
-        low, high = tally.low_share, tally.high_share
-        if bold:
-            reach = _BOLD_REACH * _width(tally)
-            low = max(tally.bulk_low - reach, low - _FURTHEST)
-            high = min(tally.bulk_high + reach, high + _FURTHEST)
+        reach = _BOLD_REACH * _width(tally) if bold else 0.0
+        furthest = _BOLD_FURTHEST if bold else _FURTHEST
+        low = max(tally.bulk_low - reach, tally.low_share - furthest)
+        high = min(tally.bulk_high + reach, tally.high_share + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
         for node, reading in enumerate(tally.readings):
             if reading is not None and moving[node]:
@@ -78,7 +79,8 @@ class Balance:
             if not bold and abs(error) < _GROSS_ERROR:
                 error = clip(error, -_TRIM * grid.droop, _TRIM * grid.droop)
             restored = goal + error / mean_sum
-            goal = clip(restored, min(goal, -_MOST_SHARE), max(goal, _MOST_SHARE))
+            most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
+            goal = clip(restored, min(goal, -most), max(goal, most))
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
         fenced = clip(mine.share, low, high)
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)

@@ -2,7 +2,7 @@
 
 Epochs lie on a calendar that all nodes share, so the readings of one census are of the same
 rounds. Most epochs pass unused. A node opens one when its readings have moved, when a link has
-come or gone, while the mean voltage is off, and at each heartbeat; every node that hears of it
+come or gone, while its share or the mean voltage is off, and at each heartbeat; every node that hears of it
 adds its own reading. A relay can hold a reading back, but cannot alter it.
 """
 
@@ -13,6 +13,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
 from gridsieve.control.message import MOST_AHEAD
+from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import PINNED, WHOLE, Reading, sign_reading
 from gridsieve.control.roll import Roll
@@ -29,12 +30,12 @@ _MOVED_LEAST: Final = 2e-4
 
 @final
 class Census:
-    def __init__(self, site: Site, keys: Keys, incarnation: i64) -> None:
+    def __init__(self, site: Site, keys: Keys, incarnation: i64, neighbors: list[Neighbor]) -> None:
         self.site = site
         self.keys = keys
         self.incarnation = incarnation
         self.windows = Windows(site.grid)
-        self.roll = Roll(site)
+        self.roll = Roll(site, neighbors)
         self.ballots: list[Ballot] = []  # oldest first; none is older than the tally
         self.tally: Tally | None = None
         self.mine: Window | None = None  # what this node put into the tally
@@ -140,6 +141,10 @@ class Census:
         tally = self.tally
         if tally is not None and tally.majority and abs(1.0 - tally.voltage) > self.mean_step:
             return True
+        mine = self.mine
+        if tally is not None and not now.pinned:
+            if mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step:
+                return True
         return (
             then is None
             or self.wanted

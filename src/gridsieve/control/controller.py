@@ -10,7 +10,8 @@ from gridsieve.control.fields import LARGEST
 from gridsieve.control.ledger import Ledger, Write
 from gridsieve.control.links import Change, Links
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
-from gridsieve.control.neighbor import NEVER, TIMELY
+from gridsieve.control.neighbor import NEVER, TIMELY, Neighbor
+from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
 from gridsieve.control.policy import Policy
 from gridsieve.control.ranks import clip
@@ -46,9 +47,11 @@ class Controller:
         self.policy = policy
         self.incarnation: i64 = incarnation or 1  # an echo of 0 means "unheard"
         self.ledger = Ledger(site, keys, setpoint, notices)
-        self.census = Census(site, keys, self.incarnation)
-        self.links = Links(site, keys, policy, self.ledger, self.census)
-        self.own = self.links.own
+        self.own = Own(
+            [Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)]
+        )
+        self.census = Census(site, keys, self.incarnation, self.own.neighbors)
+        self.links = Links(site, keys, policy, self.ledger, self.census, self.own)
         self.status: i64 = _JOINING
         self.holding = False
         self.serial: i64 = 0

@@ -38,7 +38,7 @@ class Change:
 @final
 class Links:
     def __init__(
-        self, site: Site, keys: Keys, policy: Policy, ledger: Ledger, census: Census
+        self, site: Site, keys: Keys, policy: Policy, ledger: Ledger, census: Census, own: Own
     ) -> None:
         self.site = site
         self.keys = keys
@@ -46,14 +46,12 @@ class Links:
         self.screens = policy.screens()
         self.ledger = ledger
         self.census = census
-        self.neighbors = [
-            Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)
-        ]
+        self.neighbors = own.neighbors
         self.by_index: list[Neighbor | None] = [None] * 256
         for neighbor in self.neighbors:
             self.by_index[neighbor.index] = neighbor
         self.couriers = [Courier(ledger.own, held) for held in ledger.held]
-        self.own = Own(self.neighbors)
+        self.own = own
         self.changes: list[Change] = []
         self.started_at: i64 = -1
         self.heard: i64 = 0

@@ -5,6 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
+from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
@@ -12,17 +13,29 @@ from gridsieve.control.tally import Tally
 _ALL_IN: Final = 2  # ... if every member's is in
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
+_DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
 _DRIFT: Final = 0.02  # per unit of voltage
 _SHARE_DRIFT: Final = 0.05
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
+
+
+def _relays(neighbor: Neighbor, tally: Tally) -> bool:
+    """Whether the tally has this neighbor's reading, and that of each node that it quotes."""
+    if not neighbor.linked or tally.readings[neighbor.index] is None:
+        return False
+    count = len(tally.readings)
+    return all(
+        0 <= node < count and tally.readings[node] is not None for node in neighbor.message.quoted
+    )
 
 
 @final
 class Roll:
     """The members are the nodes that took part in a recent census, and at first everybody."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, neighbors: list[Neighbor]) -> None:
         self.site = site
+        self.neighbors = neighbors
         self.seen: dict[int, int] = {}  # the last epoch that each member took part in
         self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
         self.fresh = True
@@ -31,6 +44,8 @@ class Roll:
     def count(self, ballot: Ballot, round: i64) -> Tally | None:
         """The ballot's tally, if it is time for one."""
         lull = round - ballot.grown_at
+        if round - ballot.epoch >= _DEADLINE and round - ballot.opened_at >= _GIVE_UP:
+            lull = _GIVE_UP
         if lull < _ALL_IN and ballot.count < ballot.size:
             return None
         awaited: dict[int, float] = {}
@@ -58,7 +73,7 @@ class Roll:
 
         The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
         and so outnumber the honest nodes in sight. No node can tell which, so its fence counts
-        only if it lies near this node's share, and near where the last majority put the buses.
+        only if some neighbor hides nothing that it hears, and if it lies near this node's share, and near where the last majority put the buses.
         """
         mine = tally.readings[self.site.index]
         if mine is None:
@@ -68,7 +83,7 @@ class Roll:
             self.above = max(tally.buses.values()) - mine.voltage
             return True
         return (
-            tally.count > 1
+            any(_relays(neighbor, tally) for neighbor in self.neighbors)
             and mine.share - _SHARE_DRIFT <= tally.low_share
             and tally.high_share <= mine.share + _SHARE_DRIFT
             and mine.voltage - tally.low_voltage <= self.below + _DRIFT

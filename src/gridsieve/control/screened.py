@@ -23,8 +23,8 @@ from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
 _INPUT_WEIGHT: Final = 0.2
-_JITTER: Final = 0.008  # differences in share up to this, plus the noise, are damped
-_JITTER_DAMPING: Final = 0.8
+_JITTER: Final = 0.02  # differences in share up to this, plus the noise, are damped
+_JITTER_DAMPING: Final = 0.87
 _BAND: Final = 0.04  # a node that the census found further than this from the mean share ...
 _SHARE_GAP: Final = 0.096  # ... enters no more than that, so honest estimates stay within this
 _VOLTAGE_GAP: Final = 0.010
@@ -32,7 +32,7 @@ _ENOUGH_DOUBT: Final = 25.0  # rounds apart
 _LITTLE_DOUBT: Final = 10.0
 _MOST_DOUBT: Final = 30.0
 _CLOSE: Final = 0.3  # of the gap
-_PATIENCE: Final = 0.58
+_PATIENCE: Final = 0.68
 _FORGETTING: Final = 0.4
 
 _PULL: Final = 0.4  # toward the census's target, each round
@@ -90,7 +90,13 @@ class Screened(Policy):
         elif tally is not None and tally.credible:
             voltage, share = clip(tally.voltage, tally.low_voltage, tally.high_voltage), tally.share
         else:
-            return neighbor.doubt
+            others = [
+                each.message for each in own.neighbors if each.linked and not each.message.flags
+            ]
+            if len(others) <= 2 * self.site.grid.f:
+                return neighbor.doubt
+            voltage = sorted([each.est_voltage for each in others])[len(others) // 2]
+            share = sorted([each.est_share for each in others])[len(others) // 2]
         gap = max(
             abs(message.est_voltage - voltage) / self._voltage_gap,
             abs(message.est_share - share) / self._share_gap,

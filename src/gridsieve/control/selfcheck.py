@@ -1,6 +1,6 @@
 """A controller's watch over its own sensors, so that a broken one accuses nobody else."""
 
-from math import isnan
+from math import isnan, sqrt
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -8,12 +8,14 @@ from mypy_extensions import i64
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.physics import at_limit, obeys_converter
 from gridsieve.control.ranks import clip
-from gridsieve.control.sample import Sample
+from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Grid
 
 _FULL_SCALE: Final = 500.0  # per unit; a small converter's lines can carry many times its rating
 _LINGER: Final = 40  # rounds of good readings before a sensor counts as mended
 _DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
+_BIAS_WEIGHT: Final = 1.0 / 16.0
+_BIAS_SIGMAS: Final = 1.3  # of one sample, which is 7 of the running mean
 _JITTER_WEIGHT: Final = 1.0 / 32.0
 _JITTER_LIMIT: Final = 4.0  # times the variance on the data sheet
 _JITTER_CAP: Final = 16.0  # the most that one sample adds
@@ -46,6 +48,13 @@ class SelfCheck:
         self._variance = (
             2.0 * (voltage_noise * voltage_noise + current_noise * current_noise) + 1e-8
         )
+        gain = (
+            1.1 * grid.accuracy.voltage_error
+            + grid.droop * CURRENT_LIMIT * grid.accuracy.current_error
+        )
+        self._bias = 0.0
+        self._bias_limit = gain + _BIAS_SIGMAS * sqrt(self._variance / 2.0)
+        self._most = 3.0 * self._bias_limit
 
     def passes(self, sample: Sample) -> bool:
         """Take a new sample. False from a fault until some time after it."""
@@ -54,13 +63,16 @@ class SelfCheck:
         self._zeros = self._zeros + 1 if dead else 0
         if not at_limit(grid.accuracy, sample.share):
             excess = sample.voltage + grid.droop * sample.share - sample.reference
+            self._bias += _BIAS_WEIGHT * (clip(excess, -self._most, self._most) - self._bias)
             step, self._excess = excess - self._excess, excess
             surprise = min(step * step / self._variance, _JITTER_CAP)
             self._jitter += _JITTER_WEIGHT * (surprise - self._jitter)
         else:
             self._jitter -= _JITTER_WEIGHT * self._jitter
+            self._bias -= _BIAS_WEIGHT * self._bias
         if (
             self._zeros >= _DEAD_AFTER
+            or abs(self._bias) > self._bias_limit
             or self._jitter > _JITTER_LIMIT
             or not obeys_converter(grid, sample.voltage, sample.share, sample.reference)
         ):
