@@ -15,9 +15,9 @@ class Cusum(Average):
 
     def judge(self, own, neighbor):
         message = neighbor.message
-        if own.round < 100 or not own.remembers(message.round):
-            return None  # the island is starting, or there is nothing to compare with
-        _, share = own.said(message.round)
+        if own.round < 100:
+            return None  # the island is still starting
+        _, share = own.said(message.round)  # or the latest, if the neighbor is ahead
         gap = abs(message.est_share - share)
         total = max(0.0, self.sums[neighbor.slot] + gap - self.slack)
         self.sums[neighbor.slot] = total
