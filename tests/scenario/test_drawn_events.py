@@ -135,9 +135,22 @@ def test_a_load_without_a_count_takes_every_bus():
 
 
 @pytest.mark.parametrize("seed", range(1, 6))
-def test_tarnvale_stays_inside_the_assumptions_and_has_every_kind_of_event(seed):
-    built = scenario.load("tarnvale", seed=seed)
+@pytest.mark.parametrize("name", ["tarnvale", "gauntlet"])
+def test_the_fleet_stays_inside_the_assumptions_and_has_every_kind_of_event(name, seed):
+    built = scenario.load(name, seed=seed)
     assert (len(built.islands), sum(len(island.nodes) for island in built.islands)) == (40, 640)
     kinds = {"hijack", "sensor", "load", "crash", "pause", "cut", "link"}
     assert kinds <= {event.do for event in built.events}
     assert_inside_the_assumptions(built)
+
+
+def test_gauntlet_is_tarnvale_but_for_the_attacks_that_know_the_screen():
+    plain, hard = scenario.load("tarnvale"), scenario.load("gauntlet")
+    assert (hard.islands, hard.network, hard.rounds) == (plain.islands, plain.network, plain.rounds)
+    for event in plain.events + hard.events:
+        event.nodes.sort()
+    added = [event.attack for event in hard.events if event not in plain.events]
+    assert sorted(added) == ["forge", "frame", "stealth"]
+    [colluders] = [event for event in plain.events if event not in hard.events]
+    assert (colluders.attack, len(colluders.nodes)) == ("offset", 3)
+    assert sum(len(event.nodes) for event in plain.events if event.do == "hijack") == 14
