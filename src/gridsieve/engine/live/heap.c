@@ -86,10 +86,10 @@ static void *heap_realloc(void *context, void *block, size_t size) {
 
 static PyObject *adopt(PyObject *module, PyObject *unused) {
     if (heap != NULL) Py_RETURN_NONE;
-    char *span = mmap(NULL, 2 * REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (span == MAP_FAILED) return PyErr_NoMemory();
-    heap = (void *)(span + -(uintptr_t)span % REGION);
-    madvise(heap, REGION, MADV_HUGEPAGE); /* advice only: small pages work too */
+    void *region = mmap(NULL, REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (region == MAP_FAILED) return PyErr_NoMemory();
+    madvise(region, REGION, MADV_NOHUGEPAGE); /* most of it is never touched */
+    heap = region;
     heap->used = (sizeof *heap + HEADER + GRAIN - 1) / GRAIN * GRAIN;
 
     PyMemAllocatorDomain domains[] = {PYMEM_DOMAIN_OBJ, PYMEM_DOMAIN_MEM};

@@ -13,7 +13,7 @@ import psutil
 
 from gridsieve.errors import InputError
 
-MEMBER_BYTES = 7 << 20
+MEMBER_BYTES = 6 << 20
 RAW_ROW_BYTES = 88  # a controller's row and its converter's, in the logs
 TABLE_ROW_BYTES = 80  # the same in Parquet
 STORE_BYTES = 64 << 10
