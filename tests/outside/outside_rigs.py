@@ -1,0 +1,95 @@
+"""Drive the `gridsieve` command, and watch the processes of a run that was started here."""
+
+import json
+import os
+import re
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import psutil
+from outside_check import check
+from outside_scenarios import SCENARIOS
+
+EVERYTHING = os.environ.get("OUTSIDE") == "all"
+VIRTUAL = ("--engine", "virtual", "--workers", 1)
+
+
+def chosen(quick, rest):
+    """The quick cases, and with OUTSIDE=all the rest too."""
+    return [*quick, *(case for case in rest if EVERYTHING and case not in quick)]
+
+
+def wait_for(condition, seconds: float = 120):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "waited in vain"
+        time.sleep(0.02)
+    return result
+
+
+def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
+    found = []
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                found.append(process)
+    return found
+
+
+class Run:
+    def __init__(self, shell, name: str, options: tuple, out: str):
+        if not (file := shell.folder / f"{name}.toml").exists():
+            file.write_text(SCENARIOS[name])
+        self.path, self._log = shell.folder / out, shell.folder / f"{out}.log"
+        words = ["run", file, "--out", out, "--no-report", *options]
+        with self._log.open("w") as log:
+            self.process = shell.start(*words, stdout=log, stderr=log, start_new_session=True)
+
+    @property
+    def text(self) -> str:
+        return self._log.read_text()
+
+    def read(self, name: str) -> dict:
+        return json.loads((self.path / f"{name}.json").read_text())
+
+    def reported(self) -> list[tuple[str, str]]:
+        """The isolations shown on the terminal so far, as observer and subject."""
+        return [pair[::-1] for pair in re.findall(r"(\S+) isolated by (\S+)", self.text)]
+
+    def now(self) -> int:
+        manifest = self.read("run")
+        return int((time.time() - manifest["started_unix"]) * 100 / manifest["slowdown"])
+
+    def reach(self, round: int) -> None:
+        wait_for(lambda: "started" in self.text or self.process.poll() is not None)
+        assert "started" in self.text, self.text
+        wait_for(lambda: self.now() >= round)
+
+    def family(self) -> list[psutil.Process]:
+        return psutil.Process(self.process.pid).children(recursive=True)
+
+    def controllers(self) -> dict[str, psutil.Process]:
+        """The processes that hold a file of a node's state folder open."""
+        found = {}
+        for process in self.family():
+            with suppress(psutil.NoSuchProcess):
+                for folder in {Path(file.path).parent for file in process.open_files()}:
+                    if folder.parent.parent.name == "state":
+                        found["/".join(folder.parts[-2:])] = process
+        return found
+
+    def wrong(self, **options) -> list[str]:
+        status = self.process.wait()
+        assert (self.path / "summary.json").exists(), self.text
+        return check(self.path, status, **options)
+
+
+@contextmanager
+def running(shell, name: str, *options, out: str = "run"):
+    run = Run(shell, name, options, out)
+    try:
+        yield run
+    finally:
+        run.process.kill()
+        run.process.wait()
