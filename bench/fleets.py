@@ -93,6 +93,22 @@ def endurance(controllers: int, rounds: int, seed: int) -> Table:
     return scenario
 
 
+def spread(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
+    """For many machines: a liar in each island, one after another throughout the run.
+
+    Some islands also have a crash or a cut, so that all seven promises are put to the test.
+    """
+    scenario = fleet(controllers, rounds, seed, uneven=uneven)
+    islands, events = scenario["island"], scenario["event"]
+    for number, (island, lie) in enumerate(zip(islands, cycle(LIES))):
+        events.append(_hijack(island, 250 + (rounds - 500) * number // len(islands), lie))
+        if number % 6 == 0:
+            events.append(_crash(island, 1, rounds // 2, rounds // 2 + 100))
+        if number % 6 == 3:
+            events.append(_crash(island, 1, rounds // 2, rounds // 2 + 100) | {"do": "cut"})
+    return scenario
+
+
 def _hijack(island: Table, at: int, lie: Table) -> Table:
     return {"at": at, "do": "hijack", "island": island["name"], "count": 1} | lie
 
