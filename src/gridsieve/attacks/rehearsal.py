@@ -40,6 +40,7 @@ def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -
     neighbors = [Neighbor(index, slot, b"") for slot, index in enumerate(policy.site.neighbors)]
     own, liar = Own(neighbors), neighbors[0]
     own.est_voltage, own.est_share, own.setpoint = _VOLTAGE, _SHARE, 1.0
+    liar.hears_us = True
     for round, part in enumerate([0.0] * _LEAD_IN + course):
         own.round = round
         own.remember()

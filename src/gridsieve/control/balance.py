@@ -135,7 +135,7 @@ def _factor(matrix: vec[float], size: i64) -> None:
             rest = matrix[i * size + j]
             for k in range(j):
                 rest -= matrix[i * size + k] * matrix[j * size + k]
-            matrix[i * size + j] = sqrt(rest) if i == j else rest / matrix[j * size + j]
+            matrix[i * size + j] = sqrt(max(rest, 1e-9)) if i == j else rest / matrix[j * size + j]
 
 
 def _substitute(lower: vec[float], size: i64, column: vec[float]) -> None:

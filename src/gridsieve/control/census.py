@@ -2,8 +2,8 @@
 
 Epochs lie on a calendar that all nodes share, so the readings of one census are of the same
 rounds. Most epochs pass unused. A node opens one when its readings have moved, when a link has
-come or gone, while its share or the mean voltage is off, and at each heartbeat; every node that hears of it
-adds its own reading. A relay can hold a reading back, but cannot alter it.
+come or gone, while its share or the mean voltage is off, and at each heartbeat. Every node that
+hears of it adds its own reading. A relay can hold a reading back, but cannot alter it.
 """
 
 from math import sqrt
@@ -135,24 +135,23 @@ class Census:
         return ballot
 
     def _worth_opening(self, epoch: i64) -> bool:
-        now, then = self.windows.find(epoch), self.signed
+        now, then, tally, mine = self.windows.find(epoch), self.signed, self.tally, self.mine
         if now is None:
             return False
-        tally = self.tally
-        if tally is not None and tally.majority and abs(1.0 - tally.voltage) > self.mean_step:
+        if then is None or self.wanted or self.windows.is_heartbeat(epoch):
             return True
-        mine = self.mine
-        if tally is not None and not now.pinned:
-            if mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step:
-                return True
-        return (
-            then is None
-            or self.wanted
-            or self.windows.is_heartbeat(epoch)
-            or now.pinned != then.pinned
+        if (
+            now.pinned != then.pinned
             or abs(now.share - then.share) > self.share_step
             or abs(now.voltage - then.voltage) > self.voltage_step
-        )
+        ):
+            return True
+        if tally is None:
+            return False
+        if tally.majority and abs(1.0 - tally.voltage) > self.mean_step:
+            return True
+        off = mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step
+        return off and not now.pinned
 
     def _answer(self, ballot: Ballot, round: i64) -> None:
         ballot.answered = True

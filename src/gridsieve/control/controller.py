@@ -56,6 +56,7 @@ class Controller:
         self.holding = False
         self.serial: i64 = 0
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
+        self.announced = False  # that it is joining
         self.joining_since: i64 = -1
         self.joined_at: i64 = NEVER
         self.linked_since: i64 = -1
@@ -145,6 +146,7 @@ class Controller:
             self.links.started_at = round
         self.status = _JOINING
         self.own.joined = self.holding = self.own.pinned = False
+        self.announced = False
         self.joining_since = round
         self.linked_since = -1
         self.census.wanted = True
@@ -154,7 +156,8 @@ class Controller:
         own, links = self.own, self.links
         if isnan(own.setpoint) and round - self.sample.round <= TIMELY:
             own.setpoint = self.sample.setpoint
-        if round == self.joining_since:
+        if not self.announced:
+            self.announced = True
             return False  # one message must say so: the next does not continue from the last
         if not links.linked:
             self.linked_since = -1
@@ -185,9 +188,12 @@ class Controller:
                 age = message.round - theirs.round
                 message.quote(neighbor.index, age, theirs.est_voltage, theirs.est_share)
         self.policy.prepare(own, message)
+        _make_lawful(message)
         voltage, share = self.policy.rule(message)
-        own.est_voltage = message.est_voltage = clip(voltage, -LARGEST, LARGEST)
-        own.est_share = message.est_share = clip(share, -LARGEST, LARGEST)
+        if self.links.screens and not (abs(voltage) <= LARGEST and abs(share) <= LARGEST):
+            raise ValueError(f"the policy's estimates are {voltage} and {share}")
+        own.est_voltage = message.est_voltage = _sendable(voltage)
+        own.est_share = message.est_share = _sendable(share)
         own.remember()
 
     def _drive(self, message: Message) -> None:
@@ -211,3 +217,19 @@ class Controller:
         limited = at_limit(self.site.grid.accuracy, self.sample.share)
         own.pinned = self.holding or frozen or self.clamped or limited
         self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
+
+
+def _make_lawful(message: Message) -> None:
+    """Whatever a policy or a lying census put in, neighbors must find no proof against it."""
+    message.input_voltage = _sendable(message.input_voltage)
+    message.input_share = _sendable(message.input_share)
+    message.low_voltage = min(_sendable(message.low_voltage), message.voltage)
+    message.high_voltage = max(_sendable(message.high_voltage), message.voltage)
+    message.low_share = min(_sendable(message.low_share), message.share)
+    message.high_share = max(_sendable(message.high_share), message.share)
+
+
+def _sendable(value: float) -> float:
+    if isnan(value):
+        raise ValueError("the policy gave a value that is not a number")
+    return clip(value, -LARGEST, LARGEST)

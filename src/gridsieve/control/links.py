@@ -10,7 +10,7 @@ from gridsieve.control.courier import Courier
 from gridsieve.control.fields import Malformed
 from gridsieve.control.ledger import Ledger
 from gridsieve.control.message import JOINING, MOST_AHEAD, Message, claimed_round
-from gridsieve.control.neighbor import HIJACKED, TIMELY, Finding, Neighbor
+from gridsieve.control.neighbor import FAULTY, HIJACKED, SUSPECT, TIMELY, Finding, Neighbor
 from gridsieve.control.notice import Notice, read_order, sign_notice
 from gridsieve.control.own import Own
 from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, Packet, decode_packet
@@ -120,18 +120,20 @@ class Links:
         neighbor.hears_us = packet.echo == self.census.incarnation
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
-        if message.flags or not neighbor.hears_us or neighbor.accused():
+        if message.flags or neighbor.accused():
             return
-        if self.own.joined or self.screens:
+        if self.screens or (self.own.joined and neighbor.hears_us):
             finding = self.policy.judge(self.own, neighbor)
-            if finding is not None and finding.verdict == HIJACKED:
+            if finding is None or finding.verdict in (SUSPECT, FAULTY):
+                neighbor.doubt = finding
+            elif finding.verdict == HIJACKED:
                 self.accuse(neighbor, finding.reason, [message.encode()])
             else:
-                neighbor.doubt = finding
+                raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
 
     def _take_relayed(self, neighbor: Neighbor, packet: Packet) -> None:
         round = self.own.round
-        if packet.readings and neighbor.linked:
+        if packet.readings and neighbor.linked and self.screens:
             for reading in packet.readings:
                 if not self.census.accept(neighbor.slot, reading, round):
                     if self._answerable(neighbor, packet.message.round):
@@ -185,6 +187,8 @@ class Links:
         neighbor.syncing = latest.rank > notice.rank
         neighbor.cleared_at = latest.since
         neighbor.doubt = None
+        if not notice.isolated:
+            neighbor.hears_us = False  # its last message was never screened
 
     def _subject(self, notice: Notice) -> Neighbor:
         return self.neighbors[self.site.neighbors.index(notice.subject)]

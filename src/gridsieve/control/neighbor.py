@@ -34,12 +34,9 @@ NEVER: Final = -1_000_000
 
 @final
 class Finding:
-    """A verdict with its reason and, for ``hijacked``, the bytes that show it."""
-
-    def __init__(self, verdict: str, reason: str, evidence: list[bytes] | None = None) -> None:
+    def __init__(self, verdict: str, reason: str) -> None:
         self.verdict = verdict
         self.reason = reason
-        self.evidence = evidence or []
 
 
 UNKNOWN: Final = Finding("", "")

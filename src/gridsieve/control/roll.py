@@ -57,7 +57,7 @@ class Roll:
             return None
         tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
         if not tally.backed():
-            return None
+            tally = Tally(self.site.grid, ballot.epoch, tally.readings, {})
         tally.credible = self._credible(tally)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -72,8 +72,9 @@ class Roll:
         """A census of a minority vouches for less than one of a majority.
 
         The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
-        and so outnumber the honest nodes in sight. No node can tell which, so its fence counts
-        only if some neighbor hides nothing that it hears, and if it lies near this node's share, and near where the last majority put the buses.
+        and so outnumber the honest nodes in sight. No node can be sure which. So the fence
+        counts only if some neighbor hides nothing that it hears, and if it lies near this
+        node's share and near where the last majority put the buses.
         """
         mine = tally.readings[self.site.index]
         if mine is None:
