@@ -89,6 +89,10 @@ def test_a_stopped_run_skips_rounds_but_its_plant_records_them_all(start, write)
     ran = run.rounds_of("isle-0/0")
     assert not ran & set(range(45, 58)) and max(ran) > 60
     assert run.isolations() == set()
+    commanded = run.rows("rounds", node="isle-0/0")
+    for row in run.rows("plant", node="isle-0/0"):
+        before = {earlier["setpoint"] for earlier in commanded if earlier["round"] < row["round"]}
+        assert row["setpoint"] in before | {1.0}
 
 
 def test_a_policy_that_raises_ends_the_run_with_its_traceback(start, write, tmp_path):

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
@@ -15,7 +16,7 @@ from hypothesis import strategies as st
 from live_rigs import scenario
 
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live import Hosts, limits, news, udp, wires
+from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.layout import BAY_SIZE, Layout
 from gridsieve.engine.live.part import Part
@@ -66,11 +67,22 @@ def test_a_brief_holds_no_other_members_keys(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("start_ms", "calm_ms", "cores", "slowdown"),
-    [(200, 70, 32, 1), (360, 120, 32, 1), (400, 120, 32, 1.3), (200, 70, 2, 10), (9, 9, 1, 1.5)],
+    ("start_ms", "calm_ms", "cores", "free", "late_ms", "slowdown"),
+    [
+        (200, 70, 32, 32, 1, 1),
+        (360, 120, 32, 32, 30, 1),  # its own first census made it late
+        (400, 120, 32, 32, 1, 1.3),
+        (200, 70, 2, 2, 1, 10),
+        (9, 9, 1, 1, 1, 1.5),
+        (200, 70, 32, 8, 1, 2.5),
+        (3, 2, 6, 1, 1, 1),
+        (3, 2, 6, 1, 20, 4),
+    ],
 )
-def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, slowdown):
-    assert limits.least_slowdown(start_ms / 1000, calm_ms / 1000, 10, cores) == slowdown
+def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, free, late_ms, slowdown):
+    meter = SimpleNamespace(cores=range(cores), seconds=1.0, idle_seconds=free / 2)
+    rehearsal = pace.Rehearsal(free / 2, start_ms / 1000, calm_ms / 1000, [late_ms / 1000])
+    assert pace.least_slowdown(rehearsal, meter, 10, cores) == slowdown
 
 
 @pytest.mark.parametrize(

@@ -87,8 +87,8 @@ class Crew:
         reached = zip(self._names, self._panel.column(STAGE), strict=False)
         return [name for name, at in reached if at < stage]
 
-    def total(self, cell: int) -> float:
-        return sum(self._panel.column(cell))
+    def column(self, cell: int) -> list[float]:
+        return self._panel.column(cell)
 
     def plant_rounds(self) -> int | None:
         """The rounds that all of this machine's plants have recorded, if it has any."""

@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from threading import Event, Thread
 
-from gridsieve.engine.live import limits, news
+from gridsieve.engine.live import limits, news, pace
 from gridsieve.engine.live.archive import Archive
 from gridsieve.engine.live.board import Board
 from gridsieve.engine.live.briefs import Briefs
@@ -15,8 +15,8 @@ from gridsieve.engine.live.clock import boot_id
 from gridsieve.engine.live.courier import Courier
 from gridsieve.engine.live.crew import Crew
 from gridsieve.engine.live.hosts import Hosts
-from gridsieve.engine.live.members import REHEARSED_ROUNDS
-from gridsieve.engine.live.panel import CALM_COST, COST, READY, REHEARSED, SPENT
+from gridsieve.engine.live.members import REHEARSED_ROUNDS, WARM_ROUNDS
+from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, REHEARSED, SPENT
 from gridsieve.engine.live.part import Part, Saved, Terms, sync_disk
 from gridsieve.engine.live.patience import Patience
 from gridsieve.engine.live.remote import Remotes
@@ -141,27 +141,31 @@ class Launcher:
     def _rehearse(self, crew: Crew) -> tuple[float, float]:
         """The slowdown that every host can hold, and the time of round 0."""
         part, cores = self._part, limits.cores()
-        self._call_roll(crew, READY, 0.0)
+        self._call_roll(crew, READY)
         wanted = part.layout.members[part.host] * _REHEARSAL_MEMBER_S / cores
         met = self._peers.meet("ready", [max(_REHEARSAL_ROUND_S, wanted)])
         period = max(values[0] for values in met.values)
         lead = 0.05 + 2 * period + (_NETWORK_LEAD_S if part.networked else 0.0)
         crew.rehearse(met.time + lead - self._clock.offset, period)
-        self._patience.until(lambda: self._clock.now() > met.time + lead, lead)
+        warm = met.time + lead + (WARM_ROUNDS + 0.5) * period
+        self._patience.until(lambda: self._clock.now() > warm, warm - met.time)
 
-        meter = limits.Meter()
-        self._call_roll(crew, REHEARSED, REHEARSED_ROUNDS * period)
-        mean, calm = crew.total(COST), crew.total(CALM_COST)
-        cores = min(cores, meter.free_cores(crew.total(SPENT), mean * REHEARSED_ROUNDS))
-        least = limits.least_slowdown(mean, calm, part.scenario.round_ms, cores)
+        meter = pace.Meter()
+        over = warm + (REHEARSED_ROUNDS - WARM_ROUNDS) * period
+        self._patience.until(lambda: self._clock.now() > over, over - warm)
+        meter.stop()
+        self._call_roll(crew, REHEARSED)
+        spent, start, calm = (sum(crew.column(cell)) for cell in (SPENT, COST, CALM_COST))
+        rehearsal = pace.Rehearsal(spent, start, calm, crew.column(LATE))
+        least = pace.least_slowdown(rehearsal, meter, part.scenario.round_ms, cores)
         met = self._peers.meet("rehearsed", [part.slowdown or least])
         slowdown = max(values[0] for values in met.values)
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, met.time + lead + part.period(slowdown) / 2
 
-    def _call_roll(self, crew: Crew, stage: float, extra_s: float) -> None:
-        wait_s = self._part.hosts.wait_s + extra_s
+    def _call_roll(self, crew: Crew, stage: float) -> None:
+        wait_s = self._part.hosts.wait_s
         if not self._patience.until(lambda: not crew.missing(stage), wait_s):
             missing = crew.missing(stage)
             more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""

@@ -4,7 +4,6 @@ import math
 import os
 import resource
 import shutil
-import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -18,9 +17,7 @@ RAW_ROW_BYTES = 88  # a controller's row and its converter's, in the logs
 TABLE_ROW_BYTES = 80  # the same in Parquet
 STORE_BYTES = 64 << 10
 SPARE_DESCRIPTORS = 64
-BUSY_SHARE = 0.6  # of the cores, for calm rounds; censuses and attacks need the rest
 
-_START_SHARE = 1.15  # a few rounds missed at the start are a fair price for real time
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -57,42 +54,6 @@ def cores() -> float:
     old = zip(_cgroup("cpu", "cpu.cfs_quota_us"), _cgroup("cpu", "cpu.cfs_period_us"), strict=True)
     shares = [_number(quota) / _number(period) for quota, period in [*quotas, *old]]
     return min([len(os.sched_getaffinity(0)), *(share for share in shares if share > 0)])
-
-
-class Meter:
-    """Watches this process's cores from now on, for the load of other programs."""
-
-    def __init__(self) -> None:
-        self._cores = os.sched_getaffinity(0)
-        self._since, self._idle = time.monotonic(), self._idle_seconds()
-
-    def free_cores(self, spent_s: float, wanted_s: float) -> float:
-        """The cores that the run can count on, if it has meanwhile had this much CPU time.
-
-        It has those that it used and those that idled. If it got all that it wanted, it can also
-        expect a fair share of the busy ones.
-        """
-        unclaimed_s = self._idle_seconds() - self._idle + spent_s
-        served = 1.0 if spent_s >= wanted_s else spent_s / wanted_s
-        return max(unclaimed_s / (time.monotonic() - self._since), served * len(self._cores) / 2)
-
-    def _idle_seconds(self) -> float:
-        times = enumerate(psutil.cpu_times(percpu=True))
-        return sum(spent.idle + spent.iowait for core, spent in times if core in self._cores)
-
-
-def least_slowdown(start_s: float, calm_s: float, round_ms: float, cores: float) -> float:
-    """1 if these cores can hold real time, else the least slowdown, rounded up to two digits.
-
-    A round takes ``start_s`` of CPU while every island holds its first census, and ``calm_s``
-    between two. The first may fill the cores, because it passes.
-    """
-    capacity = cores * round_ms / 1000
-    if calm_s <= BUSY_SHARE * capacity and start_s <= _START_SHARE * capacity:
-        return 1.0
-    needed = max(start_s, calm_s / BUSY_SHARE) / capacity
-    digits = 1 - math.floor(math.log10(needed))
-    return round(math.ceil(needed * 10.0**digits) / 10.0**digits, digits)
 
 
 def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:

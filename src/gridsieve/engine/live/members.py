@@ -22,6 +22,7 @@ from gridsieve.engine.live import heap, news
 from gridsieve.engine.live.panel import (
     CALM_COST,
     COST,
+    LATE,
     PERIOD,
     READY,
     REHEARSED,
@@ -41,8 +42,8 @@ from gridsieve.runtime.node import Node
 from gridsieve.runtime.writers import ThreadWriter, Writer
 from gridsieve.scenario.model import Scenario
 
-WARM_ROUNDS = 8
-REHEARSED_ROUNDS = 24
+WARM_ROUNDS = 12
+REHEARSED_ROUNDS = 32
 
 Address = tuple[str, int]
 
@@ -130,7 +131,7 @@ class ControllerBrief(NamedTuple):
         kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
         writer = Writer(kit, Drive.simulated())
         node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
-        _rehearse(page, 0, fittings, lambda round: pacer.run(node, round, round + 1))
+        _rehearse(page, 0, self.phase, fittings, lambda round: pacer.run(node, round, round + 1))
 
 
 class Wiring(NamedTuple):
@@ -172,7 +173,9 @@ class BayBrief(NamedTuple):
         first = 0
         if birth.first is None:
             understudy = bay([Plant(_calm(part), part.islands[0]) for part in parts], True)
-            _rehearse(panel, birth.member, fittings, lambda r: understudy.run([], r, r + 1))
+            _rehearse(
+                panel, birth.member, self.phase, fittings, lambda r: understudy.run([], r, r + 1)
+            )
         else:
             first = _replay(plants, folders)
         panel.set(birth.member, STAGE, REHEARSED)
@@ -184,19 +187,25 @@ def _calm(part: Scenario) -> Scenario:
     return replace(part, events=[], rounds=REHEARSED_ROUNDS)
 
 
-def _rehearse(panel: Panel, member: int, fittings: Fittings, play: Callable[[int], int]) -> None:
+def _rehearse(
+    panel: Panel, member: int, phase: float, fittings: Fittings, play: Callable[[int], int]
+) -> None:
     """``play`` runs a round, and returns 0 if it came too late to."""
     panel.set(member, STAGE, READY)
     _wait(fittings.rehearsal_gate)
-    costs = []
+    costs: dict[int, float] = {}
+    delays = []
     for round in range(REHEARSED_ROUNDS):
         before = time.process_time()
         if play(round):
-            costs.append(time.process_time() - before)
-    warm = sorted(costs[len(costs) * WARM_ROUNDS // REHEARSED_ROUNDS :]) or [0.0]
-    panel.set(member, SPENT, sum(costs))
-    panel.set(member, COST, sum(warm) / len(warm))
-    panel.set(member, CALM_COST, warm[len(warm) // 4])
+            costs[round] = time.process_time() - before
+        delays.append(time.monotonic() - panel.due(member, round + phase))
+    warm = [cost for round, cost in costs.items() if round >= WARM_ROUNDS]
+    known = sorted(warm or costs.values()) or [0.0]
+    panel.set(member, SPENT, sum(warm))
+    panel.set(member, COST, sum(known) / len(known))
+    panel.set(member, CALM_COST, known[len(known) // 4])
+    panel.set(member, LATE, sorted(delays[WARM_ROUNDS:])[-2])
 
 
 def _replay(plants: list[Plant], folders: list[Path]) -> int:

@@ -12,16 +12,17 @@ from typing import Final, final
 
 PAGE: Final = mmap.ALLOCATIONGRANULARITY
 
-# The doubles at the start of a page. The member writes the first six, the launcher the others.
+# The doubles at the start of a page. The member writes the first seven, the launcher the others.
 SETPOINT: Final = 0  # for the converter; NaN commands nothing
 DONE: Final = 1  # its last round, plus one
 STAGE: Final = 2
-SPENT: Final = 3  # CPU seconds in the rehearsal
-COST: Final = 4  # the same for a round, on average, once it was warm
-CALM_COST: Final = 5  # the same for its lighter rounds
-EPOCH: Final = 6  # when round 0 is due at phase 0, on the monotonic clock
-PERIOD: Final = 7  # seconds
-FRAMES: Final = 64  # the byte at which the converter's last two samples lie
+SPENT: Final = 3  # CPU seconds in the measured rounds of the rehearsal
+COST: Final = 4  # the same for a round, on average
+CALM_COST: Final = 5  # the same for one of the lighter rounds
+LATE: Final = 6  # seconds by which it was late in the worst of them but one
+EPOCH: Final = 7  # when round 0 is due at phase 0, on the monotonic clock
+PERIOD: Final = 8  # seconds
+FRAMES: Final = 72  # the byte at which the converter's last two samples lie
 
 READY: Final = 1.0
 REHEARSED: Final = 2.0

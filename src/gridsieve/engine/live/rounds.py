@@ -15,7 +15,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.sample import Sample
 from gridsieve.engine.live import heap, wires
-from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, SETPOINT, Panel
+from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, Panel
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable
 from gridsieve.plant.grid import Plant
@@ -121,6 +121,16 @@ class Terminal:
         self.index: i64 = index
         self.member: i64 = member
         self.cable = cable
+        self.commands: list[bytes] = []  # from the cable, by rising round
+
+    def follow(self, command: bytes, round: i64) -> bool:
+        """Take up a command for the step of this round, if it was given in an earlier one."""
+        if wires.round_of(command, 8) >= round:
+            return False
+        setpoint = read_f64_le(command, 0)
+        if not math.isnan(setpoint):
+            self.plant.setpoints[self.index] = setpoint
+        return True
 
 
 @final
@@ -149,6 +159,7 @@ class Bay:
         for round in range(first, end):
             due = panel.due(self._member, float(round) + self._phase)
             self._take_commands(self._port.receive(due))
+            self._obey(round)
             for plant in self._plants:
                 plant.step(round)
             if _now() < due + 2.0 * panel.get(self._member, PERIOD) or round & 15 == 0:
@@ -159,9 +170,6 @@ class Bay:
         return end - first
 
     def _take_commands(self, datagrams: list[bytes]) -> None:
-        for terminal in self._terminals:
-            if terminal.cable is None:
-                _follow(terminal, self._panel.get(terminal.member, SETPOINT))
         for datagram in datagrams:
             number = wires.terminal_of(datagram)
             if 0 <= number < len(self._terminals):
@@ -172,7 +180,17 @@ class Bay:
                     continue
                 if wires.round_of(command, 8) > cable.newest:
                     cable.newest = wires.round_of(command, 8)
-                    _follow(terminal, read_f64_le(command, 0))
+                    terminal.commands.append(command)
+
+    def _obey(self, round: i64) -> None:
+        """A late plant finds commands from rounds that it has yet to reach. Those must wait."""
+        memory = self._panel.memory
+        for terminal in self._terminals:
+            if terminal.cable is None:
+                start = terminal.member * PAGE
+                terminal.follow(memory[start : start + _COMMAND_SIZE], round)
+            while terminal.commands and terminal.follow(terminal.commands[0], round):
+                terminal.commands.pop(0)
 
     def _give_samples(self, round: i64) -> None:
         memory = self._panel.memory
@@ -185,8 +203,3 @@ class Bay:
             else:
                 outgoing.append((number, terminal.cable.seal(frame)))
         self._port.send(outgoing)
-
-
-def _follow(terminal: Terminal, setpoint: float) -> None:
-    if not math.isnan(setpoint):
-        terminal.plant.setpoints[terminal.index] = setpoint

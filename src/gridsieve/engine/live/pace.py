@@ -1,0 +1,58 @@
+"""Choose the slowdown from what the rehearsal measured."""
+
+import math
+import os
+import statistics
+import time
+from typing import NamedTuple
+
+import psutil
+
+CALM_SHARE = 0.6  # of the cores; censuses and attacks need the rest
+_START_SHARE = 1.15  # a few rounds missed at the start are a fair price for real time
+_CROWDED_SHARE = 0.25  # of the cores, in the hands of other programs
+_WAIT_MARGIN = 2.0
+
+
+class Rehearsal(NamedTuple):
+    """Seconds. The CPU times are of all of a machine's members together."""
+
+    spent: float
+    start_round: float  # CPU time, while every island holds its first census
+    calm_round: float  # CPU time, between two censuses
+    late: list[float]  # each member's worst lateness but one
+
+
+class Meter:
+    """Watches this process's cores, from now until ``stop``."""
+
+    def __init__(self) -> None:
+        self.cores = os.sched_getaffinity(0)
+        self.seconds, self.idle_seconds = time.monotonic(), self._idle()
+
+    def stop(self) -> None:
+        self.seconds = time.monotonic() - self.seconds
+        self.idle_seconds = self._idle() - self.idle_seconds
+
+    def _idle(self) -> float:
+        times = enumerate(psutil.cpu_times(percpu=True))
+        return sum(spent.idle + spent.iowait for core, spent in times if core in self.cores)
+
+
+def least_slowdown(rehearsal: Rehearsal, meter: Meter, round_ms: float, allowed: float) -> float:
+    """1 if this machine can hold real time, else the least slowdown, rounded up to two digits.
+
+    The run counts on no more cores than it used or found idle. Where other programs are busy, it
+    also waits its turn behind them, so a round must outlast the waits that it has seen.
+    """
+    free = max(0.01, (meter.idle_seconds + rehearsal.spent) / meter.seconds)
+    capacity = min(allowed, free) * round_ms / 1000
+    calm, start = rehearsal.calm_round / capacity, rehearsal.start_round / capacity
+    waits = 0.0
+    if free < (1 - _CROWDED_SHARE) * len(meter.cores):
+        waits = _WAIT_MARGIN * statistics.median(rehearsal.late) / (round_ms / 1000)
+    if max(calm / CALM_SHARE, start / _START_SHARE, waits) <= 1:
+        return 1.0
+    needed = max(calm / CALM_SHARE, start, waits)
+    digits = 1 - math.floor(math.log10(needed))
+    return round(math.ceil(needed * 10.0**digits - 1e-9) / 10.0**digits, digits)
