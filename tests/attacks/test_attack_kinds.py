@@ -83,6 +83,12 @@ def test_overlapping_attacks_add_up_and_each_is_marked():
     assert {lie.est_share for _, lie in bench.pairs()} == {3.0}
 
 
+def test_a_forgery_does_not_cover_up_a_plain_lie():
+    events = {"attack": "constant", "share": 0.0}, {"attack": "forge", "voltage": 1.001}
+    bench = Bench(island_with(*events)).run_until(62)
+    assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
+
+
 @pytest.mark.parametrize("options", every_variant("forge"), ids=str)
 def test_a_forgery_is_always_its_value_and_proves_nothing(options):
     event = {"attack": "forge", "at": 20, "until": 80, "voltage": 1.03, "options": options}
@@ -147,6 +153,7 @@ def test_framing_keeps_its_estimates_true_and_convinces_nobody(options):
                 assert not proof.wrong_result(packet.message, bench.liar.policy)
                 notices += bool(packet.notice)
     assert notices > 100
+    assert [key for key in bench.verdicts if key[0] == LIAR and key[2] == "hijacked"] == []
     assert bench.slandered() == []
     assert bool(bench.holders(LIAR, "hijacked")) == (options["relay"] == "alter")
 

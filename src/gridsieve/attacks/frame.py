@@ -8,7 +8,7 @@ from gridsieve.attacks.disguise import Disguised
 from gridsieve.control import proof
 from gridsieve.control.courier import pieces_of
 from gridsieve.control.message import Message
-from gridsieve.control.notice import sign_notice
+from gridsieve.control.notice import Notice, sign_notice
 from gridsieve.control.packet import Packet, Receipt, bitmap_bytes
 from gridsieve.control.reading import Reading
 from gridsieve.control.seal import SIGNATURE_BYTES
@@ -37,7 +37,7 @@ class Frame(Disguised):
         self.relay = self.variant("relay")
         self.ballots = Ballots(self, self.edit)
         self.side = self.shared("side").choice((-1.0, 1.0))
-        self.charges: dict[int, list[bytes]] = {}  # pieces of notices, by slot
+        self.charges: dict[int, Notice] = {}  # by victim
         self.flood: Reading | None = None
         self.turn = 0
 
@@ -48,6 +48,17 @@ class Frame(Disguised):
         for line, feeder in enumerate(entry.feeders):
             if feeder.far not in self.accomplices:
                 entry.place(line, entry.seen(line) + self.side * _SLANDER)
+
+    def watch(self, truth: Message) -> None:
+        """Enter its own charges in the controller's ledger, as old news that takes no effect.
+
+        Neighbors hand a node its notices back, and the controller would otherwise act on them.
+        """
+        if self.round >= self.event.at and not self.charges:
+            for victim in self.victims(self.site.index):
+                notice = self.notice(victim, truth)
+                self.controller.ledger.intended.put(notice)
+                self.controller.ledger.own.put(notice)
 
     def plan(self, truth: Message) -> None:
         self.turn += 1
@@ -68,11 +79,13 @@ class Frame(Disguised):
             return [self.seal(slot, packet)]
         self.spoil_relays(packet)
         packet.held_digest = self.random.getrandbits(62)
-        if slot not in self.charges:
-            self.charges[slot] = self.charge(receiver, packet.message)
-        pieces = self.charges[slot]
-        if pieces and len(piece := pieces[self.turn % len(pieces)]) <= room(packet):
-            packet.notice = piece
+        pairs = [
+            (node, victim) for node in (self.site.index, receiver) for victim in self.victims(node)
+        ]
+        if pairs:
+            piece = self.charge(*pairs[self.turn % len(pairs)], packet.message)
+            if len(piece) <= room(packet):
+                packet.notice = piece
         datagrams = [self.seal(slot, packet)]
         if others := self.victims(receiver):
             lie = self.false_message(others[self.turn % len(others)], packet.message)
@@ -99,19 +112,19 @@ class Frame(Disguised):
         nothing = bytes(bitmap_bytes(self.site.grid))  # so that they send it all again
         packet.receipts = [Receipt(receipt.epoch, nothing) for receipt in packet.receipts]
 
-    def charge(self, receiver: int, model: Message) -> list[bytes]:
-        me = self.site.index
-        pieces = []
-        for observer in (me, receiver):
-            for victim in self.victims(observer):
-                evidence = [self.false_message(victim, model).encode()]
-                signed = sign_notice(
-                    self.keys, me, victim, True, self.round, b"", proof.WRONG_RESULT, evidence
-                ).signed
-                pieces += pieces_of(
-                    signed[:_OBSERVER_AT] + bytes([observer]) + signed[_OBSERVER_AT + 1 :]
-                )
-        return pieces
+    def notice(self, victim: int, model: Message) -> Notice:
+        if victim not in self.charges:
+            me, evidence = self.site.index, [self.false_message(victim, model).encode()]
+            self.charges[victim] = sign_notice(
+                self.keys, me, victim, True, self.round, b"", proof.WRONG_RESULT, evidence
+            )
+        return self.charges[victim]
+
+    def charge(self, observer: int, victim: int, model: Message) -> bytes:
+        """A notice that the observer has isolated the victim, signed with this node's key."""
+        signed = self.notice(victim, model).signed
+        (piece,) = pieces_of(signed[:_OBSERVER_AT] + bytes([observer]) + signed[_OBSERVER_AT + 1 :])
+        return piece
 
     def false_message(self, victim: int, model: Message) -> Message:
         """What would be proof against the victim, had the victim sent it."""
