@@ -1,0 +1,197 @@
+"""Commit before acting, bad disks, notices handed back, and the operator's way back."""
+
+from itertools import cycle
+
+import pytest
+from control_rig import Disk, Rig, false_share, with_liar
+
+from gridsieve.control.courier import pieces_of
+from gridsieve.control.fields import Malformed
+from gridsieve.control.notice import sign_notice, sign_order
+
+
+def lied_to(**disk):
+    """In the latest round, b has read one lie of a's. Its disk is as described."""
+    rig = Rig().settle()
+    rig["b"].disk = Disk(rig["b"].disk.setpoint, **disk)
+    rig.lie("ab", false_share)
+    rig.run(1).mend()
+    return rig.run(1)
+
+
+def push(rig, link, signed):
+    """The sender hands over a notice of its choice, whatever the digests say."""
+    pieces = cycle(pieces_of(signed))
+    rig.lie(link, lambda packet: setattr(packet, "notice", next(pieces)))
+
+
+def test_on_a_quick_disk_an_isolation_counts_in_the_round_of_its_proof():
+    rig = lied_to()
+    suspect, hijacked = rig.transcript("b", "a")
+    assert suspect.round == hijacked.round == hijacked.synced_round == rig.round - 1
+    assert suspect.synced_round == -1
+
+
+def test_on_a_slow_disk_the_liar_is_left_out_but_not_yet_reported():
+    rig = lied_to(delay=50)
+    found = rig.round - 1
+    for _ in rig.each(49):
+        assert rig.story("b", "a") == "suspect"
+        assert not rig.uses("b", "a")
+        assert rig["b"].status == "ok"
+    assert [node.stored() for node in rig.nodes.values()] == [[]] * 4
+    assert rig.run(1).story("b", "a") == "suspect hijacked"
+    assert rig.transcript("b", "a")[-1].synced_round == found + 50
+
+
+def test_on_a_full_disk_the_isolation_waits_and_the_setpoint_stops():
+    rig = lied_to(full=True)
+    stopped = rig.run(100)["b"].controller.setpoint
+    for _ in rig.each(100):
+        assert rig.story("b", "a") == "suspect"
+        assert not rig.uses("b", "a")
+        assert rig["b"].controller.setpoint == stopped
+    assert rig["c"].stored() == []
+    rig["b"].disk.full = False
+    assert rig.run(20).story("b", "a") == "suspect hijacked"
+    assert len(rig["b"].stored()) == 1
+    assert rig["b"].controller.setpoint != stopped
+
+
+def test_a_node_killed_before_the_sync_has_told_nobody():
+    rig = lied_to(delay=50).run(40)
+    rig.start("b")
+    rig.run(200)
+    assert rig.isolations() == set()
+    assert [node.stored() for node in rig.nodes.values()] == [[]] * 4
+
+
+def test_a_node_killed_after_the_sync_starts_with_the_isolation_and_its_setpoint():
+    rig = lied_to()
+    committed = rig["b"].controller.committed
+    rig.cut("ab cb db")
+    rig.start("b")
+    rig.changes.clear()
+    assert rig.run(1).story("b", "a") == "hijacked"
+    assert rig["b"].controller.committed == rig["b"].controller.setpoint == committed
+
+
+@pytest.mark.parametrize("delay", [0, 50])
+def test_a_moving_setpoint_is_committed_every_hundred_rounds(delay):
+    rig = Rig().settle()
+    rig["a"].disk.delay = delay
+    commits = [rig["a"].controller.committed for _ in rig.each(400)]
+    assert all(commits[i] != commits[i + 100] for i in range(300))
+    assert commits[-1] == rig["a"].disk.setpoint
+
+
+@pytest.mark.parametrize("lost", ["empty", "old", "damaged", "slow and empty"])
+def test_a_lost_isolation_is_handed_back_before_the_liar_is_used(lost):
+    rig = with_liar()
+    b = rig["b"]
+    disks = {
+        "empty": Disk(),
+        "old": Disk(1.0),
+        "damaged": Disk(None, [signed[:-1] + b"?" for signed in b.disk.notices]),
+        "slow and empty": Disk(delay=30),
+    }
+    rig.start("b", disks[lost])
+    for _ in rig.each(100):
+        assert not rig.uses("b", "a")
+    assert rig.transcript("b", "a")[-1].verdict == "hijacked"
+    assert b.status == "ok"
+    rig.cut("ab cb db")
+    rig.start("b")
+    rig.changes.clear()
+    assert rig.run(1).story("b", "a") == "hijacked"
+
+
+def test_a_long_notice_comes_back_in_pieces_from_a_keeper_that_restarted():
+    rig = Rig(3).settle()
+    rig.lie("ab", lambda packet: bytes(2000))
+    rig.run(1).mend()
+    (signed,) = rig.run(20)["b"].disk.notices
+    assert len(pieces_of(signed)) > 1
+    rig.start("c")
+    rig.start("b", Disk())
+    assert rig.run(30)["b"].disk.notices == [signed]
+
+
+def test_an_isolation_comes_back_when_its_only_keeper_does():
+    rig = with_liar(3)
+    rig["c"].running = False
+    rig.start("b", Disk())
+    assert rig.run(60).story("b", "a") == "trusted"
+    rig["c"].running = True
+    assert rig.run(20).story("b", "a") == "trusted suspect hijacked"
+
+
+@pytest.mark.parametrize("observer", [0, 1], ids=["in its own name", "in the receiver's"])
+def test_another_nodes_word_isolates_nobody(observer):
+    rig = Rig().settle()
+    notice = sign_notice(rig["a"].keys, 0, 2, True, rig.round, b"", "wrong result", [b"..."])
+    signed = bytearray(notice.signed)
+    signed[65] = observer
+    push(rig, "ab", bytes(signed))
+    assert rig.run(50).story("b", "c") == ""
+    assert [kept.observer for kept in rig["b"].stored()] == ([0] if observer == 0 else [])
+
+
+def test_the_operator_reinstates_a_node_for_good():
+    rig = with_liar()
+    isolated = rig["b"].disk.copy()
+    rig.hand(rig.order("a"), "abcd")
+    assert rig.run(40).story("b", "a").endswith("trusted")
+    assert rig.uses("b", "a")
+    for disk in (None, isolated, Disk()):
+        rig.start("b", disk)
+        assert rig.run(40).story("b", "a").endswith("trusted")
+        assert rig.uses("b", "a")
+
+
+def test_a_reinstatement_waits_for_the_disk_too():
+    rig = with_liar()
+    rig["b"].disk.full = True
+    rig.hand(rig.order("a"), "abcd")
+    for _ in rig.each(60):
+        assert not rig.uses("b", "a")
+    rig["b"].disk.full = False
+    assert rig.run(20).uses("b", "a")
+
+
+def test_a_lie_from_before_the_cleaning_is_not_held_against_a_node():
+    rig = with_liar()
+    rig.lie("ab", false_share)
+    rig.delay("ab", 40)
+    rig.run(5).mend()
+    rig.hand(rig.order("a"), "abcd")
+    assert rig.run(80).isolations() == set()
+
+
+def test_a_new_lie_isolates_again_and_the_old_order_does_not_undo_that():
+    rig = with_liar()
+    order = rig.order("a")
+    rig.hand(order, "abcd")
+    rig.run(40).lie("ab", false_share)
+    rig.run(1).mend()
+    rig.run(20).start("b", Disk())
+    rig.hand(order, "b")
+    assert rig.run(60).story("b", "a").endswith("hijacked")
+    rig.hand(rig.order("a"), "abcd")
+    assert rig.run(40).uses("b", "a")
+
+
+def test_no_node_reinstates_itself():
+    rig = with_liar()
+    keys = rig["a"].keys
+    with pytest.raises(Malformed):
+        rig.hand(sign_order(keys.signing, 0, rig.round), "b")
+    rig.start("a", Disk())
+    # Its accomplice c passes on a pardon in b's name, with an order that the operator did sign.
+    pardon = sign_notice(keys, 0, 1, False, rig.round, rig.order("a"), "reinstated", []).signed
+    push(rig, "cb", pardon[:65] + bytes([1, 0]) + pardon[67:])
+    rig.run(20)
+    push(rig, "cb", pardon)
+    rig.run(20).hand(rig.order("d"), "b")
+    assert rig.run(60).story("b", "a") == ""
+    assert not rig.uses("b", "a")

@@ -1,0 +1,128 @@
+"""No honest node is ever isolated: not in any weather, and not by a liar's trick."""
+
+from itertools import permutations
+from random import Random
+
+import pytest
+from control_rig import NAMES, SETTLED, Disk, Rig
+
+from gridsieve.control.baselines import Average
+from gridsieve.control.fields import LARGEST
+from gridsieve.control.reading import WHOLE, sign_reading
+from gridsieve.control.screened import Screened
+
+ROUNDS = 400
+
+
+def mishaps(random, names):
+    """Load steps, and sensor faults from the slight to the absurd."""
+    for _ in range(4):
+        at = random.randrange(ROUNDS)
+        yield {"at": at, "do": "load", "nodes": random.choice(names), "scale": 2 * random.random()}
+        yield {
+            "at": at,
+            "until": at + random.randint(1, 80),
+            "do": "sensor",
+            "nodes": random.choice(names),
+            "sensor": random.choice(["voltage", "current", "line"]),
+            "fault": random.choice(["bias", "drift", "noise"]),
+            "size": 10 ** random.uniform(-4, 4),
+        }
+
+
+def storm(seed):
+    """Five honest nodes, to which happens everything that can happen to one."""
+    random = Random(seed)
+    names = NAMES[:5]
+    rig = Rig(5, "ab bc cd de ea ac bd", events=list(mishaps(random, names)))
+    delays = [0] * 12 + [1, 2, 5, 9, 10, 11, 17, 18, 19, 63, 64, 65, 200]
+    for a, b in permutations(names, 2):
+        rig.delays[a + b] = lambda: random.choices(delays, k=random.choice([0, 1, 1, 1, 2]))
+    disks = {name: [Disk()] for name in names}
+    asleep, blind = dict.fromkeys(names, 0), dict.fromkeys(names, 0)
+    for _ in rig.each(ROUNDS):
+        name, spell = random.choice(names), random.choice([1, 1, 1, 2, 9, 10, 11, 12, 30])
+        match random.randrange(40):
+            case 0:
+                disks[name].append(rig[name].disk.copy())
+                rig.start(name, random.choice(disks[name]).copy())
+            case 1 | 2 | 3:
+                asleep[name] = rig.round + spell
+            case 4:
+                blind[name] = rig.round + spell
+            case 5:
+                rig[name].lead = min(rig[name].lead + random.randint(1, 3), 8)
+            case 6:
+                rig[name].disk.delay, rig[name].disk.full = spell, random.random() < 0.2
+            case 7:
+                rig.hand(rig.order(name), [one for one in names if random.random() < 0.8])
+        for name, node in rig.nodes.items():
+            node.running, node.blind = rig.round >= asleep[name], rig.round < blind[name]
+    return rig
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_storm_isolates_anybody(seed):
+    rig = storm(seed)
+    assert rig.isolations() == set()
+    assert not any(notice.isolated for node in rig.nodes.values() for notice in node.stored())
+    assert {"trusted", "stale"} <= {change.verdict for _, change in rig.changes}
+
+
+def test_an_order_that_comes_between_two_rounds_breaks_no_chain():
+    rig = Rig().settle()
+    for _ in range(3):
+        rig["a"].controller.order(rig.run(10).round - 1, rig.order("a", 0))
+    assert rig.run(5).isolations() == set()
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("field", ["voltage", "share"])
+def test_a_liar_that_owns_the_census_cannot_push_a_message_out_of_bounds(field, sign):
+    """With their sensors broken, b and c count a census of the liar's reading alone."""
+    broken = {"at": SETTLED, "do": "sensor", "nodes": "bc", "sensor": "voltage", "fault": "dead"}
+    rig = Rig(3, None, "ab ac", events=[broken]).settle()
+    extreme = {field: sign * LARGEST, "flags": WHOLE, "lines": [-sign * LARGEST] * 2}
+
+    def edit(packet):
+        own = [reading for reading in packet.readings if reading.origin == 0]
+        packet.readings[:] = [rig.resign(one, "a", **extreme) for one in own]
+
+    rig.run(20).lie("ab ac", edit)
+    assert rig.run(250).isolations(but="a") == set()
+
+
+def test_whoever_passes_on_two_signed_readings_is_not_blamed_for_them():
+    rig = Rig().settle()
+
+    def edit(packet):
+        packet.readings[:] = [
+            rig.resign(one, "a", share=0.0) if one.origin == 0 else one for one in packet.readings
+        ]
+
+    rig.lie("ab", edit)
+    assert rig.run(200).isolations(but="a") == set()
+
+
+def test_the_largest_node_fits_its_datagrams_and_is_not_isolated():
+    """a has 32 links and 32 lines, and a long notice to pass on while the census runs."""
+    spokes = " ".join("a" + name for name in NAMES[1:])
+    rig = Rig(33, spokes, spokes).run(20)
+    rig.lie("ba", lambda packet: bytes([1]) * 2000)
+    sizes = [len(rig.sent["a" + name]) for _ in rig.each(40) for name in NAMES[1:]]
+    assert 1200 < max(sizes) <= 1400
+    assert {(observer, subject) for observer, subject, _ in rig.isolations()} == {("a", "b")}
+    assert len(rig.packet("ac").message.quoted) == 31
+
+
+@pytest.mark.parametrize("policy", [Screened, Average])
+def test_a_census_opened_in_every_epoch_does_not_pile_up(policy):
+    rig = Rig(3, policy=policy).settle()
+    calendar = rig["a"].controller.census.windows
+
+    def edit(packet):
+        epoch = calendar.latest_epoch(packet.message.round)
+        packet.readings[:] = [sign_reading(rig["a"].keys.signing, 0, 0, epoch, 9, 1.0, 0.5, [0.0])]
+
+    rig.lie("ab ac", edit)
+    assert len(rig.run(600)["b"].controller.census.ballots) < 20

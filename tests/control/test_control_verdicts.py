@@ -1,0 +1,170 @@
+"""Each row of the verdict table, then holding and joining. Deadlines are the promises' own."""
+
+import math
+
+import pytest
+from control_rig import SETTLED, Disk, Rig
+
+from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
+from gridsieve.control.screened import Screened
+
+AROUND_A = "ab ba ac ca ad da"
+LOAD_STEP = {"at": SETTLED + 30, "do": "load", "nodes": "ab", "scale": 1.6}
+
+
+def test_a_new_island_trusts_and_agrees():
+    rig = Rig().run(200)
+    assert [change.verdict for _, change in rig.changes] == ["trusted"] * 12
+    assert {node.status for node in rig.nodes.values()} == {"ok"}
+    for estimate in ("est_voltage", "est_share"):
+        values = [getattr(node.controller, estimate) for node in rig.nodes.values()]
+        assert max(values) - min(values) < 0.005
+    assert max(rig.plant.share) - min(rig.plant.share) < 0.02
+    assert math.fsum(rig.plant.voltage) / 4 == pytest.approx(1.0, abs=0.01)
+
+
+@pytest.mark.parametrize("spoil", [lambda rig: rig.cut("ab"), lambda rig: rig.delay("ab", 40)])
+def test_a_silent_or_late_neighbor_is_stale_until_it_is_timely(spoil):
+    rig = Rig().settle()
+    spoil(rig)
+    assert rig.run(20).story("b", "a") == "stale"
+    assert rig.run(80).story("b", "a") == "stale"
+    assert not rig.uses("b", "a")
+    assert rig["b"].controller.heard == 2
+    rig.mend()
+    assert rig.run(50).story("b", "a") == "stale trusted"
+    assert rig.story("c", "a") == ""
+
+
+def test_a_neighbor_that_cannot_hear_is_stale_though_it_is_heard():
+    rig = Rig().settle()
+    rig.cut("ba")
+    assert rig.run(25).story("b", "a") == "stale"
+    assert rig["b"].controller.heard == 3
+
+
+def test_a_steady_delay_of_five_rounds_changes_no_verdict():
+    rig = Rig(events=[LOAD_STEP]).settle()
+    rig.delay(AROUND_A, 5)
+    assert rig.run(150).changes == []
+
+
+def test_a_neighbor_that_never_starts_is_stale_within_twenty_rounds():
+    rig = Rig()
+    rig["a"].running = False
+    assert rig.run(21).story("b", "a") == "stale"
+    assert rig.run(20)["b"].status == "ok"
+
+
+def test_a_restarted_neighbor_is_stale_while_it_catches_up():
+    rig = Rig().settle()
+    rig.start("a")
+    assert rig.run(30).story("b", "a") == "stale trusted"
+
+
+@pytest.mark.parametrize("verdict", [SUSPECT, FAULTY])
+def test_a_neighbor_is_left_out_for_as_long_as_the_policy_doubts_it(verdict):
+    class Wary(Screened):
+        def judge(self, own, neighbor):
+            doubts = neighbor.index == 0 and SETTLED <= own.round < SETTLED + 10
+            return Finding(verdict, "a hunch") if doubts else None
+
+    rig = Rig(policy=Wary).settle()
+    assert rig.run(10).story("b", "a") == verdict
+    assert rig.transcript("b", "a")[0].reason == "a hunch"
+    assert not rig.uses("b", "a")
+    assert rig.run(1).story("b", "a") == f"{verdict} trusted"
+    assert rig.uses("b", "a")
+    assert rig["b"].stored() == []
+
+
+@pytest.mark.parametrize(
+    ("sensor", "fault"),
+    [
+        ("voltage", {"fault": "dead"}),
+        ("voltage", {"fault": "bias", "size": -0.021}),
+        ("voltage", {"fault": "noise", "size": 0.05}),
+        ("voltage", {"fault": "drift", "size": 1e12}),
+        ("current", {"fault": "dead"}),
+        ("current", {"fault": "bias", "size": 0.16}),
+        ("current", {"fault": "bias", "size": -1e12}),
+    ],
+)
+def test_a_broken_sensor_is_owned_up_to_and_forgiven(sensor, fault):
+    event = {"at": SETTLED, "until": SETTLED + 50, "do": "sensor", "nodes": "a", "sensor": sensor}
+    rig = Rig(events=[event | fault]).settle().run(50)
+    assert rig["a"].status == "sensor_fault"
+    assert rig.story("b", "a") == "faulty"
+    assert not rig.uses("b", "a")
+    assert rig.run(200).story("b", "a") == "faulty trusted"
+    assert rig["a"].status == "ok"
+    assert rig.story("a", "b") == ""
+
+
+def test_a_cut_off_node_holds_its_committed_setpoint_through_a_load_step():
+    rig = Rig(events=[LOAD_STEP]).settle()
+    a = rig["a"]
+    rig.cut(AROUND_A)
+    rig.run(20)
+    held = a.controller.setpoint
+    for _ in rig.each(150):
+        assert a.status == "degraded"
+        assert a.controller.setpoint == a.controller.committed == a.disk.setpoint == held
+    rig.mend()
+    assert rig.run(60)["a"].status == "ok"
+    assert a.controller.setpoint != held
+
+
+def test_a_write_that_lands_while_a_node_holds_does_not_move_it():
+    rig = Rig().settle()
+    a = rig["a"]
+    a.disk.delay = 50
+    while a.write is None:
+        rig.run(1)
+    rig.cut(AROUND_A)
+    held = rig.run(20)["a"].controller.setpoint
+    assert held != a.write.setpoint
+    for _ in rig.each(120):
+        assert a.controller.setpoint == a.controller.committed == held
+    assert a.disk.setpoint == held
+
+
+@pytest.mark.parametrize("disk", [Disk(), Disk(setpoint=0.9)], ids=["empty", "old"])
+def test_a_node_that_starts_alone_stays_joining_and_moves_nothing(disk):
+    rig = Rig(events=[LOAD_STEP]).settle()
+    followed = rig.plant.setpoints[0]
+    rig.cut(AROUND_A)
+    rig.start("a", disk)
+    for _ in rig.each(200):
+        assert (rig["a"].status, rig.plant.setpoints[0]) == ("joining", followed)
+    rig.mend()
+    assert rig.run(30)["a"].status == "ok"
+
+
+def test_a_woken_node_catches_up_before_it_speaks():
+    rig = Rig(events=[LOAD_STEP]).settle()
+    rig["a"].running = False
+    followed = rig.run(100).plant.setpoints[0]
+    rig["a"].running = True
+    assert rig.run(1)["a"].status == "joining"
+    assert rig.plant.setpoints[0] == followed
+    assert rig.run(30)["a"].status == "ok"
+    assert rig.story("b", "a") == "stale trusted"
+
+
+def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
+    rig = Rig(events=[LOAD_STEP]).settle()
+    rig["a"].blind = True
+    held = rig.run(20)["a"].controller.setpoint
+    for _ in rig.each(100):
+        assert (rig["a"].status, rig["a"].controller.setpoint) == ("joining", held)
+    rig["a"].blind = False
+    assert rig.run(30).story("b", "a") == "stale trusted"
+    assert rig.story("a", "b") == ""
+
+
+def test_a_node_commands_nothing_until_it_has_seen_its_converter():
+    rig = Rig()
+    rig["a"].blind = True
+    assert math.isnan(rig.run(150)["a"].controller.setpoint)
+    assert rig["a"].disk.setpoint is None
