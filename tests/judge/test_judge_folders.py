@@ -161,12 +161,62 @@ def test_missing_rows_convict_nobody(run, table, where):
     inconclusive(run, "missing")
 
 
-def test_a_broken_promise_outranks_missing_rows(run):
+def test_a_false_isolation_outranks_missing_rows(run):
     run.drop("rounds", "round > 600")
     run.mark(300, "isle/5", "isle/6", "hijacked")
     verdict = run.judge()
     assert (verdict.exit_code, verdict.promises["stale"]) == (1, "broken")
     assert verdict.promises["safe"] == "inconclusive"
+
+
+@pytest.mark.parametrize("table", ["rounds", "plant"])
+def test_over_five_percent_missing_outranks_any_other_failure(run, table):
+    run.set("rounds", "node == 'isle/5' and round == 300", est_share=0.9)
+    run.drop(table, "round >= 1145")
+    assert run.judge().exit_code == 1
+    run.drop(table, "round >= 1135")
+    verdict = inconclusive(run, "range failed at isle/5 in round 300")
+    assert {one.status for one in verdict.islands} == {"inconclusive"}
+    assert verdict.islands[0].excursion.window_200 > 0.1
+
+
+@pytest.mark.parametrize(
+    ("spoil", "clause"),
+    [
+        (
+            lambda run: run.set("verdicts", "verdict == 'hijacked'", synced_round=999),
+            "synced before it takes effect",
+        ),
+        (lambda run: run.mark(500, "isle/6", "isle/0", "trusted"), "an isolation stays"),
+        (
+            lambda run: run.drop("verdicts", "observer == 'isle/1' and round >= 590"),
+            "a restart reloads isolations",
+        ),
+        (
+            lambda run: run.drop("verdicts", "observer == 'isle/2' and round >= 660"),
+            "isolations come back",
+        ),
+        (
+            lambda run: run.store("isle/6").write_bytes(run.store("holm/6").read_bytes()),
+            "the store holds it",
+        ),
+    ],
+)
+def test_but_not_an_unsynced_or_lost_isolation(run, spoil, clause):
+    run.drop("rounds", "round >= 1100")
+    spoil(run)
+    verdict = run.judge()
+    assert ("durable", clause) in broken(verdict)
+    assert [name for name, status in verdict.promises.items() if status == "broken"] == ["durable"]
+    assert (verdict.exit_code, verdict.islands[0].status) == (1, "broken")
+
+
+def test_an_isolation_that_comes_back_late_is_not_lost(run):
+    run.drop("verdicts", "observer == 'isle/2' and subject == 'isle/0' and round >= 660")
+    run.mark(900, "isle/2", "isle/0", "hijacked")
+    assert ("durable", "isolations come back") in broken(run.judge())
+    run.drop("rounds", "round >= 1100")
+    inconclusive(run, "durable failed at isle/2")
 
 
 def test_a_failure_right_after_a_stall_is_neither_held_nor_broken(run):

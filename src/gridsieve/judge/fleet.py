@@ -62,14 +62,21 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     roll = Roll()
     for outcome in outcomes:
         roll.add(outcome.roll)
-    problems += _missing(roll)
+    missing = _missing(roll)
+    problems += missing
     for outcome in outcomes:
+        for ledger in outcome.ledgers.values() if missing else ():
+            ledger.doubt()
         if problems or outcome.problems:
             island = outcome.verdict
-            island.promises = {name: _open(status) for name, status in island.promises.items()}
-            island.status = _open(island.status)
+            island.promises = {
+                name: _open(ledger.finding().status) for name, ledger in outcome.ledgers.items()
+            }
+            island.status = worst(island.promises.values())
     problems += [problem for outcome in outcomes for problem in outcome.problems]
-    findings = {name: _finding([one.findings[name] for one in outcomes]) for name in PROMISES}
+    findings = {
+        name: _finding([one.ledgers[name].finding() for one in outcomes]) for name in PROMISES
+    }
     for finding in findings.values() if problems else ():
         finding.status = _open(finding.status)
     promises = {name: finding.status for name, finding in findings.items()}

@@ -7,7 +7,7 @@ import numpy as np
 from gridsieve.judge import chunks
 from gridsieve.judge.attendance import Attendance, Roll
 from gridsieve.judge.case import Case
-from gridsieve.judge.ledger import Standing
+from gridsieve.judge.ledger import Ledger, Standing
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -16,20 +16,29 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.verdict import Finding, IslandVerdict, Liar, Step, worst
+from gridsieve.judge.verdict import IslandVerdict, Liar, Step, worst
 
 
 @dataclass
 class Outcome:
     verdict: IslandVerdict
-    findings: dict[str, Finding]
+    ledgers: dict[str, Ledger]  # by promise
     roll: Roll
     liars: list[Liar]
     isolation_rounds: list[int]
     steps: list[Step]
     unsettled: int
     problems: list[str]  # with the records; they leave every promise open
-    doubts: list[str]  # about one promise
+
+    @property
+    def doubts(self) -> list[str]:
+        """For each promise, the first failure that missing records may explain."""
+        return [
+            f"{promise} failed at {doubt.node or doubt.island} in round {doubt.round},"
+            f" but records are missing: {doubt.words}"
+            for promise, ledger in self.ledgers.items()
+            for doubt in ledger.found[Standing.DOUBTFUL][:1]
+        ]
 
 
 def judge_island(case: Case) -> Outcome:
@@ -48,8 +57,8 @@ def judge_island(case: Case) -> Outcome:
         durable.close(problems)
     problems += [*attendance.problems(), *caught.liars.problems()]
 
-    findings = {check.promise: check.ledger.finding() for check in checks}
-    promises = {promise: finding.status for promise, finding in findings.items()}
+    ledgers = {check.promise: check.ledger for check in checks}
+    promises = {promise: ledger.finding().status for promise, ledger in ledgers.items()}
     liars, isolation_rounds = caught.liars.figures()
     verdict = IslandVerdict(
         name=case.island.name,
@@ -67,21 +76,14 @@ def judge_island(case: Case) -> Outcome:
         harm=safe.harm,
         missed_round_fraction=attendance.roll.missed_fraction,
     )
-    doubts = [
-        f"{check.promise} failed at {doubt.node or doubt.island} in round {doubt.round},"
-        f" but records are missing there: {doubt.words}"
-        for check in checks
-        for doubt in check.ledger.found[Standing.DOUBTFUL][:1]
-    ]
     steps, unsettled = agreement.stopwatch.steps()
     return Outcome(
         verdict,
-        findings,
+        ledgers,
         attendance.roll,
         liars,
         isolation_rounds,
         steps,
         unsettled,
         problems,
-        doubts,
     )

@@ -51,15 +51,34 @@ class Ledger:
         self._island = island
         self._counts = dict.fromkeys(Standing, 0)
         self._margins: list[Margin] = []
+        self._grave: list[Violation] = []
 
     def fail(
-        self, clause: str, round: int, node: str, words: str, kind: Standing = Standing.FIRM
+        self,
+        clause: str,
+        round: int,
+        node: str,
+        words: str,
+        kind: Standing = Standing.FIRM,
+        *,
+        grave: bool = False,
     ) -> None:
+        """``grave`` is for a false, unsynced or lost isolation, which no stall explains."""
         self._counts[kind] += 1
         violation = Violation(
             island=self._island, node=node, round=int(round), clause=clause, words=words
         )
         self.found[kind] = earliest([*self.found[kind], violation])
+        if grave and kind is Standing.FIRM:
+            self._grave.append(violation)
+
+    def doubt(self) -> None:
+        """The run lacks too many rounds, so that only grave failures break the promise."""
+        rest = [one for one in self.found[Standing.FIRM] if one not in self._grave]
+        self.found[Standing.DOUBTFUL] = earliest([*rest, *self.found[Standing.DOUBTFUL]])
+        self.found[Standing.FIRM] = earliest(self._grave)
+        self._counts[Standing.DOUBTFUL] += self._counts[Standing.FIRM] - len(self._grave)
+        self._counts[Standing.FIRM] = len(self._grave)
 
     def measure(
         self, clause: str, worst: float, limit: float, unit: str, node: str, round: int

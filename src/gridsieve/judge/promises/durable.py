@@ -11,6 +11,8 @@ from gridsieve.judge.promises.isolations import Isolations
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import reading
 
+_Faults = Iterator[tuple[str, bool]]  # in words, and whether an isolation is lost
+
 
 class Durable(Check):
     promise = "durable"
@@ -37,8 +39,9 @@ class Durable(Check):
                 faults = [*self._setpoint(node, stored), *self._notices(node, stored, problems)]
                 if faults and stored.damaged:
                     raise ValueError("a page fails its checksum, or is gone")
-                for fault in faults:
-                    self.ledger.fail("the store holds it", self._last, name, f"its store {fault}")
+                for fault, grave in faults:
+                    words = f"its store {fault}"
+                    self.ledger.fail("the store holds it", self._last, name, words, grave=grave)
 
     def _has_store(self, node: int) -> bool:
         """Whether a node is honest, has written to its disk, and has not lost that since."""
@@ -54,12 +57,12 @@ class Durable(Check):
             )
         )
 
-    def _setpoint(self, node: int, stored: stores.Stored) -> Iterator[str]:
+    def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]
         if memory.final and not memory.allows(stored.setpoint):
-            yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}"
+            yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
-    def _notices(self, node: int, stored: stores.Stored, problems: list[str]) -> Iterator[str]:
+    def _notices(self, node: int, stored: stores.Stored, problems: list[str]) -> _Faults:
         isolations, last, edges = self._isolations, self._last, self.graph.listening(node)
         kept = [edge for edge in edges if isolations.must_hold(edge, last, last)]
         lifted = [edge for edge in edges if isolations.lifted(edge, last)]
@@ -73,11 +76,11 @@ class Durable(Check):
         for edge in kept:
             notice = notices.get(int(self.graph.subject[edge]))
             if notice is None or not notice.isolated:
-                yield f"lacks its isolation of {self.graph.ends(edge)[1]}"
+                yield f"lacks its isolation of {self.graph.ends(edge)[1]}", True
             elif not notice.has_evidence:
-                yield f"has no evidence for its isolation of {self.graph.ends(edge)[1]}"
+                yield f"has no evidence for its isolation of {self.graph.ends(edge)[1]}", True
         restarts = self.setting.faults.restarts
         if all(restart.intact for restart in restarts if restart.node == node):
             for edge in lifted:
                 if (notice := notices.get(int(self.graph.subject[edge]))) and notice.isolated:
-                    yield f"lacks the reinstatement of {self.graph.ends(edge)[1]}"
+                    yield f"lacks the reinstatement of {self.graph.ends(edge)[1]}", False

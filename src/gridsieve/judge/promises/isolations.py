@@ -90,7 +90,7 @@ class Isolations:
             when = f"confirmed only in round {synced:.0f}" if synced >= 0 else "never confirmed"
             words = f"it reported an isolation whose write was {when}"
             name = self._graph.names[observer]
-            self._ledger.fail("synced before it takes effect", round, name, words)
+            self._ledger.fail("synced before it takes effect", round, name, words, grave=True)
 
     def _overdue(self, chunk: Chunk) -> None:
         graph = self._graph
@@ -123,14 +123,16 @@ class Isolations:
         again = self._timeline.is_honest(subject, round) or self._starting(observer, round)
         if not (unused or (again and self._orders(edge, -1, round))):
             words = f"it dropped its isolation of {self._graph.names[subject]} without an order"
-            self._fail("an isolation stays", edge, round, words)
+            self._fail("an isolation stays", edge, round, words, grave=True)
 
     def _reloaded(self, start: Start, edge: int) -> None:
         subject = self._graph.ends(edge)[1]
         held = self._spell(edge, start.round) is not None
         if not held and self.must_hold(edge, start.reset - 1, start.round):
             words = f"it restarted on its disk without its isolation of {subject}"
-            self._fail("a restart reloads isolations", edge, start.round, words, start.doubtful)
+            self._fail(
+                "a restart reloads isolations", edge, start.round, words, start.doubtful, grave=True
+            )
         if held and self.lifted(edge, start.reset - 1):
             words = f"it restarted with an isolation of {subject} that it had lifted"
             self._fail("a reinstatement stays", edge, start.round, words, start.doubtful)
@@ -162,12 +164,24 @@ class Isolations:
                         f"it lost its disk, and did not get back its isolation of"
                         f" {graph.ends(edge)[1]}, which {graph.names[witness]} had heard of"
                     )
-                    self._fail("isolations come back", edge, deadline, words, start.doubtful)
+                    lost = self._spells[edge][-1].start < start.reset  # and not merely late
+                    self._fail(
+                        "isolations come back", edge, deadline, words, start.doubtful, grave=lost
+                    )
                     return
 
-    def _fail(self, clause: str, edge: int, round: int, words: str, doubtful: bool = False) -> None:
+    def _fail(
+        self,
+        clause: str,
+        edge: int,
+        round: int,
+        words: str,
+        doubtful: bool = False,
+        *,
+        grave: bool = False,
+    ) -> None:
         kind = standing(False, doubtful or not self._intact)
-        self._ledger.fail(clause, round, self._graph.ends(edge)[0], words, kind)
+        self._ledger.fail(clause, round, self._graph.ends(edge)[0], words, kind, grave=grave)
 
     def _spell(self, edge: int, round: int) -> Spell | None:
         return next((one for one in self._spells[edge] if one.start <= round < one.until), None)

@@ -53,7 +53,9 @@ class Stale(Check):
                 continue
             self.falsely_isolated.add((observer, subject))
             words = f"it marked {name} hijacked"
-            self.ledger.fail("no honest node is isolated", round, self.names[observer], words)
+            self.ledger.fail(
+                "no honest node is isolated", round, self.names[observer], words, grave=True
+            )
 
     def _order_pending(self, round: int, observer: int, subject: int) -> bool:
         """Whether this is an isolation from before a reinstatement that may not be in force yet."""
