@@ -187,3 +187,10 @@ def test_no_plug_in_is_run(tmp_path):
     )
     assert "mine.py:Mine" in check.describe(check.analyse(scenario.load(path)))
     assert not marker.exists()
+
+
+def test_a_controller_without_any_link_is_outside_the_assumptions():
+    found, text = analysed(island_of(nx.path_graph(1)))
+    assert [one.assumption for one in found.departures] == ["unlinked"]
+    assert "isle/0 must be held" in text
+    assert analysed(island_of(nx.path_graph(2)))[0].departures == []

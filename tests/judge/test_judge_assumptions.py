@@ -136,6 +136,26 @@ def test_a_lone_converter_can_be_judged(tmp_path):
     assert (verdict.exit_code, verdict.promises["hold"], verdict.link_rounds) == (0, "held", 0)
 
 
+def test_a_lone_converter_must_hold_so_its_grid_need_not_be_right(tmp_path):
+    isle = {"name": "i", "buses": [{"name": "a", "rating_kw": 50, "load_kw": 25}]}
+    run = record(tmp_path / "run", {"rounds": 220, "island": [isle]})
+    run.set("plant", "round == 210", voltage=0.9)
+    verdict = run.judge()
+    (found,) = verdict.islands
+    assert [(one.assumption, one.until) for one in found.assumptions_left] == [("unlinked", 220)]
+    assert (verdict.exit_code, found.mean_voltage_error) == (0, pytest.approx(0.1))
+    assert verdict.promises["agreement"] == verdict.promises["safe"] == "not_exercised"
+    assert verdict.findings["agreement"].excused[0].clause == "mean voltage off"
+    run.set("rounds", "round == 210", est_share=0.9, setpoint=1.01)
+    assert {promise for promise, _ in broken(run.judge())} == {"range", "hold"}
+
+
+def test_one_link_is_enough_even_while_it_is_cut():
+    assert left(event(100, "cut", "i/0"), isle=island("i", 2, 1)) == []
+    isle = island("i", 3, 1) | {"links": [["0", "1"]]}
+    assert ("unlinked", 0, 1000) in left(isle=isle)
+
+
 def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(tmp_path):
     tables = {"rounds": 100, "island": [island("i", 4)], "event": [liar(50, "i/0", every=30)]}
     run = record(tmp_path / "run", tables)
@@ -148,7 +168,8 @@ def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(t
 def test_an_order_voids_what_a_framer_held_but_excuses_no_new_isolation(tmp_path):
     events = [event(50, "hijack", "i/0", until=80, attack="frame"), event(90, "reinstate", "i/0")]
     run = record(tmp_path / "run", {"rounds": 200, "island": [island("i")], "event": events})
-    run.drop("verdicts", "observer == 'i/0' and subject == 'i/1' and round >= 50")
+    others = "observer != 'i/0' or subject != 'i/1' or round < 50"
+    run.write("verdicts", run.read("verdicts").query(others).reset_index(drop=True))
     run.mark(60, "i/0", "i/1", "hijacked")
     assert ("durable", "rounds until a reinstatement") in broken(run.judge())
     run.mark(90, "i/0", "i/1", "trusted")

@@ -105,6 +105,8 @@ def departures(
         shape["size"] = f"{count} controllers are more than {MOST_CONTROLLERS}"
     if span is not None and span > MOST_HOPS:
         shape["span"] = f"the links span {span} hops, more than {MOST_HOPS}"
+    if lone := [n for n, row in zip(island.nodes, island.neighbors(), strict=True) if not row]:
+        shape["unlinked"] = f"without any link, the setpoint of {listing(lone)} must be held"
     timelines = [
         [(0, shape)],
         [(stage.round, _load_state(stage)) for stage in stages],

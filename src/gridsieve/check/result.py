@@ -7,7 +7,7 @@ from msgspec import Struct
 FORMAT: Final = 1
 
 Assumption = Literal[
-    "neighbors", "minority", "connected", "disk", "size", "span", "load", "steady_state"
+    "neighbors", "minority", "connected", "disk", "unlinked", "size", "span", "load", "steady_state"
 ]
 Goal = Literal["connectivity", "span", "robustness"]
 

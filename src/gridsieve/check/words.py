@@ -23,6 +23,7 @@ AT_STAKE: dict[Assumption, str] = {
     "minority": "range, agreement, caught and safe",
     "connected": "safe, and agreement between the pieces",
     "disk": "safe, and the grid's part of agreement",
+    "unlinked": "safe, and the grid's part of agreement",
     "size": "agreement",
     "span": "agreement",
     "load": "agreement and safe",

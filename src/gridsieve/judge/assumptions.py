@@ -21,12 +21,14 @@ _RESTS_ON = {
     "neighbors": _MAJORITY,
     "minority": _MAJORITY,
     "plant": _MAJORITY,
-    "disk": ["agreement", "safe"],  # of agreement, only that the grid is right
+    "disk": ["agreement", "safe"],
+    "unlinked": ["agreement", "safe"],
     "size": ["agreement"],
     "span": ["agreement"],
     "load": ["agreement", "safe"],
     "steady_state": ["safe"],
 }
+_FROZEN = ("disk", "unlinked")  # of agreement, these excuse only that the grid is right
 # What liars did while they had the upper hand takes this long to leave estimates and voltages.
 _AFTERMATH = {"range": QUIET, "safe": QUIET}
 
@@ -60,7 +62,7 @@ class Assumptions:
         """
         excused = np.zeros(stop - first, bool)
         for departure in self.left:
-            if promise in departure.promises and (setpoints or departure.assumption != "disk"):
+            if promise in departure.promises and (setpoints or departure.assumption not in _FROZEN):
                 until = departure.until + _AFTERMATH.get(promise, 0)
                 excused[max(departure.start - first, 0) : max(until - first, 0)] = True
         return excused
@@ -69,6 +71,9 @@ class Assumptions:
 def _shape(case: Case, graph: Graph) -> _Found:
     if graph.size > _CONTROLLERS:
         yield "size", 0, case.rounds, f"it has {graph.size} controllers, more than {_CONTROLLERS}"
+    if not graph.degree.all():
+        name = graph.names[graph.degree.argmin()]
+        yield "unlinked", 0, case.rounds, f"{name} has no link, so must hold its setpoint"
     if not graph.within(np.ones(graph.edges, bool), _HOPS).all():
         yield "span", 0, case.rounds, f"its links span more than {_HOPS} hops"
 

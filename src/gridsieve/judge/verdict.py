@@ -73,7 +73,7 @@ class Finding(Struct, kw_only=True):
 class Departure(Struct, kw_only=True):
     """A stretch of rounds in which an island was outside an assumption."""
 
-    assumption: str  # neighbors, minority, size, span, load, steady_state, plant or disk
+    assumption: str  # as named in docs/verify.md
     start: int
     until: int
     promises: list[str]  # those that rest on it
