@@ -1,4 +1,5 @@
 import shlex
+import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -110,6 +111,15 @@ def test_an_undefended_policy_is_found_out_and_the_shrunk_file_fails_too(tmp_pat
     assert case.failures[0].kind in [failure.kind for failure in attempt(small).failures]
     with pytest.raises(InputError, match="never overwritten"):
         fuzz.run(range(1), tmp_path / "out")
+
+
+@pytest.mark.parametrize(("count", "shrunk"), [(1, True), (2, False)])
+def test_without_a_folder_only_a_single_seed_is_shrunk(tmp_path, monkeypatch, count, shrunk):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(campaign, "attempt", lambda _: Trial(failures=[Failure("range: x", "", 0)]))
+    failed = fuzz.run(range(count), None, 1).failed
+    assert [case.shrunk for case in failed] == [shrunk] * count
+    assert (scenario.load(failed[0].file) != fuzz.generate(0)) == shrunk
 
 
 def test_a_crash_is_a_failure_and_not_the_end_of_the_search(tmp_path):

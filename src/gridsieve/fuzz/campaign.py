@@ -56,7 +56,10 @@ def run(
     *,
     policy: str | None = None,
 ) -> Outcome:
-    """Try each seed. Failures are kept in the new folder `out`, or else in a temporary one."""
+    """Try each seed. Failures are kept in the new folder `out`, or else in a temporary one.
+
+    Shrinking takes minutes, so it is done only for `out`, or for a single seed.
+    """
     probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
     api.load_plug_ins(probe)
     policy = probe.control.policy
@@ -65,7 +68,8 @@ def run(
     ):
         outcome = _try_all(seeds, policy, workers, progress)
         if outcome.failed:
-            _keep(outcome, out or Path(tempfile.mkdtemp(prefix="gridsieve-fuzz-")), workers)
+            folder = out or Path(tempfile.mkdtemp(prefix="gridsieve-fuzz-"))
+            _keep(outcome, folder, SHRUNK_PER_KIND if out or len(seeds) == 1 else 0, workers)
     return outcome
 
 
@@ -99,11 +103,11 @@ def _try(policy: str, seed: int) -> Trial:
     return attempt(generate(seed, policy))
 
 
-def _keep(outcome: Outcome, out: Path, workers: int | None) -> None:
+def _keep(outcome: Outcome, out: Path, shrunk_per_kind: int, workers: int | None) -> None:
     seen: Counter[str] = Counter()
     for case in outcome.failed:
         seen[case.failures[0].kind] += 1
-        case.shrunk = seen[case.failures[0].kind] <= SHRUNK_PER_KIND
+        case.shrunk = seen[case.failures[0].kind] <= shrunk_per_kind
         case.file = str(out / f"seed-{case.seed}.toml")
     list(each(partial(_write, outcome.policy), outcome.failed, workers))
 
