@@ -176,3 +176,22 @@ def test_an_order_voids_what_a_framer_held_but_excuses_no_new_isolation(tmp_path
     assert run.judge().exit_code == 0
     run.mark(95, "i/0", "i/1", "hijacked")
     assert run.judge().false_isolations == 1
+
+
+@pytest.mark.parametrize(
+    ("at", "every", "delivered", "due"),
+    [(0, 1, 0, 50), (60, 1, 62, 110), (60, 10, 60, 110), (60, 10, 70, 120)],
+)
+def test_a_forger_has_50_rounds_however_early_or_seldom_it_lies(
+    tmp_path, at, every, delivered, due
+):
+    forge = event(at, "hijack", "i/0", attack="forge", voltage=0.9, every=every)
+    run = record(tmp_path / "run", {"rounds": 180, "island": [island("i")], "event": [forge]})
+    run.set("events", "event == 0", first_lie=at)
+    run.set("lies", "event == 0", round=at, delivered=delivered)
+    run.write("verdicts", run.read("verdicts").query("subject != 'i/0'").reset_index(drop=True))
+    for neighbor in (1, 2, 6, 7):
+        run.mark(due, f"i/{neighbor}", "i/0", "suspect")
+    assert run.judge().promises["caught"] == "held"
+    run.set("verdicts", "reason == 'planted' and observer == 'i/1'", round=due + 1)
+    assert ("caught", "rounds until a forger is left out") in broken(run.judge())

@@ -92,7 +92,8 @@ class Liars:
     def _hijack(self, node: int, hit: Hit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
         limit = NOTICE if hit.event.attack in PLAIN else PHYSICS
-        limit += _PER_GAP * hit.event.every if hit.event.every > 1 else 0
+        if hit.event.every > 1 and hit.event.attack != "forge":
+            limit += _PER_GAP * hit.event.every
         hijack = Hijack(node, hit, limit, [], hit.event.attack in PLAIN)
         if hit.first_lie is None:
             return hijack

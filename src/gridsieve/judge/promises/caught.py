@@ -135,13 +135,15 @@ class Caught(Check):
             (hit.event.share, chunk.share, chunk.est_share, SHARE_OFF),
         ):
             if forged is not None:
-                off |= np.abs(forged - np.array([truth[:, node], estimate[:, node]])).min(0) > limit
+                near_estimate = np.abs(forged - estimate[:, node]) <= limit  # none while joining
+                off |= (np.abs(forged - truth[:, node]) > limit) & ~near_estimate
         off &= (chunk.rounds >= told.isolated.start) & (chunk.rounds < hit.until)
         ripe = np.flatnonzero(windows.streak(off & self._bound[chunk.stretch, told.edge]) > PHYSICS)
         if not len(ripe):
             return False
         start = chunk.first + int(ripe[0]) - PHYSICS
-        limit = max(hijack.limit, told.isolated.start + told.delay + 1 - start)
+        read = told.isolated.start + told.delay  # the first lie that got through
+        limit = max(PHYSICS, read + (1 if hit.event.every == 1 else PHYSICS - 1) - start)
         if self.timeline.first_spell(self._bound[:, told.edge], start, limit) == start:
             hijack.must_catch = True
             duty = "rounds until a forger is left out", "the forgery"
