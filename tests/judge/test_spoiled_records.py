@@ -4,7 +4,9 @@ import math
 
 import pytest
 from judge_rigs import broken
+from msgspec.structs import replace
 
+from gridsieve import scenario
 from gridsieve.runtime import store
 from gridsieve.runtime.files import RealFile
 
@@ -369,6 +371,40 @@ class TestCaught:
         run.set("plant", rows("holm/3", 250, 349), voltage=1.0, sensed_voltage=1 + error)
         run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
         fails(run, "caught", "rounds until a sensor is faulty") if error > 0.02 else holds(run)
+
+    @pytest.mark.parametrize(
+        ("sensor", "kind", "errors", "off", "outcome"),
+        [
+            ("current", "drift", (0.001, 0.005), 0.149, "free"),
+            ("current", "drift", (0.001, 0.005), 0.151, "broken"),
+            ("current", "drift", (0.005, 0.01), 0.149, "free"),
+            ("current", "drift", (0.005, 0.01), 0.264, "excused"),
+            ("current", "drift", (0.005, 0.01), 0.266, "broken"),
+            ("current", "noise", (0.005, 0.01), 0.151, "broken"),
+            ("current", "dead", (0.005, 0.01), 0.1, "broken"),
+            ("voltage", "drift", (0.005, 0.01), 0.021, "broken"),
+            ("voltage", "drift", (0.02, 0.01), 0.024, "excused"),
+            ("voltage", "drift", (0.02, 0.01), 0.026, "broken"),
+        ],
+    )
+    def test_the_size_grows_only_as_far_as_physics_hides_a_fault(
+        self, run, sensor, kind, errors, off, outcome
+    ):
+        path = run.path / "scenario.toml"
+        plan = scenario.read_resolved(path)
+        plan.sensors = replace(plan.sensors, voltage_error=errors[0], current_error=errors[1])
+        plan.events[5].sensor = sensor
+        path.write_text(scenario.dumps(plan))
+        run.set("events", "event == 5", kind=kind)
+        column, truth = ("voltage", 1.0) if sensor == "voltage" else ("share", 0.4)
+        readings = {column: truth, f"sensed_{column}": truth + off}
+        run.set("plant", rows("holm/3", 250, 349), **readings)
+        run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
+        verdict = run.judge()
+        left = [(one.assumption, one.nodes) for one in verdict.islands[1].assumptions_left]
+        assert verdict.exit_code == (outcome == "broken")
+        assert left == [("sensors", ["holm/3"])] * (outcome == "excused")
+        assert verdict.findings["caught"].excused_count == 50 * (outcome == "excused")
 
     def test_a_mended_sensor_is_trusted_within_200_rounds(self, run):
         run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 350 <= round < 600")

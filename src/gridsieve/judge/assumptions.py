@@ -1,6 +1,7 @@
 """The stretches of rounds in which an island was outside what a promise assumes."""
 
-from collections.abc import Iterator
+from bisect import insort
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -27,6 +28,7 @@ _RESTS_ON = {
     "span": ["agreement"],
     "load": ["agreement", "safe"],
     "steady_state": ["safe"],
+    "sensors": ["caught"],
 }
 _FROZEN = ("disk", "unlinked")  # of agreement, these excuse only that the grid is right
 # What liars did while they had the upper hand takes this long to leave estimates and voltages.
@@ -38,22 +40,30 @@ _Found = Iterator[tuple[str, int, int, str]]
 class Assumptions:
     def __init__(self, case: Case, graph: Graph, timeline: Timeline) -> None:
         self.left: list[Departure] = []
+        self._graph = graph
+        self._latest: dict[tuple[str, ...], Departure] = {}  # by assumption and nodes
         found = [*_shape(case, graph), *_compromise(case, graph, timeline), *_loads(case)]
         for name, start, until, words in sorted(found):
-            last = self.left[-1] if self.left else None
-            if last and (last.assumption, last.until) == (name, start):
-                last.until = until
-            else:
-                self.left.append(
-                    Departure(
-                        assumption=name,
-                        start=start,
-                        until=until,
-                        promises=_RESTS_ON[name],
-                        words=words,
-                    )
-                )
-        self.left.sort(key=lambda departure: departure.start)
+            self.leave(name, start, until, words)
+
+    def leave(
+        self, name: str, start: int, until: int, words: str, nodes: Iterable[int] = ()
+    ) -> None:
+        """Note a departure, of the whole island or these nodes, or lengthen the one before it."""
+        names = [self._graph.names[node] for node in nodes]
+        last = self._latest.get((name, *names))
+        if last and last.start <= start <= last.until:
+            last.until = max(last.until, until)
+            return
+        self._latest[name, *names] = departure = Departure(
+            assumption=name,
+            start=start,
+            until=until,
+            promises=_RESTS_ON[name],
+            words=words,
+            nodes=names,
+        )
+        insort(self.left, departure, key=lambda one: (one.start, one.assumption, one.nodes))
 
     def excuse(self, promise: str, first: int, stop: int, *, setpoints: bool = True) -> Array:
         """For each of these rounds, whether the promise does not bind in it.
@@ -62,10 +72,17 @@ class Assumptions:
         """
         excused = np.zeros(stop - first, bool)
         for departure in self.left:
-            if promise in departure.promises and (setpoints or departure.assumption not in _FROZEN):
-                until = departure.until + _AFTERMATH.get(promise, 0)
-                excused[max(departure.start - first, 0) : max(until - first, 0)] = True
+            if not departure.nodes and (setpoints or departure.assumption not in _FROZEN):
+                excused[_rows(departure, promise, first)] = True
         return excused
+
+
+def _rows(departure: Departure, promise: str, first: int) -> slice:
+    """The rounds, counted from ``first``, in which a departure excuses a promise."""
+    if promise not in departure.promises:
+        return slice(0)
+    until = departure.until + _AFTERMATH.get(promise, 0)
+    return slice(max(departure.start - first, 0), max(until - first, 0))
 
 
 def _shape(case: Case, graph: Graph) -> _Found:

@@ -78,6 +78,7 @@ class Departure(Struct, kw_only=True):
     until: int
     promises: list[str]  # those that rest on it
     words: str
+    nodes: list[str] = []  # the only ones that it excuses; empty for the whole island
 
 
 class Spread(Struct, kw_only=True):

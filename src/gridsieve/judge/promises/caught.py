@@ -10,6 +10,7 @@ from gridsieve.judge.ledger import standing
 from gridsieve.judge.liars import PLAIN, Hijack, Liars, Told
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.sizes import SHARE_OFF, VOLTAGE_OFF, sizes
 from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
@@ -23,9 +24,6 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.judge.watch import Wait, Watch
-
-VOLTAGE_OFF = 0.02
-SHARE_OFF = 0.15
 
 
 class _Duty(NamedTuple):
@@ -161,14 +159,16 @@ class Caught(Check):
 
     def _broken_sensors(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
-        off = (self._far_off(chunk) & chunk.honest & chunk.present)[:, graph.subject]
-        off &= self._bound[chunk.stretch] & chunk.present[:, graph.observer]
-        if not off.any():
+        promised, sure = self._far_off(chunk)
+        if not promised.any():
             return
-        lasted = windows.streak(off)
-        named = windows.streak(held & (FAULTY | HIJACKED) == 0) < lasted
+        unnamed = windows.streak(held & (FAULTY | HIJACKED) == 0)
         unheard = (held == STALE) & self.timeline.rough[chunk.stretch]
-        wrong = off & ((held == TRUSTED) | ~(named | unheard))
+        lasted, surely = windows.streak(promised), windows.streak(sure)
+
+        def overlooked(rounds: Array) -> Array:
+            wrong = (rounds > 0) & ((held == TRUSTED) | ((unnamed >= rounds) & ~unheard))
+            return np.where(wrong, rounds, -1)
 
         def describe(row: int, edge: int) -> tuple[str, str]:
             observer, subject = graph.ends(edge)
@@ -177,29 +177,57 @@ class Caught(Check):
                 f" there has been dead or far off for {lasted[row, edge] - 1} rounds"
             )
 
+        clause = "rounds until a sensor is faulty"
         excused = windows.count(self.excused(chunk.first, chunk.stop), PHYSICS) > 0
-        self.ledger.exercised |= bool(((named | (lasted > PHYSICS)) & ~excused[:, None]).any())
+        tested = (unnamed < lasted) | (surely > PHYSICS)
+        self.ledger.exercised |= bool((tested & ~excused[:, None]).any())
+        waited = overlooked(surely)
         self.ledger.gauge(
             chunk,
-            "rounds until a sensor is faulty",
-            np.where(wrong, lasted, -1),
+            clause,
+            waited,
             (PHYSICS, "rounds"),
             describe,
             excused=excused,
             doubtful=chunk.murky,
         )
+        hidden = (overlooked(lasted) > PHYSICS) & (waited <= PHYSICS)
+        self.ledger.sweep(chunk, clause, hidden, describe, excused=True)
+        self._own_up(chunk, hidden)
+
+    def _own_up(self, chunk: Chunk, hidden: Array) -> None:
+        """Name each fault that was overlooked, and excused because physics may hide it."""
+        case = self.setting.case
+        for node, hit in self._sensors:
+            promised, sure = sizes(hit.event, case.settings.sensors, case.island.droop)
+            rounds = chunk.rounds[hidden[:, self.graph.watching(node)].any(axis=1)]
+            if (
+                sure > promised
+                and ((rounds >= max(hit.start, chunk.start)) & (rounds < hit.until)).any()
+            ):
+                words = (
+                    f"with these sensors and this droop, the broken {hit.event.sensor} sensor of"
+                    f" {hit.node} is sure to show only when off by {sure:.3f}, not {promised}"
+                )
+                until = min(hit.until, case.rounds)
+                self.setting.assumptions.leave("sensors", hit.start, until, words, [node])
 
     def _far_off(self, chunk: Chunk) -> Array:
-        """Where a broken voltage or current sensor is dead, or off by more than physics hides."""
-        off = np.zeros(chunk.present.shape, bool)
+        """The bound edges whose subject has a sensor dead or far off, for each of the two sizes."""
+        case, graph = self.setting.case, self.graph
+        off = np.zeros((2, *chunk.present.shape), bool)
         for node, hit in self._sensors:
             event = hit.event
-            sensed, truth, limit = (
-                (chunk.sensed_voltage, chunk.voltage, VOLTAGE_OFF)
+            sensed, truth = (
+                (chunk.sensed_voltage, chunk.voltage)
                 if event.sensor == "voltage"
-                else (chunk.sensed_share, chunk.share, SHARE_OFF)
+                else (chunk.sensed_share, chunk.share)
             )
-            gross = event.fault == "dead" or (event.fault == "noise" and (event.size or 0) > limit)
+            error = np.abs(sensed[:, node] - truth[:, node])
             broken = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
-            off[:, node] |= broken & (gross | (np.abs(sensed[:, node] - truth[:, node]) > limit))
-        return off
+            for at, limit in enumerate(sizes(event, case.settings.sensors, case.island.droop)):
+                noisy = event.fault == "noise" and (event.size or 0) > limit
+                off[at, :, node] |= broken & (event.fault == "dead" or noisy or error > limit)
+        off = (off & chunk.honest & chunk.present)[:, :, graph.subject]
+        result: Array = off & self._bound[chunk.stretch] & chunk.present[:, graph.observer]
+        return result
