@@ -81,8 +81,8 @@ def main() -> None:
         ) as run:
             for line in run.stderr:
                 count = re.match(r"round ([\d,]+) of ", line)
-                if count and not memory and int(count[1].replace(",", "")) >= 0.8 * options.rounds:
-                    some = psutil.Process(run.pid).children(recursive=True)[::20]
+                if count and not memory and int(count[1].replace(",", "")) >= 0.7 * options.rounds:
+                    some = psutil.Process(run.pid).children(recursive=True)[::50]
                     memory = max(process.memory_full_info().pss for process in some[1:])
         print(f"{describe(out, launched)}, PSS up to {memory / 2**20:.1f} MiB")
 

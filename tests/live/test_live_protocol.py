@@ -2,7 +2,7 @@
 
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import pytest
@@ -78,6 +78,22 @@ def test_a_guest_measures_host_0s_clock_whoever_else_knocks(parts):
             noisy.sendall(b"GET / HTTP/1.1\r\n\r\n" * 10)
             assert courier.join(None) == (nonce, None)
             assert courier.clock.offset == pytest.approx(12345.0, abs=0.05)
+
+
+def test_a_guest_that_is_back_for_the_next_run_waits_for_it(parts):
+    with ThreadPoolExecutor() as pool, closing(Courier(parts[1], Patience())) as again:
+        with closing(Board(parts[0], Patience())) as board:
+            nonce, _ = board.join(None)
+            with closing(Courier(parts[1], Patience())) as courier:
+                courier.join(None)
+                courier.begin(Terms(nonce, [], 1.0, 0.0))
+                courier.finish(False, None)
+            joined = pool.submit(again.join, None)
+            assert not wait([joined], timeout=0.3).done
+        parts[0].life = "the next run"
+        with closing(Board(parts[0], Patience())) as board:
+            board.join(None)
+            assert joined.result(30) == ("the next run", None)
 
 
 def test_a_clock_follows_later_times_only_and_no_wall_clock(monkeypatch):

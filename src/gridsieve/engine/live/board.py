@@ -137,7 +137,7 @@ class Board:
             )
 
         self._patience.linger(over)
-        self._shut()
+        self.close()
         for guest in self._guests.values():
             guest.files.drop_repeats()
 
@@ -151,13 +151,11 @@ class Board:
             time.sleep(0.02)
 
     def close(self) -> None:
-        self._shut()
-        if self._server is not None:
-            self._server.shutdown()
-            self._server.server_close()
-
-    def _shut(self) -> None:
         self._closed = True
+        server, self._server = self._server, None
+        if server is not None:
+            server.shutdown()
+            server.server_close()
         for guest in self._guests.values():
             with guest.writing:
                 pass  # a piece that was being written is now whole, and no other will follow
@@ -195,7 +193,7 @@ class Board:
             except WrongSecret as error:
                 return self._turn_away(f"{address} ({error})")
             hello = channel.receive()
-            if not isinstance(hello, Hello):
+            if not isinstance(hello, Hello) or self._is_early(hello):
                 return None
             welcome = self._welcome(hello)
             channel.send(welcome)
@@ -215,6 +213,11 @@ class Board:
                     guest.connections -= 1
         return None
 
+    def _is_early(self, hello: Hello) -> bool:
+        """A guest that has finished may be back for the next run. Unanswered, it tries again."""
+        guest = self._guests.get(hello.host)
+        return guest is not None and guest.gathered and hello.nonce is None
+
     def _turn_away(self, text: str) -> None:
         if len(self._turned_away) < 8:
             self._turned_away[text] = None
@@ -224,8 +227,6 @@ class Board:
             return Refused("host 0 has another scenario, --hosts, --spread or --slowdown", True)
         if hello.nonce not in (None, self._nonce):
             return Refused("its folder holds a part of another run; name a new one", True)
-        if self._guests[hello.host].gathered and hello.nonce is None:
-            return Refused("host 0 already has all of this host's records", True)
         return Welcome(self._part.life, self._nonce, self._terms)
 
     def _answer(self, host: int, request: Request | Answer) -> Answer:
