@@ -10,44 +10,38 @@ RESTART = event(240, "crash", "i/1", until=260)
 CUT = event(240, "cut", "i/3")
 
 
-class Wrapped:
-    def __init__(self, *arguments):
-        self.inner = Controller(*arguments)
-
-    def __getattr__(self, name):
-        return getattr(self.inner, name)
-
-
-class Forgetful(Wrapped):
+class Forgetful(Controller):
     """Starts afresh, whatever its store holds."""
 
     def __init__(self, site, keys, policy, incarnation, setpoint, notices):
         super().__init__(site, keys, policy, incarnation, None, [])
 
 
-class Boastful(Wrapped):
+class Boastful(Controller):
     """Says that its writes went through, and leaves the isolations out of them."""
 
     def take_write(self):
-        write = self.inner.take_write()
+        write = super().take_write()
         if write is not None:
             write.notices = []
         return write
 
 
-class Oblivious(Wrapped):
+class Oblivious(Controller):
     """Never admits to being cut off."""
 
-    @property
-    def status(self):
-        return 0 if self.inner.status == 1 else self.inner.status
+    def step(self, round, sample, datagrams):
+        outgoing = super().step(round, sample, datagrams)
+        if self.status == 1:
+            self.status = 0
+        return outgoing
 
 
-class Silent(Wrapped):
+class Silent(Controller):
     """Keeps `stale` to itself."""
 
     def take_changes(self):
-        return [change for change in self.inner.take_changes() if change.verdict != "stale"]
+        return [change for change in super().take_changes() if change.verdict != "stale"]
 
 
 def verdict_on(tmp_path, events, build=None, **tables):

@@ -23,7 +23,8 @@ class Trial(Struct, kw_only=True):
     failures: list[Failure]  # the earliest of each kind, in the order of time
     promises: dict[str, Status] = {}
     link_rounds: int = 0
-    outside: bool = False  # the judge found an assumption left, and may have excused something
+    outside: list[str] = []  # the assumptions that the judge found left
+    excused: list[str] = []  # the kinds of failure that it excused
 
 
 def attempt(scenario: Scenario) -> Trial:
@@ -53,7 +54,16 @@ def attempt(scenario: Scenario) -> Trial:
         promises=verdict.promises,
         link_rounds=verdict.link_rounds,
         # A disk fault is within the assumptions, although it excuses a setpoint from moving.
-        outside=any(left.assumption != "disk" for left in verdict.islands[0].assumptions_left),
+        outside=sorted(
+            {left.assumption for left in verdict.islands[0].assumptions_left} - {"disk"}
+        ),
+        excused=sorted(
+            {
+                f"{promise}: {found.clause}"
+                for promise, finding in verdict.findings.items()
+                for found in finding.excused
+            }
+        ),
     )
 
 

@@ -29,6 +29,7 @@ _RESTS_ON = {
     "load": ["agreement", "safe"],
     "steady_state": ["safe"],
     "sensors": ["caught"],
+    "outnumbered": ["range", "agreement"],
 }
 _FROZEN = ("disk", "unlinked")  # of agreement, these excuse only that the grid is right
 # What liars did while they had the upper hand takes this long to leave estimates and voltages.
@@ -74,6 +75,15 @@ class Assumptions:
         for departure in self.left:
             if not departure.nodes and (setpoints or departure.assumption not in _FROZEN):
                 excused[_rows(departure, promise, first)] = True
+        return excused
+
+    def excuse_nodes(self, promise: str, first: int, stop: int) -> Array:
+        """The same by round and node, for a clause about a node's estimates or verdicts."""
+        everybody = self.excuse(promise, first, stop, setpoints=False)
+        excused = np.repeat(everybody[:, None], self._graph.size, axis=1)
+        for departure in self.left:
+            for name in departure.nodes:
+                excused[_rows(departure, promise, first), self._graph.index[name]] = True
         return excused
 
 

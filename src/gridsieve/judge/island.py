@@ -8,6 +8,7 @@ from gridsieve.judge import chunks
 from gridsieve.judge.attendance import Attendance, Roll
 from gridsieve.judge.case import Case
 from gridsieve.judge.ledger import Ledger, Standing
+from gridsieve.judge.outnumbered import note_outnumbered
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -51,6 +52,7 @@ def judge_island(case: Case) -> Outcome:
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, problems):
             attendance.see(chunk)
+            note_outnumbered(chunk)
             for check in checks:
                 check.see(chunk)
         caught.close()

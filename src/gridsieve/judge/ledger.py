@@ -104,17 +104,19 @@ class Ledger:
         excused: Array | bool = False,
         doubtful: Array | bool = False,
     ) -> None:
-        """Book each true cell of the chunk's new rounds. The last two masks are by round."""
+        """Book each true cell of the chunk's new rounds.
+
+        The last two masks are by round, or by cell.
+        """
         if not bad[chunk.new].any():
             return
-        new = chunk.rounds >= chunk.start
-        binding = new & ~(new & excused)
-        for kind, rows in (
-            (Standing.EXCUSED, new & excused),
-            (Standing.DOUBTFUL, binding & doubtful),
-            (Standing.FIRM, binding & ~(new & doubtful)),
+        new = bad & _cells(chunk.rounds >= chunk.start)
+        binding = new & ~_cells(excused)
+        for kind, cells in (
+            (Standing.EXCUSED, new & ~binding),
+            (Standing.DOUBTFUL, binding & _cells(doubtful)),
+            (Standing.FIRM, binding & ~_cells(doubtful)),
         ):
-            cells = bad & rows[:, None]
             firsts = [(int(cells[:, at].argmax()), int(at)) for at in np.flatnonzero(cells.any(0))]
             for row, column in sorted(firsts)[:KEPT]:
                 self.fail(clause, chunk.first + row, *describe(row, column), kind)
@@ -137,11 +139,13 @@ class Ledger:
         """
         if not values.size:
             return False
-        worst = np.fmax(np.fmax.reduce(values, axis=1), -1).astype(np.float64)
-        if worst[chunk.new].max() > limit[0]:
+        if np.fmax.reduce(values[chunk.new], None) > limit[0]:
             bad = values > limit[0] + _ROUNDING
             self.sweep(chunk, clause, bad, describe, excused=excused, doubtful=doubtful)
-        worst[(chunk.rounds < chunk.start) | excused] = -1
+        if np.any(excused):
+            values = np.where(_cells(excused), -1, values)
+        worst = np.fmax(np.fmax.reduce(values, axis=1), -1).astype(np.float64)
+        worst[chunk.rounds < chunk.start] = -1
         row = int(worst.argmax())
         if worst[row] < 0:
             return False
@@ -164,6 +168,12 @@ class Ledger:
             excused=self.found[Standing.EXCUSED],
             excused_count=self._counts[Standing.EXCUSED],
         )
+
+
+def _cells(mask: Array | bool) -> Array:
+    """A mask for all rounds, by round or by cell, in a shape that fits rounds by columns."""
+    mask = np.atleast_1d(mask)
+    return mask.reshape(len(mask), -1)
 
 
 def finite(value: float) -> float:

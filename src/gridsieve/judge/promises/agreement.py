@@ -114,7 +114,9 @@ class Agreement(Check):
             judged,
             (limit, "pu"),
             describe,
-            excused=self.excused(chunk.first, chunk.stop, setpoints=figure != "estimates"),
+            excused=self.excused_nodes(chunk)
+            if figure == "estimates"
+            else self.excused(chunk.first, chunk.stop),
             doubtful=chunk.murky,
         )
         worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
@@ -123,7 +125,7 @@ class Agreement(Check):
         return np.asarray((values > limit).any(axis=1))
 
     def _trust(self, chunk: Chunk, quiet: Array) -> None:
-        graph, excused = self.graph, self.excused(chunk.first, chunk.stop, setpoints=False)
+        graph, excused = self.graph, self.excused_nodes(chunk)
         accompanied = graph.by_observer(np.logical_or, self._mates, False)[chunk.stretch]
 
         def describe_status(row: int, node: int) -> tuple[str, str]:
@@ -145,10 +147,15 @@ class Agreement(Check):
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
             chunk.held & (SUSPECT | FAULTY) != 0
         )
-        for clause, bad, describe in (
-            ("a connected node is ok", unwell, describe_status),
-            ("a healthy neighbor is not left out", wary, describe_verdict),
+        for clause, bad, describe, free in (
+            ("a connected node is ok", unwell, describe_status, excused),
+            (
+                "a healthy neighbor is not left out",
+                wary,
+                describe_verdict,
+                excused[:, graph.observer],
+            ),
         ):
             self.ledger.sweep(
-                chunk, clause, bad & quiet[:, None], describe, excused=excused, doubtful=chunk.murky
+                chunk, clause, bad & quiet[:, None], describe, excused=free, doubtful=chunk.murky
             )

@@ -24,6 +24,10 @@ class Check(ABC):
     @abstractmethod
     def see(self, chunk: Chunk) -> None: ...
 
-    def excused(self, first: int, stop: int, *, setpoints: bool = True) -> Array:
+    def excused(self, first: int, stop: int) -> Array:
         """For each of these rounds, whether the island was outside this promise's assumptions."""
-        return self.setting.assumptions.excuse(self.promise, first, stop, setpoints=setpoints)
+        return self.setting.assumptions.excuse(self.promise, first, stop)
+
+    def excused_nodes(self, chunk: Chunk) -> Array:
+        """The same by round and node, for a clause about a node's estimates or verdicts."""
+        return self.setting.assumptions.excuse_nodes(self.promise, chunk.first, chunk.stop)
