@@ -157,7 +157,7 @@ _VOLTAGES = (0.001, 0.002, 0.003, 0.004, 0.006, 0.008, 0.01, 0.012, 0.015, 0.02,
 _SHARES = (0.01, 0.02, 0.04, 0.06, 0.08, 0.1, 0.12, 0.15, 0.2, 0.25, 0.3)
 _TINY = (1e-15, 1e-12, 1e-9, 1e-6, 1e-3)
 # What is varied: the sizes tried, and the one that must be caught with default sensors.
-_LADDERS = {
+LADDERS = {
     ("offset", "voltage"): (_TINY, _TINY[0]),
     ("offset", "share"): (_TINY, _TINY[0]),
     ("forge", "voltage"): (_VOLTAGES, 0.02),
@@ -182,7 +182,7 @@ def _search(job: tuple[tuple[str, str], Trial]) -> tuple[float, list[tuple[Trial
     """Go down the sizes, in both directions, until one neighbor fails to name it in time."""
     (kind, quantity), trial = job
     least, tried = float("inf"), []
-    for size in reversed(_LADDERS[kind, quantity][0]):
+    for size in reversed(LADDERS[kind, quantity][0]):
         for sign in (1,) if kind == "noise" else (1, -1):
             trial = trial._replace(cause=_sized(kind, quantity, sign * size))
             tried.append((trial, observe(trial)))
@@ -196,14 +196,14 @@ def smallest(plan: Plan) -> None:
     """The smallest lies and sensor faults that every neighbor names in the promised time."""
     jobs = [
         (key, Trial(_sized(*key, 1.0), sensors, plan.seed, plan.scaled(ISLANDS)))
-        for key in _LADDERS
+        for key in LADDERS
         for sensors in SENSORS
     ]
-    rows = {key: [" ".join(key[::-1]), f"{_LADDERS[key][1]:g}"] for key in _LADDERS}
+    rows = {key: [" ".join(key[::-1]), f"{LADDERS[key][1]:g}"] for key in LADDERS}
     for (key, first), (least, tried) in zip(jobs, plan.each(_search, jobs), strict=True):
         for trial, seen in tried:
             _check_honest(plan, trial, seen)
         rows[key].append(f"{least:g}")
-        if least > _LADDERS[key][1] and (first.sensors == "default" or key[0] == "offset"):
+        if least > LADDERS[key][1] and (first.sensors == "default" or key[0] == "offset"):
             plan.miss(f"{first.sensors} sensors: {rows[key][0]} from {least:g}", seen.scenario)
     table(["cause", "target", *(f"{sensors} sensors" for sensors in SENSORS)], rows.values())

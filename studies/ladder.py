@@ -1,16 +1,16 @@
 """The bundled ladders, whose halves are loaded against each other."""
 
 from gridsieve import api
-from studies.trials import QUIET, Plan, judged, percentiles, settling_times, table
+from studies.trials import MEASURES, QUIET, Plan, judged, percentiles, settling_times, table
 
+SCENARIO = "ladder"
 SEEDS = 100
 ISLANDS = {"ladder-0": "no liar", "ladder-1": "a liar on the cut"}
-MEASURES = {"estimates_agree": "estimates agree", "grid_right": "the grid is right"}
 
 
 def study(plan: Plan) -> None:
     """A ladder of degree 3 agrees within 200 rounds, with and without a liar on the cut."""
-    scenarios = [api.load("ladder", seed=seed) for seed in plan.seeds(SEEDS)]
+    scenarios = [api.load(SCENARIO, seed=seed) for seed in plan.seeds(SEEDS)]
     verdicts = list(plan.each(judged, scenarios))
     for scenario, verdict in zip(scenarios, verdicts, strict=True):
         plan.demand(scenario, verdict, ("range", "agreement", "stale", "caught"))

@@ -2,12 +2,10 @@
 
 from msgspec import structs
 
-from gridsieve import api
 from gridsieve.scenario.model import Scenario
-from studies.ladder import MEASURES
-from studies.trials import QUIET, Plan, judged, percentiles, settling_times, table
+from studies import tarnvale
+from studies.trials import MEASURES, QUIET, Plan, judged, percentiles, settling_times, table
 
-SEEDS = 20
 MEDIAN, WORST = 60, 100
 
 
@@ -18,7 +16,7 @@ def loads_alone(scenario: Scenario) -> Scenario:
 
 def study(plan: Plan) -> None:
     """Rounds to settle after a load step on Tarnvale's islands."""
-    fleets = [api.load("tarnvale", seed=seed) for seed in plan.seeds(SEEDS)]
+    fleets = tarnvale.fleets(plan)
     scenarios = [*map(loads_alone, fleets), *fleets]
     runs = list(zip(scenarios, plan.each(judged, scenarios), strict=True))
     rows = []

@@ -92,7 +92,7 @@ def study(plan: Plan) -> None:
         rounds = min(ROUNDS, wanted // 48 + SPACING)
         total: Counter[str] = Counter()
         while total["link_rounds"] < wanted:
-            # Islands have 64 links or so, counted both ways. What falls short is made up next.
+            # An island has 48 to 96 links, counted both ways. The next turn makes up a shortfall.
             count = -((total["link_rounds"] - wanted) // (56 * rounds))
             first = plan.seed + total["runs"]
             jobs = [(climate, seed, rounds) for seed in range(first, first + count)]

@@ -5,6 +5,7 @@ round for round.
 """
 
 import itertools
+import random
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -24,7 +25,7 @@ ONSET = 300
 VOLTAGE, SPREAD = 0.0025, 0.005
 GROWTH = 0.1  # of those limits, from the first quarter of the attack to the last
 SHAPES: dict[str, Tables] = {"random": {"degree": 3}, "ladder": LADDER}
-_ISLANDS = 10  # that the variants take turns on
+_ISLANDS = 6  # of each shape; a variant runs on one of them
 
 Series = NDArray[np.float64]
 
@@ -117,17 +118,19 @@ def compare(plan: Plan, scenarios: Sequence[Scenario]) -> list[Outcome]:
 
 
 def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
+    """Each combination of options on both shapes. A cover acts only at the onset, so is drawn."""
+    lasting = {option: values for option, values in Stealth.variants.items() if option != "cover"}
+    draw = random.Random(plan.seed)
     scenarios = []
-    choices = itertools.product((1, -1), *Stealth.variants.values())
-    for number, (direction, *choice) in enumerate(choices):
-        options = dict(zip(Stealth.variants, choice, strict=True))
-        # Neighbors in the product differ in one option, so each option meets every island.
-        island = (number + number // 18) % _ISLANDS
+    choices = itertools.product(*lasting.values())
+    for shape, direction, choice in itertools.product(SHAPES, (1, -1), choices):
+        options = dict(zip(lasting, choice, strict=True))
+        options["cover"] = draw.choice(Stealth.variants["cover"])
         scenarios.append(
             scenario_for(
-                "-".join(["stealth", "up" if direction > 0 else "down", *choice]),
-                list(SHAPES)[island % 2],
-                plan.seed + island,
+                "-".join(["stealth", shape, "up" if direction > 0 else "down", *choice]),
+                shape,
+                plan.seed + draw.randrange(_ISLANDS),
                 plan.scaled(ROUNDS),
                 {"attack": "stealth", "direction": direction, "options": options},
                 policy,
@@ -194,7 +197,7 @@ def comparison(plan: Plan) -> None:
             policy,
         )
         for policy in POLICIES
-        for number, shape in enumerate([*SHAPES] * 2)
+        for number, shape in enumerate([*SHAPES] * plan.scaled(2))
         for direction in (1, -1)
     ]
     outcomes = compare(plan, scenarios)

@@ -5,10 +5,16 @@ import math
 from gridsieve import api
 from gridsieve.judge.liars import PLAIN
 from gridsieve.judge.verdict import PROMISES, Verdict
+from gridsieve.scenario.model import Scenario
 from studies.trials import Plan, judged, percentiles, table
 
+SCENARIO = "tarnvale"
 SEEDS = 20
 MEDIAN, P99 = 3, 10  # rounds from a plain lie until the last honest neighbor has isolated it
+
+
+def fleets(plan: Plan) -> list[Scenario]:
+    return [api.load(SCENARIO, seed=seed) for seed in plan.seeds(SEEDS)]
 
 
 def isolation_times(verdict: Verdict) -> list[float]:
@@ -21,7 +27,7 @@ def isolation_times(verdict: Verdict) -> list[float]:
 
 def study(plan: Plan) -> None:
     """Tarnvale for 20 seeds: the promises, and how soon plain lies are isolated."""
-    scenarios = [api.load("tarnvale", seed=seed) for seed in plan.seeds(SEEDS)]
+    scenarios = fleets(plan)
     verdicts = list(plan.each(judged, scenarios))
     times: list[float] = []
     for scenario, verdict in zip(scenarios, verdicts, strict=True):
