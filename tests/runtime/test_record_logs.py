@@ -69,6 +69,17 @@ def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path, spool):
     assert pq.ParquetFile(tmp_path / "rounds.parquet" / "00000.parquet").num_row_groups == 3
 
 
+def test_a_long_run_goes_on_in_new_files_that_read_in_order(tmp_path, spool):
+    log, _ = node_logs(spool.descriptor, spool.add_node(logs.island_folder(tmp_path, 0), 0))
+    ran = [*range(0, 15_000, 7), *range(33_000, 50_000, 7)]  # none in the second file
+    for round in ran:
+        write_row(log, round)
+    spool.flush()
+    assert table(tmp_path, "rounds", 50_000)["round"].to_pylist() == ran
+    files = sorted((tmp_path / "rounds.parquet").iterdir())
+    assert [pq.ParquetFile(path).num_row_groups for path in files] == [8, 0, 8, 1]
+
+
 def test_unknown_values_are_null_but_a_nan_estimate_is_not_hidden(tmp_path, spool):
     log, _ = node_logs(spool.descriptor, spool.add_node(logs.island_folder(tmp_path, 0), 0))
     log.write(0, JOINING, 1.0, 0.5, math.nan, math.nan, 0, 0.0)

@@ -13,6 +13,7 @@ from gridsieve.records.logs import ROW_SIZE, island_folder, plant_size
 
 _BLOCK_ROWS = 1 << 16
 _BLOCK_ROUNDS = 2048  # bounds what is left to convert when a run is interrupted
+_FILE_BLOCKS = 8  # a writer keeps 8 KiB for each row group until its file is closed
 
 _ROW = np.dtype(
     [
@@ -54,20 +55,40 @@ def block_rounds(controllers: int) -> int:
     return min(_BLOCK_ROUNDS, _BLOCK_ROWS // controllers)
 
 
+class _Files:
+    """An island's part of a table. A long run goes on in new files, so that memory stays flat."""
+
+    def __init__(self, folder: Path, number: int, schema: pa.Schema) -> None:
+        folder.mkdir(exist_ok=True)
+        self._stem = f"{folder}/{number:05d}"
+        self._schema = schema
+        self._blocks = 0
+        self.writer = _open(f"{self._stem}.parquet", schema)
+
+    def begin_block(self) -> None:
+        """Empty blocks count too, so that a host that converts again replaces every file."""
+        full, within = divmod(self._blocks, _FILE_BLOCKS)
+        if full and not within:
+            self.writer.close()
+            self.writer = _open(f"{self._stem}_{full:05d}.parquet", self._schema)
+        self._blocks += 1
+
+
 class Series:
     """One island's files in ``rounds.parquet`` and ``plant.parquet``."""
 
     def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
         self._nodes = pa.array(nodes, pa.string())
-        self._rounds = _open(out / "rounds.parquet", number, _ROUNDS)
-        self._plant = _open(out / "plant.parquet", number, _PLANT)
+        self._rounds = _Files(out / "rounds.parquet", number, _ROUNDS)
+        self._plant = _Files(out / "plant.parquet", number, _PLANT)
 
     def close(self) -> None:
-        self._rounds.close()
-        self._plant.close()
+        self._rounds.writer.close()
+        self._plant.writer.close()
 
     def add_rounds(self, windows: list[bytes]) -> None:
         """Add the same window of every controller's ``RoundLog``."""
+        self._rounds.begin_block()
         grid = np.frombuffer(b"".join(windows), _ROW).reshape(len(windows), -1).T
         ran = (grid["round"] != 0) & (grid["status"] != 0)
         if not ran.any():
@@ -86,10 +107,11 @@ class Series:
             _array(column["heard"].astype(np.int32)),
             _array(column["late_ms"]),
         ]
-        self._rounds.write_batch(pa.record_batch(arrays, schema=_ROUNDS))
+        self._rounds.writer.write_batch(pa.record_batch(arrays, schema=_ROUNDS))
 
     def add_plant(self, data: bytes) -> None:
         """Add a run of ``plant_row``. A torn one at the end is left out."""
+        self._plant.begin_block()
         count, width = len(self._nodes), plant_size(len(self._nodes)) // 8
         rows = np.frombuffer(data, "<f8", len(data) // (8 * width) * width).reshape(-1, width)
         rows = rows[(rows[:, 0] != 0) & (rows[:, 0] == rows[:, -1])]
@@ -101,7 +123,7 @@ class Series:
             _text(np.tile(np.arange(count), len(rows)), self._nodes),
             *[_array(values[:, place].ravel()) for place in range(len(_PLANT_COLUMNS))],
         ]
-        self._plant.write_batch(pa.record_batch(arrays, schema=_PLANT))
+        self._plant.writer.write_batch(pa.record_batch(arrays, schema=_PLANT))
 
 
 class Drain:
@@ -146,10 +168,9 @@ def _slice(path: Path, first: int, count: int, size: int) -> bytes:
     return data.ljust(count * size, b"\0")
 
 
-def _open(folder: Path, number: int, schema: pa.Schema) -> pq.ParquetWriter:
-    folder.mkdir(exist_ok=True)
+def _open(path: str, schema: pa.Schema) -> pq.ParquetWriter:
     return pq.ParquetWriter(
-        folder / f"{number:05d}.parquet",
+        path,
         schema,
         store_schema=False,  # so that readers see plain strings
         use_dictionary=_REPETITIVE,
