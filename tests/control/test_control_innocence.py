@@ -92,6 +92,39 @@ def test_a_liar_that_owns_the_census_cannot_push_a_message_out_of_bounds(field, 
     assert rig.run(250).isolations(but="a") == set()
 
 
+def absurd_census(rig, random, liar):
+    """Malware that signs the wildest readings that parse, and may hold back all the others."""
+    wild = [LARGEST, -LARGEST, 999.99, 0.0, 1.0, 1.5, -1.5, 1e-40, -113.0]  # mypyc's error value
+    hides, signed = random.random() < 0.6, {}
+
+    def spoil(true):
+        voltage, share, line = random.choices(wild, k=3)
+        flags, lines = random.choice([0, 1, 2, 3, 255]), [line] * len(true.lines)
+        false = rig.resign(true, liar, voltage=voltage, share=share, flags=flags, lines=lines)
+        return signed.setdefault(true.signed, false)
+
+    def edit(packet):
+        own = [spoil(one) for one in packet.readings if NAMES[one.origin] == liar]
+        others = [one for one in packet.readings if NAMES[one.origin] != liar and not hides]
+        packet.readings[:] = own + others
+
+    return edit
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_census_however_absurd_sets_honest_nodes_against_each_other(seed):
+    random = Random(seed)
+    names = NAMES[: random.randint(3, 6)]
+    liars = names[: random.randint(1, len(names) - 2)]
+    rig = Rig(len(names), events=list(mishaps(random, names)), control={"f": seed % 3})
+    for liar in liars:
+        rig.lie(" ".join(liar + name for name in names), absurd_census(rig, random, liar))
+    for _ in range(ROUNDS // 50):
+        rig.run(50).delays.clear()
+        rig.cut("".join(random.sample(names, 2)))
+    assert rig.isolations(but=liars) == set()
+
+
 def test_whoever_passes_on_two_signed_readings_is_not_blamed_for_them():
     rig = Rig().settle()
 
