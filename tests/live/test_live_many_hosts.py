@@ -11,6 +11,7 @@ import psutil
 import pytest
 from live_rigs import ENDLESS, SECRET, alive, free_port, hijack, scenario, wait_for
 
+import gridsieve
 from gridsieve.runtime import store
 
 pytestmark = pytest.mark.serial
@@ -139,6 +140,7 @@ def test_ctrl_c_on_host_0_ends_the_parts_that_it_started(start, write):
     assert not alive(family)
     assert run.manifest["interrupted"]
     assert run.rounds_of("isle-0/0") and run.rounds_of("isle-1/0")
+    assert gridsieve.open_run(run.out).verdict.exit_code == 3
 
 
 @pytest.fixture

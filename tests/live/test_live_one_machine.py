@@ -95,6 +95,18 @@ def test_a_stopped_run_skips_rounds_but_its_plant_records_them_all(start, write)
         assert row["setpoint"] in before | {1.0}
 
 
+def test_a_long_run_turns_its_logs_into_tables_as_it_goes(start, write):
+    write(scenario(ENDLESS, controllers=16))
+    run = start("out", "--slowdown", 0.05)
+    log = run.out / "records/00000/plant"
+    run.says("started")
+    wait_for(lambda: log.stat().st_size > 0 and log.stat().st_blocks * 512 < log.stat().st_size / 2)
+    run.signal_all(signal.SIGTERM)
+    run.ends(3)
+    rounds = [row["round"] for row in run.rows("plant", node="isle-0/7")]
+    assert rounds == list(range(run.manifest["rounds_run"])) and len(rounds) > 2048
+
+
 def test_a_policy_that_raises_ends_the_run_with_its_traceback(start, write, tmp_path):
     (tmp_path / "mine.py").write_text(
         "from gridsieve.control.baselines import Average\n"
