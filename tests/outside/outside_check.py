@@ -1,5 +1,6 @@
 """Check a run folder's form and figures, and compare its verdict with the promises' own words."""
 
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -69,6 +70,19 @@ def rows(isle: Island, virtual: bool) -> Iterator[str]:
     for row in isle.verdicts:
         if not isle.linked[row["i"], row["j"]]:
             yield f"a verdict on a stranger: {row}"
+    changes = Counter((row["round"], row["observer"], row["subject"]) for row in isle.verdicts)
+    twice = [key for key, count in changes.items() if count > 1]
+    if twice:
+        yield f"two verdicts in one round, whose order a reader's sort may lose: {twice[0]}"
+    sensors = isle.scenario["sensors"]
+    for name, kind in (("voltage", "voltage"), ("share", "current")):
+        truth = isle.grid[name]
+        bound = sensors[f"{kind}_error"] * abs(truth) + 4 * sensors[f"{kind}_noise"] + 1e-12
+        off = abs(isle.grid[f"sensed_{name}"] - truth) > bound
+        yield from first(isle, off & isle.sound, f"a sound {kind} sensor is out of bounds")
+    settled = isle.grid["followed"] - isle.droop * isle.grid["share"]
+    free = isle.quiet[:, None] & (abs(isle.grid["share"]) < 1.49)
+    yield from first(isle, free & (abs(settled - isle.grid["voltage"]) > 0.002), "off the droop")
     if virtual:
         yield from first(isle, isle.running & ~isle.ran, "a round is missing")
         yield from first(isle, np.isnan(isle.grid["voltage"]), "a plant row is missing")

@@ -80,7 +80,7 @@ class Island:
 
     def __init__(self, folder: Folder, spec: dict):
         self.scenario, self.rounds, self.name = folder.scenario, folder.rounds, spec["name"]
-        prefix = self.name + "/"
+        self.droop, prefix = spec["droop"], self.name + "/"
         places = [i for i, node in enumerate(folder.nodes) if node.startswith(prefix)]
         self.nodes = [folder.nodes[i] for i in places]
         self.index = {node: i for i, node in enumerate(self.nodes)}
@@ -169,7 +169,8 @@ class Island:
             self.assumed[r:end] = (bad <= self.scenario["control"]["f"]).all() and all(
                 healthy[group == g].mean() > 0.5 for g in set(group[up])
             )
-        self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
+        # A lone controller must hold (promise 3), so it cannot also set its grid right.
+        self.covered = 1 < len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
 
     @cached_property
     def holds(self) -> np.ndarray:

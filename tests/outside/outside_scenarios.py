@@ -289,6 +289,10 @@ for lie in ("offset-tiny", "replay", "forge", "stealth", "frame", "garbage"):
         add(f"{lie}-{label}", liar, *events, islands=RING12)
     add(f"{lie}-adjacent", named("hijack", [0, 1], **keys), islands=RING12, control={"f": 2})
     add(f"{lie}-every-2", drawn("hijack", every=2, **keys))
-    add(f"{lie}-every-50", drawn("hijack", every=50, **keys))
+    weather = {} if lie == "forge" else WEATHER  # its deadline has room for one lie alone
+    add(f"{lie}-every-50", drawn("hijack", every=50, **keys), network=weather)
 for ms in (100, 200):
     add(f"spikes-{ms}", STEP, network=WEATHER | {"spike_ms": ms}, islands=[fleet(degree=(2, 3))])
+
+for name, seed in {"replay-at-start": 2, "cut-5-step": 3}.items():  # these once broke a promise
+    SCENARIOS[f"{name}-seed-{seed}"] = f"seed = {seed}\n{SCENARIOS[name]}"

@@ -65,12 +65,16 @@ def test_two_runs_side_by_side_on_two_cores(shell):
         assert [run.wrong() for run in runs] == [[], []]
 
 
-@thorough
-def test_hosts_on_loopback_give_one_folder(shell, monkeypatch):
+@pytest.fixture
+def hosts(monkeypatch) -> tuple:
     monkeypatch.setenv("GRIDSIEVE_SECRET", "known to these three hosts alone")
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    hosts = "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--spread", "--port", port
+    return "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--spread", "--port", port
+
+
+@thorough
+def test_hosts_on_loopback_give_one_folder(shell, hosts):
     with ExitStack() as stack:
         first, *others = (
             stack.enter_context(running(shell, "eventful", *hosts, "--host-index", k, out=f"h{k}"))
@@ -79,6 +83,13 @@ def test_hosts_on_loopback_give_one_folder(shell, monkeypatch):
         assert first.wrong() == []
         assert [other.process.wait() for other in others] == [0, 0]
     kept(shell, first)
+
+
+@thorough
+def test_one_command_starts_every_host(shell, hosts):
+    with running(shell, "eventful", *hosts) as run:
+        assert run.wrong() == []
+    assert [len(host["nodes"]) for host in run.read("run")["hosts"]] == [4, 4, 4]
 
 
 @thorough
