@@ -106,6 +106,25 @@ class TestAgreement:
         run.set("plant", rows("isle/5", quiet), share=0.9)
         assert fails(run, "agreement", "true shares apart").round == quiet
 
+    @pytest.mark.parametrize(
+        ("status", "rounds", "heard", "excused"),
+        [
+            ("degraded", 30, 0, True),
+            ("degraded", 31, 0, False),
+            ("joining", 30, 0, False),
+            ("degraded", 30, 4, False),
+        ],
+    )
+    def test_long_spikes_excuse_a_short_time_degraded(self, run, status, rounds, heard, excused):
+        path = run.path / "scenario.toml"
+        plan = scenario.read_resolved(path)
+        plan.network = replace(plan.network, spike_rate=0.01, spike_ms=200.0)
+        path.write_text(scenario.dumps(plan))
+        for neighbor in (3, 4, 6, 7):
+            run.mark(1100, "isle/5", f"isle/{neighbor}", "stale")
+        run.set("rounds", rows("isle/5", 1100, 1099 + rounds), status=status, heard=heard)
+        assert (("agreement", "a connected node is ok") not in broken(run.judge())) == excused
+
     def test_a_connected_node_is_ok(self, run):
         run.set("rounds", rows("isle/5", 1100), status="sensor_fault")
         fails(run, "agreement", "a connected node is ok")

@@ -9,7 +9,9 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.terms import (
+    DEGRADED,
     FAULTY,
+    NOTICE,
     OK,
     QUIET,
     STALE,
@@ -143,7 +145,11 @@ class Agreement(Check):
             # A run of such spikes is a slow link while it lasts, and promise 4 wants that stale.
             fresh = self._mates[chunk.stretch] & (chunk.held != STALE)
             late = ~graph.by_observer(np.logical_or, fresh, False)
-            unwell &= ~(late & (windows.streak(late) <= SPIKE_GRACE))
+            # Its own verdicts are not enough: it heard nobody, or a neighbor did not hear it.
+            unheard = self._mates[chunk.stretch] & (chunk.held[:, graph.back] == STALE)
+            shown = (chunk.heard == 0) | graph.by_observer(np.logical_or, unheard, False)
+            waiting = (chunk.status == DEGRADED) & (windows.count(shown, NOTICE) > 0)
+            unwell &= ~(late & waiting & (windows.streak(late) <= SPIKE_GRACE))
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
             chunk.held & (SUSPECT | FAULTY) != 0
         )
