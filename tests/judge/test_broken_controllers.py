@@ -65,7 +65,7 @@ def test_each_flaw_breaks_its_promise_alone(tmp_path, build, events, failure):
 
 
 def test_the_sound_controller_passes_the_same_trials(tmp_path):
-    assert verdict_on(tmp_path, [LIE, RESTART, CUT], Wrapped).exit_code == 0
+    assert verdict_on(tmp_path, [LIE, RESTART, CUT], Controller).exit_code == 0
 
 
 def test_plain_averaging_breaks_all_that_a_liar_can(tmp_path):
