@@ -60,17 +60,11 @@ def listen(node):
     """A stand-in for the controller's class, and what `node` is given in each round."""
     heard = {}
 
-    class Listener:
-        def __init__(self, site, *rest):
-            self.inner = Controller(site, *rest)
-
-        def __getattr__(self, name):
-            return getattr(self.inner, name)
-
+    class Listener(Controller):
         def step(self, round, sample, datagrams):
-            if self.inner.site.name == node:
+            if self.site.name == node:
                 heard[round] = list(datagrams)
-            return self.inner.step(round, sample, datagrams)
+            return super().step(round, sample, datagrams)
 
     return Listener, heard
 

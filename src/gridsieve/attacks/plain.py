@@ -47,7 +47,7 @@ class Plausible(Attack):
 
 
 class Replay(Attack):
-    """Old estimates, alone or with the whole message that bore them out.
+    """Old estimates; with ``plays = "message"``, the whole message that bore them out.
 
     Until it has a message of ``age`` rounds ago, it plays the oldest that it has.
     """
@@ -55,7 +55,7 @@ class Replay(Attack):
     variants: ClassVar = {"plays": ("estimates", "message")}
 
     def start(self) -> None:
-        self.whole = self.variant("plays") == "message"
+        self.whole = self.options.get("plays") == "message"
         self.age = self.event.age or 1
         self.tape: deque[Message] = deque()
 

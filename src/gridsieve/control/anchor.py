@@ -15,6 +15,7 @@ from gridsieve.control.ranks import clip
 from gridsieve.control.tally import OLDEST_TALLY
 
 _SLEW: Final = 0.0002  # per round
+_NEVER: Final = 1 << 60
 
 
 @final
@@ -25,14 +26,17 @@ class Anchor:
         self.lag = 0.0  # from the figure to what estimates take for it
         self.final_lag = 0.0  # from the figure to the nearest value inside its fence
         self._fences: list[tuple[int, float, float]] = []  # each with its last round
+        self._expiry: i64 = _NEVER
 
     def vouch(self, epoch: i64, low: float, high: float) -> None:
         self._fences.append((epoch + OLDEST_TALLY, low, high))
+        self._expiry = min(self._expiry, epoch + OLDEST_TALLY)
         self.low, self.high = min(self.low, low), max(self.high, high)
 
     def advance(self, round: i64) -> None:
-        if self._fences and self._fences[0][0] < round:
+        if round > self._expiry:
             self._fences = [fence for fence in self._fences if fence[0] >= round]
             self.low = min([low for _, low, _ in self._fences], default=inf)
             self.high = max([high for _, _, high in self._fences], default=-inf)
+            self._expiry = min([last for last, _, _ in self._fences], default=_NEVER)
         self.lag += clip(self.final_lag - self.lag, -_SLEW, _SLEW)

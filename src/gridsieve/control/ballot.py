@@ -46,6 +46,10 @@ class Ballot:
             if self.due[slot * self.size + reading.origin] != _DELIVERED:
                 self.owed[slot] += 1
 
+    def flowing(self, round: i64) -> bool:
+        """Whether readings are coming in, and many are still to come."""
+        return round - self.grown_at <= 1 and 4 * self.count < 3 * self.size and not self.tallied
+
     def delivered(self, slot: i64, origin: i64) -> None:
         at = slot * self.size + origin
         if self.due[at] != _DELIVERED:

@@ -1,8 +1,8 @@
 """The census: each node's signed readings, passed from neighbor to neighbor across the island.
 
 Epochs lie on a calendar that all nodes share, so the readings of one census are of the same
-rounds. Most epochs pass unused. A node opens one when its readings have moved, when a link has
-come or gone, while its share or the mean voltage is off, and at each heartbeat. Every node that
+rounds. Most epochs pass unused. A node opens one when its readings have moved, when a neighbor
+is back, while its share or the mean voltage is off, and at each heartbeat. Every node that
 hears of it adds its own reading. A relay can hold a reading back, but cannot alter it.
 """
 
@@ -43,16 +43,16 @@ class Census:
         self.signed: Window | None = None  # the latest that this node signed
         self.closed: i64 = -1  # the latest epoch whose window is complete
         self.checks_left: i64 = 0
-        self.budget: i64 = max(5, site.grid.size // 24)  # signatures checked in a round
+        # Signatures checked in a round: enough to finish one census well before the next.
+        self.budget: i64 = max(4, 2 * site.grid.size // self.windows.spacing)
         # Pairs of differing readings signed for one epoch, for the screen to take.
         self.twins: list[tuple[Reading, Reading]] = []
         spread = _MOVED_SIGMAS * sqrt(2.0 / WIDTH)
         self.voltage_step = spread * site.grid.accuracy.voltage_noise + _MOVED_LEAST / 10.0
-        self.mean_step = self.voltage_step / sqrt(float(site.grid.size))
         self.share_step = spread * site.grid.accuracy.current_noise + _MOVED_LEAST
 
-    def begin(self) -> None:
-        self.checks_left = self.budget
+    def begin(self, hurried: bool) -> None:
+        self.checks_left = 1 if hurried else self.budget
 
     def accept_receipts(self, slot: i64, packet: Packet) -> None:
         for receipt in packet.receipts:
@@ -93,7 +93,7 @@ class Census:
         if epoch > self.closed:
             self.closed = epoch
             self.ballots = [ballot for ballot in self.ballots if ballot.epoch >= round - MEMORY]
-            if self._worth_opening(epoch):
+            if self._worth_opening(epoch, round):
                 self._ballot(epoch, round)
         if self.tally is not None and self.tally.epoch < round - OLDEST_TALLY:
             self.discard()
@@ -104,6 +104,12 @@ class Census:
                 tally = self.roll.count(ballot, round)
                 if tally is not None:
                     self._adopt(ballot, tally)
+
+    def wake(self, round: i64) -> None:
+        """Time in which this node did not listen is no lull."""
+        self.wanted = True
+        for ballot in self.ballots:
+            ballot.opened_at = ballot.grown_at = round
 
     def discard(self) -> None:
         self.tally = self.mine = None
@@ -134,21 +140,25 @@ class Census:
         self.ballots.insert(place, ballot)
         return ballot
 
-    def _worth_opening(self, epoch: i64) -> bool:
+    def _worth_opening(self, epoch: i64, round: i64) -> bool:
         now, then, tally, mine = self.windows.find(epoch), self.signed, self.tally, self.mine
         if now is None:
             return False
-        if then is None or self.wanted or self.windows.is_heartbeat(epoch):
+        if then is None or self.windows.is_heartbeat(epoch):
             return True
+        for ballot in self.ballots:
+            if ballot.epoch < epoch and ballot.flowing(round):
+                return False  # a census in full flow; another would only slow it
         if (
-            now.pinned != then.pinned
+            self.wanted
+            or now.pinned != then.pinned
             or abs(now.share - then.share) > self.share_step
             or abs(now.voltage - then.voltage) > self.voltage_step
         ):
             return True
         if tally is None:
             return False
-        if tally.majority and abs(1.0 - tally.voltage) > self.mean_step:
+        if tally.majority and abs(1.0 - tally.voltage) > self.voltage_step / 2.0:
             return True
         off = mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step
         return off and not now.pinned
@@ -167,7 +177,7 @@ class Census:
                 self.incarnation,
                 window.voltage,
                 window.share,
-                window.lines,
+                list(window.lines),
             )
         ballot.add(window.reading, round)
         if ballot.epoch == self.closed:

@@ -1,15 +1,15 @@
 """One converter's controller: samples and datagrams in; datagrams, writes and a setpoint out."""
 
 from math import isnan
-from typing import Final, final
+from typing import Final
 
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.census import Census
 from gridsieve.control.fields import LARGEST
 from gridsieve.control.ledger import Ledger, Write
 from gridsieve.control.links import Change, Links
-from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.message import JOINING, OLDEST_SAMPLE, SENSOR_FAULT, Message
 from gridsieve.control.neighbor import NEVER, TIMELY, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
@@ -31,7 +31,7 @@ _AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neigh
 _VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
 
 
-@final
+@mypyc_attr(allow_interpreted_subclasses=True)
 class Controller:
     def __init__(
         self,
@@ -53,6 +53,7 @@ class Controller:
         self.census = Census(site, keys, self.incarnation, self.own.neighbors)
         self.links = Links(site, keys, policy, self.ledger, self.census, self.own)
         self.status: i64 = _JOINING
+        self.hurried = False  # set by a caller that runs late: put off what can wait
         self.holding = False
         self.serial: i64 = 0
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
@@ -88,12 +89,14 @@ class Controller:
         own, links = self.own, self.links
         if sample is not None and self.sample.round < sample.round <= round:
             self._sense(sample)
-        blind = round - self.sample.round > TIMELY
-        if own.round < 0 or round - own.round > TIMELY or blind:
+        age = round - self.sample.round
+        own.blind = age > TIMELY
+        lost = age > (OLDEST_SAMPLE if own.joined else TIMELY)
+        if own.round < 0 or round - own.round > TIMELY or lost:
             self._rejoin(round)
         own.round = round
 
-        self.census.begin()
+        self.census.begin(self.hurried)
         for datagram in datagrams:
             links.receive(datagram)
         links.review(round)
@@ -130,7 +133,8 @@ class Controller:
             self._rejoin(round)
 
     def take_changes(self) -> list[Change]:
-        changes, self.links.changes = self.links.changes, []
+        changes = self.links.changes
+        self.links.changes = []
         return changes
 
     def _sense(self, raw: Sample) -> None:
@@ -149,14 +153,14 @@ class Controller:
         self.announced = False
         self.joining_since = round
         self.linked_since = -1
-        self.census.wanted = True
+        self.census.wake(round)
         self.own.est_voltage = self.own.est_share = 0.0
 
     def _join(self, round: i64) -> bool:
         own, links = self.own, self.links
-        if isnan(own.setpoint) and round - self.sample.round <= TIMELY:
+        if isnan(own.setpoint) and not own.blind:
             own.setpoint = self.sample.setpoint
-        if not self.announced:
+        if not self.announced or own.blind:
             self.announced = True
             return False  # one message must say so: the next does not continue from the last
         if not links.linked:
@@ -203,7 +207,7 @@ class Controller:
         if self.holding and waiting and self.links.awaits_joiner():
             self.holding = False
             return
-        frozen = self.ledger.overdue(round)
+        frozen = own.blind or self.ledger.overdue(round)
         if self.holding:
             if not isnan(self.ledger.committed):
                 own.setpoint = self.ledger.committed

@@ -120,16 +120,22 @@ class Links:
         neighbor.hears_us = packet.echo == self.census.incarnation
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
-        if message.flags or neighbor.accused():
-            return
-        if self.screens or (self.own.joined and neighbor.hears_us):
-            finding = self.policy.judge(self.own, neighbor)
-            if finding is None or finding.verdict in (SUSPECT, FAULTY):
-                neighbor.doubt = finding
-            elif finding.verdict == HIJACKED:
-                self.accuse(neighbor, finding.reason, [message.encode()])
-            else:
-                raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
+        neighbor.judged_at = self.own.round
+        if self._judgeable(neighbor):
+            self._heed(neighbor, self.policy.judge(self.own, neighbor))
+
+    def _judgeable(self, neighbor: Neighbor) -> bool:
+        if neighbor.message.flags or neighbor.accused() or self.own.blind:
+            return False
+        return self.screens or (self.own.joined and neighbor.hears_us)
+
+    def _heed(self, neighbor: Neighbor, finding: Finding | None) -> None:
+        if finding is None or finding.verdict in (SUSPECT, FAULTY):
+            neighbor.doubt = finding
+        elif finding.verdict == HIJACKED:
+            self.accuse(neighbor, finding.reason, [neighbor.message.encode()])
+        else:
+            raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
 
     def _take_relayed(self, neighbor: Neighbor, packet: Packet) -> None:
         round = self.own.round
@@ -177,6 +183,7 @@ class Links:
         if self.ledger.file(notice) and notice.observer == self.site.index:
             neighbor = self._subject(notice)
             neighbor.cleared_at = notice.since
+            neighbor.filed_at = self.own.round
             neighbor.syncing = notice.isolated or neighbor.accused()
 
     def enact(self, notice: Notice) -> None:
@@ -200,13 +207,19 @@ class Links:
             if self.own.round - neighbor.message.round <= TIMELY:
                 neighbor.timely_at = self.own.round
                 self.heard += 1
+            if neighbor.judged_at < self.own.round:
+                neighbor.judged_at = self.own.round
+                if neighbor.audible(self.own.round) and self._judgeable(neighbor):
+                    self._heed(neighbor, self.policy.recall(self.own, neighbor))
             if neighbor.review(self.own.round, round - self.started_at < _STARTING):
                 holds = neighbor.holds
                 synced = round if holds.verdict == HIJACKED else -1
                 self.changes.append(
                     Change(round, neighbor.index, holds.verdict, holds.reason, synced)
                 )
-                self.census.wanted = True
+                tally = self.own.tally
+                if neighbor.usable and (tally is None or tally.readings[neighbor.index] is None):
+                    self.census.wanted = True
             if neighbor.usable:
                 self.usable += 1
             if neighbor.linked and not neighbor.accused():

@@ -14,7 +14,7 @@ from librt.strings import (
     write_i64_le,
 )
 from librt.vecs import append, vec
-from mypy_extensions import i64
+from mypy_extensions import i64, u8
 
 from gridsieve.control.fields import Malformed, double
 
@@ -24,6 +24,7 @@ SENSOR_FAULT: Final = 2  # the sender's own readings contradict each other
 MOST_NEIGHBORS: Final = 32
 MOST_AHEAD: Final = 5  # rounds by which a neighbor's clock may lead
 OLDEST_QUOTE: Final = 18
+OLDEST_SAMPLE: Final = 60
 
 FIXED_BYTES: Final = 139
 QUOTE_BYTES: Final = 18
@@ -75,9 +76,9 @@ class Message:
 
     def encode(self) -> bytes:
         out = BytesWriter()
-        out.append(self.sender)
-        out.append(self.flags)
-        out.append(len(self.quoted))
+        out.append(u8(self.sender))
+        out.append(u8(self.flags))
+        out.append(u8(len(self.quoted)))
         write_i64_le(out, self.incarnation)
         write_i64_le(out, self.serial)
         write_i64_le(out, self.round)
@@ -96,8 +97,8 @@ class Message:
         write_f64_le(out, self.high_share)
         write_i64_le(out, self.sensed_at)
         for i in range(len(self.quoted)):
-            out.append(self.quoted[i])
-            out.append(self.quoted_ages[i] + MOST_AHEAD)
+            out.append(u8(self.quoted[i]))
+            out.append(u8(self.quoted_ages[i] + MOST_AHEAD))
             write_f64_le(out, self.quoted_voltages[i])
             write_f64_le(out, self.quoted_shares[i])
         return out.getvalue()

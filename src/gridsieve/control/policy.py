@@ -34,6 +34,10 @@ class Policy:
         """
         return None
 
+    def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
+        """Called instead of ``judge`` in a round in which the last message stays in use."""
+        return neighbor.doubt
+
     def prepare(self, own: Own, message: Message) -> None:
         """Set the message's inputs and bounds. Both start out as this round's readings."""
 

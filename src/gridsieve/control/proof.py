@@ -8,9 +8,10 @@ same functions serve the screen and ``gridsieve explain``.
 import struct
 from typing import Final
 
+from mypy_extensions import i64
+
 from gridsieve.control.fields import Malformed
-from gridsieve.control.message import JOINING, SENSOR_FAULT, Message, decode_message
-from gridsieve.control.neighbor import TIMELY
+from gridsieve.control.message import JOINING, OLDEST_SAMPLE, SENSOR_FAULT, Message, decode_message
 from gridsieve.control.notice import Notice
 from gridsieve.control.packet import decode_packet
 from gridsieve.control.physics import obeys_converter
@@ -43,7 +44,7 @@ def broken_rules(message: Message, policy: Policy) -> bool:
         return False
     grid = policy.site.grid
     if not (
-        message.round - TIMELY <= message.sensed_at <= message.round
+        message.round - OLDEST_SAMPLE <= message.sensed_at <= message.round
         and message.low_voltage <= message.voltage <= message.high_voltage
         and message.low_share <= message.share <= message.high_share
     ):
@@ -52,7 +53,7 @@ def broken_rules(message: Message, policy: Policy) -> bool:
         grid, message.voltage, message.share, message.reference
     ):
         return True
-    matched = 0  # quotes come in the order of the sender's links, each at most once
+    matched: i64 = 0  # quotes come in the order of the sender's links, each at most once
     for node in grid.links[message.sender]:
         if matched < len(message.quoted) and message.quoted[matched] == node:
             matched += 1
@@ -69,7 +70,7 @@ def broken_chain(earlier: Message, later: Message) -> bool:
     return earlier.est_voltage != later.last_voltage or earlier.est_share != later.last_share
 
 
-def quote_of(message: Message, node: int) -> int:
+def quote_of(message: Message, node: i64) -> i64:
     """Where the message quotes ``node``, or -1."""
     for i in range(len(message.quoted)):
         if message.quoted[i] == node:
@@ -77,7 +78,7 @@ def quote_of(message: Message, node: int) -> int:
     return -1
 
 
-def misquote(message: Message, quote: int, voltage: float, share: float) -> bool:
+def misquote(message: Message, quote: i64, voltage: float, share: float) -> bool:
     return message.quoted_voltages[quote] != voltage or message.quoted_shares[quote] != share
 
 

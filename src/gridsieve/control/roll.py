@@ -10,7 +10,7 @@ from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
 # Rounds without a new reading, after which a census is counted ...
-_ALL_IN: Final = 2  # ... if every member's is in
+_ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
@@ -53,12 +53,16 @@ class Roll:
             for node in range(ballot.size):
                 if ballot.readings[node] is None and self._member(node, ballot.epoch):
                     awaited[node] = self.rise.get(node, 0.0)
-        if awaited and (lull < _MOST_IN or ballot.count < 3 * len(awaited)):
+        if lull < _MOST_IN and (awaited or 2 * ballot.count <= ballot.size):
+            return None
+        if ballot.count < 3 * len(awaited):
             return None
         tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
-        if not tally.backed():
+        if tally.backed():
+            tally.credible = self._credible(tally)
+        else:  # good enough to steer by, as the others who gave up waiting do
             tally = Tally(self.site.grid, ballot.epoch, tally.readings, {})
-        tally.credible = self._credible(tally)
+            tally.credible = False
         if lull >= _GIVE_UP:
             self.seen.clear()
         self.fresh = False

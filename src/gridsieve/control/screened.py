@@ -62,6 +62,11 @@ class Screened(Policy):
             return _REFUTED
         return None
 
+    def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
+        doubt = self._doubts[neighbor.slot]
+        doubt.weigh(own, neighbor)
+        return _APART if doubt.raised else neighbor.doubt
+
     def prepare(self, own: Own, message: Message) -> None:
         self._inputs.fill(own, message)
 

@@ -28,11 +28,14 @@ def on_scale(raw: Sample) -> Sample:
         total += abs(current)
     if total <= _FULL_SCALE:
         return raw
-    voltage, share, *lines = [
-        0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
-        for reading in [raw.voltage, raw.share, *raw.lines]
-    ]
-    return Sample(raw.round, voltage, share, raw.reference, raw.setpoint, lines)
+    lines = [_scaled(current) for current in raw.lines]
+    return Sample(
+        raw.round, _scaled(raw.voltage), _scaled(raw.share), raw.reference, raw.setpoint, lines
+    )
+
+
+def _scaled(reading: float) -> float:
+    return 0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)
 
 
 @final

@@ -95,9 +95,9 @@ class Tally:
 
     def refutes(self, node: i64, witness: i64) -> bool:
         """Whether ``witness`` and another line neighbor contradict a node, and none backs it."""
-        objectors = self.objectors.get(node)
-        if objectors is None or self.supporters[node]:
+        if self.supporters[node] or node not in self.objectors:
             return False
+        objectors = self.objectors[node]
         return witness in objectors and len(set(objectors)) > 1
 
     def _witness(self, grid: Grid, held: list[Reading]) -> dict[int, list[float]]:

@@ -3,6 +3,7 @@
 from math import inf
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.reading import Reading
@@ -34,7 +35,7 @@ class Window:
         self.low_share = inf
         self.high_share = -inf
         self.reference = 0.0
-        self.lines = [0.0] * lines
+        self.lines = vec[float]([0.0] * lines)
         self.pinned = False
         self.reading: Reading | None = None  # once signed, so that it is never signed twice
 

@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, Final, final
+from typing import TYPE_CHECKING, Final, final
 
 from mypy_extensions import i64
 
@@ -46,7 +46,7 @@ class Node:
         rounds: RoundLog,
         notes: Notes,
         announce: Callable[[int, int, str], object] | None = None,
-        build: Callable[..., Any] | None = None,
+        build: Callable[..., Controller] | None = None,
     ) -> None:
         self.setpoint = math.nan  # for the converter, after ``step``; NaN commands nothing
         self.isolating = False  # whether the write that is out holds a notice
@@ -64,7 +64,7 @@ class Node:
         self._weather = Weather(scenario, kit.name, kit.neighbor_names)
         try:
             rule = policy(scenario)(kit.site, scenario.control.options)
-            self._controller: Any = (build or Controller)(
+            self._controller = (build or Controller)(
                 kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
             )
         except (Exception, SystemExit) as error:
