@@ -34,8 +34,7 @@ def tenfold(bench: Bench) -> None:
         _time(
             bench, f"sweep, {SEEDS * scale} seeds", "sweep", small, *seeds, "--out", outputs / "s"
         )
-        start = ("--start", bench.seed, "--out", outputs / "f")
-        _time(bench, f"fuzz, {SEEDS * scale} seeds", "fuzz", *seeds, *start)
+        _time(bench, f"fuzz, {SEEDS * scale} seeds", "fuzz", *seeds, "--start", bench.seed)
 
 
 def _time(bench: Bench, name: str, *words: object, allowed: tuple[int, ...] = (0,)) -> None:

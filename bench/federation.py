@@ -22,7 +22,7 @@ from multiprocessing import Pipe, Process
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-import helics
+import helics  # type: ignore[import-untyped]
 
 from bench.processes import cpu_seconds
 

@@ -50,12 +50,38 @@ class Meter:
 
 def cost(bench: Bench) -> None:
     """The large fleet beside the floor: CPU, deadlines, start-up and the time to verify."""
-    _beside_floor(bench, None, 2.0)
+    fleet = f"{bench.controllers} on {processes.cores()} cores"
+    floor = _reference("bench.floor", bench.controllers, None)
+    add = bench.sheet.add
+    add(f"floor, {fleet}", "CPU us", floor)
+    for shape, uneven in SHAPES.items():
+        case, meter = f"{fleet}, {shape}", Meter(bench.rounds)
+        scenario = fleets.working(bench.controllers, bench.rounds, bench.seed, uneven=uneven)
+        done = trial.run(bench, case, scenario, *REAL_TIME, watch=meter)
+        started = trial.started_unix(done.folder) or math.inf
+        add(case, "CPU us", done.cpu_us)
+        add(case, "CPU us, from outside", meter.cpu_us(bench.controllers))
+        add(case, "times the floor", done.cpu_us / floor, 2)
+        add(case, "missed %", done.missed_percent, 0.1)
+        add(case, "late p99 ms", done.summary["late_ms"]["p99"], 5)
+        add(case, "start s", started - done.run.launched_unix, 5)
+        add(case, "verify / run", done.verify.seconds / (bench.rounds / 100), 0.25)
 
 
 def few_cores(bench: Bench) -> None:
-    """The same on 8 cores."""
-    _beside_floor(bench, FEW_CORES, 1.1)
+    """The large fleet on 8 cores, at the slowdown that it picks for itself."""
+    fleet = f"{bench.controllers} on {min(FEW_CORES, processes.cores())} cores"
+    floor = _reference("bench.floor", bench.controllers, FEW_CORES)
+    add = bench.sheet.add
+    add(f"floor, {fleet}", "CPU us", floor)
+    for shape, uneven in SHAPES.items():
+        case = f"{fleet}, {shape}"
+        scenario = fleets.working(bench.controllers, bench.rounds // 2, bench.seed, uneven=uneven)
+        done = trial.run(bench, case, scenario, cores=FEW_CORES)
+        add(case, "slowdown", done.summary["slowdown"], 1)
+        add(case, "CPU us", done.cpu_us)
+        add(case, "times the floor", done.cpu_us / floor, 1.1)
+        add(case, "missed %", done.missed_percent)
 
 
 def peer(bench: Bench) -> None:
@@ -77,11 +103,12 @@ def storm(bench: Bench) -> None:
         scenario = fleets.storm(bench.controllers, bench.seed, uneven=uneven)
         done = trial.run(bench, case, scenario, *REAL_TIME)
         running, ok = returns(done.folder, fleets.STORM_OVER)
+        isolation = done.summary["isolation_rounds"]["p99"]
         add = bench.sheet.add
-        add(case, "missed %", 100 * done.summary["missed_round_fraction"])
+        add(case, "missed %", done.missed_percent)
         add(case, "late p99 ms", done.summary["late_ms"]["p99"], 10)
         add(case, "late p99 ms, at its height", _late_in_storm(done))
-        add(case, "isolation p99, rounds", done.summary["isolation_rounds"]["p99"] or 0, 10)
+        add(case, "isolation p99, rounds", math.inf if isolation is None else isolation, 10)
         add(case, "uncaught", done.summary["uncaught"], 0)
         add(case, "restart to running, rounds", running, 20)
         add(case, "restart to ok, rounds", ok, 20)
@@ -97,25 +124,6 @@ def returns(folder: Path, restart: int) -> tuple[float, float]:
         first = rows.group_by("node").aggregate([("round", "min")])["round_min"]
         slowest.append(pc.max(first).as_py() - restart if len(first) == len(crashed) else math.inf)
     return slowest[0], slowest[1]
-
-
-def _beside_floor(bench: Bench, cores: int | None, times_floor: float) -> None:
-    fleet = f"{bench.controllers} on {min(cores or math.inf, processes.cores())} cores"
-    floor = _reference("bench.floor", bench.controllers, cores)
-    add = bench.sheet.add
-    add(f"floor, {fleet}", "CPU us", floor)
-    for shape, uneven in SHAPES.items():
-        case, meter = f"{fleet}, {shape}", Meter(bench.rounds)
-        scenario = fleets.working(bench.controllers, bench.rounds, bench.seed, uneven=uneven)
-        done = trial.run(bench, case, scenario, *REAL_TIME, cores=cores, watch=meter)
-        started = trial.started_unix(done.folder) or math.inf
-        add(case, "CPU us", done.cpu_us)
-        add(case, "CPU us, from outside", meter.cpu_us(bench.controllers))
-        add(case, "times the floor", done.cpu_us / floor, times_floor)
-        add(case, "missed %", 100 * done.summary["missed_round_fraction"], None if cores else 0.1)
-        add(case, "late p99 ms", done.summary["late_ms"]["p99"], None if cores else 5)
-        add(case, "start s", started - done.run.launched_unix, None if cores else 5)
-        add(case, "verify / run", done.verify.seconds / (bench.rounds / 100), 0.25)
 
 
 def _reference(module: str, controllers: int, cores: int | None) -> float:

@@ -79,4 +79,4 @@ def endurance(bench: Bench) -> None:
     add(case, "verify MiB", long.verify.peak_mib)
     add(case, "verify / run", long.verify.seconds / (rounds / 100), 0.25)
     add(case, "CPU us", long.cpu_us)
-    add(case, "missed %", 100 * long.summary["missed_round_fraction"])
+    add(case, "missed %", long.missed_percent)

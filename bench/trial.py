@@ -50,6 +50,10 @@ class Trial:
     def cpu_us(self) -> float:
         return float(self.summary["cpu_us_per_controller_round"])
 
+    @property
+    def missed_percent(self) -> float:
+        return 100 * float(self.summary["missed_round_fraction"])
+
 
 def run(
     bench: Bench,

@@ -1,0 +1,55 @@
+"""The benchmarks measure the fleets that they claim to, and do not hide a miss or a failure."""
+
+import math
+from collections import Counter
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from bench import fleets, live, trial
+from bench.sheet import Sheet
+from gridsieve import scenario
+
+
+@pytest.mark.parametrize("uneven", [False, True])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_storm_attacks_every_island_at_once_and_kills_a_hundred(seed, uneven):
+    storm = scenario.from_dict(fleets.storm(1000, seed, uneven=uneven))
+    sizes = [len(island.converters) for island in storm.islands]
+    assert sum(sizes) == 1000
+    assert (min(sizes), max(sizes)) == ((4, 64) if uneven else (8, 16))
+    hit = Counter((event.do, event.at) for event in storm.events for _ in event.nodes)
+    assert hit["hijack", fleets.STORM_AT] == len(sizes)
+    assert hit["crash", fleets.STORM_AT] == 100
+
+
+@pytest.mark.parametrize("values", [[1, 3, 1], [1, math.nan]])
+def test_one_bad_run_misses_the_target(values):
+    sheet = Sheet()
+    for value in values:
+        sheet.add("case", "good", 2, 2)
+        sheet.add("case", "bad", value, 2)
+    assert [line.split()[-2] for line in sheet.table().splitlines()[1:]] == ["met", "MISSED"]
+
+
+def test_a_run_that_breaks_a_promise_is_listed_and_kept(tmp_path):
+    bench = trial.Bench(Sheet(), tmp_path, 1, 16, 500, 1.0, tmp_path / "kept")
+    fleet = fleets.working(16, 500, 1, uneven=False)
+    trial.run(bench, "sound", fleet, "--engine", "virtual")
+    trial.run(bench, "naive", fleet, "--engine", "virtual", "--policy", "average")
+    assert [text.partition(":")[0] for text in bench.sheet.failures] == ["naive, seed 1"]
+    assert len(list(bench.keep.glob("*/summary.json"))) == 1
+
+
+@pytest.mark.parametrize(("last", "rounds_to_ok"), [("ok", 9), ("joining", math.inf)])
+def test_the_slowest_restart_counts(tmp_path, last, rounds_to_ok):
+    events = {"do": ["crash", "crash", "load"], "node": ["a", "b", "c"]}
+    rows = {
+        "node": ["b", "a", "a", "b", "b"],
+        "round": [10, 101, 103, 104, 109],
+        "status": ["ok", "joining", "ok", "joining", last],
+    }
+    pq.write_table(pa.table(events), tmp_path / "events.parquet")
+    pq.write_table(pa.table(rows), tmp_path / "rounds.parquet")
+    assert live.returns(tmp_path, 100) == (4, rounds_to_ok)
