@@ -10,6 +10,7 @@ from studies.trials import Plan
 
 STUDIES = {
     "tarnvale": tarnvale.study,
+    "gauntlet": tarnvale.gauntlet,
     "ladder": ladder.study,
     "settling": settling.study,
     "soak": soak.study,

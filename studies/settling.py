@@ -16,7 +16,7 @@ def loads_alone(scenario: Scenario) -> Scenario:
 
 def study(plan: Plan) -> None:
     """Rounds to settle after a load step on Tarnvale's islands."""
-    fleets = tarnvale.fleets(plan)
+    fleets = tarnvale.fleets(plan, tarnvale.SCENARIO)
     scenarios = [*map(loads_alone, fleets), *fleets]
     runs = list(zip(scenarios, plan.each(judged, scenarios), strict=True))
     rows = []

@@ -128,7 +128,7 @@ def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
         options["cover"] = draw.choice(Stealth.variants["cover"])
         scenarios.append(
             scenario_for(
-                "-".join(["stealth", shape, "up" if direction > 0 else "down", *choice]),
+                "-".join(["stealth", shape, "up" if direction > 0 else "down", *map(str, choice)]),
                 shape,
                 plan.seed + draw.randrange(_ISLANDS),
                 plan.scaled(ROUNDS),

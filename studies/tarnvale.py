@@ -8,13 +8,13 @@ from gridsieve.judge.verdict import PROMISES, Verdict
 from gridsieve.scenario.model import Scenario
 from studies.trials import Plan, judged, percentiles, table
 
-SCENARIO = "tarnvale"
+SCENARIO, GAUNTLET = "tarnvale", "gauntlet"
 SEEDS = 20
 MEDIAN, P99 = 3, 10  # rounds from a plain lie until the last honest neighbor has isolated it
 
 
-def fleets(plan: Plan) -> list[Scenario]:
-    return [api.load(SCENARIO, seed=seed) for seed in plan.seeds(SEEDS)]
+def fleets(plan: Plan, source: str) -> list[Scenario]:
+    return [api.load(source, seed=seed) for seed in plan.seeds(SEEDS)]
 
 
 def isolation_times(verdict: Verdict) -> list[float]:
@@ -27,7 +27,15 @@ def isolation_times(verdict: Verdict) -> list[float]:
 
 def study(plan: Plan) -> None:
     """Tarnvale for 20 seeds: the promises, and how soon plain lies are isolated."""
-    scenarios = fleets(plan)
+    _judge(plan, fleets(plan, SCENARIO))
+
+
+def gauntlet(plan: Plan) -> None:
+    """The same for the gauntlet, in which some liars know the screen."""
+    _judge(plan, fleets(plan, GAUNTLET))
+
+
+def _judge(plan: Plan, scenarios: list[Scenario]) -> None:
     verdicts = list(plan.each(judged, scenarios))
     times: list[float] = []
     for scenario, verdict in zip(scenarios, verdicts, strict=True):

@@ -40,6 +40,7 @@ def fleet(monkeypatch, tmp_path):
     def under(policy):
         (tmp_path / "fleet.toml").write_text(FLEET % policy)
         monkeypatch.setattr(tarnvale, "SCENARIO", tmp_path / "fleet.toml")
+        monkeypatch.setattr(tarnvale, "GAUNTLET", tmp_path / "fleet.toml")
 
     return under
 
@@ -65,9 +66,10 @@ def small_islands(monkeypatch):
     monkeypatch.setattr(confusion, "SENSORS", {"default": {}})
 
 
-def test_tarnvale_counts_promises_and_liars(fleet):
+@pytest.mark.parametrize("name", ["tarnvale", "gauntlet"])
+def test_a_fleet_counts_promises_and_liars(fleet, name):
     fleet("screened")
-    rows, _ = study("tarnvale")
+    rows, _ = study(name)
     assert rows["caught"][0] == "1 of 1"
     assert rows["constant"] == ["1", "1", "1"]
 
