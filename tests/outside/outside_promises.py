@@ -116,7 +116,8 @@ def durable(isle: Island) -> Iterator[str]:
         if event["kind"] not in ("keep", "unsynced"):
             intact[event["round"] :, event["i"]] = False
     yield from first(isle, lapsed & intact[:, :, None], "an isolation lapsed")
-    fresh = lately(moved(committed) | ~isle.running | (setpoint == committed), 100)
+    stopped = ~isle.running | ~lately(isle.ran, 20)  # by an event, or from outside
+    fresh = lately(moved(committed) | stopped | (setpoint == committed), 100)
     fresh[:100] = True
     yield from first(isle, isle.honest & isle.ran & ~fresh, "100 rounds without a commit")
     joining = isle.honest & (isle.status == JOINING)
