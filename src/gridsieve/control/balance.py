@@ -36,7 +36,7 @@ _BOLD_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
 _FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
 _GROSS_ERROR: Final = 0.006  # of the mean voltage; mended at once even at rest
-_TRIM: Final = 0.0012  # the most that a voltage step at rest is worth in share
+_TRIM: Final = 0.0024  # the most that a voltage step at rest is worth in share
 
 
 @final

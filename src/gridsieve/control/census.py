@@ -51,8 +51,8 @@ class Census:
         self.voltage_step = spread * site.grid.accuracy.voltage_noise + _MOVED_LEAST / 10.0
         self.share_step = spread * site.grid.accuracy.current_noise + _MOVED_LEAST
 
-    def begin(self, hurried: bool) -> None:
-        self.checks_left = 1 if hurried else self.budget
+    def begin(self) -> None:
+        self.checks_left = self.budget
 
     def accept_receipts(self, slot: i64, packet: Packet) -> None:
         for receipt in packet.receipts:

@@ -53,7 +53,6 @@ class Controller:
         self.census = Census(site, keys, self.incarnation, self.own.neighbors)
         self.links = Links(site, keys, policy, self.ledger, self.census, self.own)
         self.status: i64 = _JOINING
-        self.hurried = False  # set by a caller that runs late: put off what can wait
         self.holding = False
         self.serial: i64 = 0
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
@@ -96,7 +95,7 @@ class Controller:
             self._rejoin(round)
         own.round = round
 
-        self.census.begin(self.hurried)
+        self.census.begin()
         for datagram in datagrams:
             links.receive(datagram)
         links.review(round)

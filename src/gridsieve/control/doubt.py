@@ -29,9 +29,9 @@ _COVERED: Final = 1.5
 _FORGETTING: Final = 0.6
 _BREAK: Final = 30  # rounds without a message, after which the count starts over
 
-_SETTLING: Final = 16  # rounds; before its first census an honest estimate can leap too
+_SETTLING: Final = 16  # rounds; before its first census an honest share can leap too ...
 _LEAP: Final = 4  # rounds
-_CLOSE: Final = 0.4  # of the allowed gap
+_UNSETTLED: Final = 4.0  # ... by this many gaps
 
 
 @final
@@ -44,8 +44,8 @@ class Doubt:
         self._round: i64 = NEVER  # when it was last weighed
         self._informed: i64 = 0  # rounds in a row in which this node had a census
         self._unweighed: i64 = 0  # rounds in which it had no yardstick
-        self._close_at: i64 = NEVER  # the last round in which the gap was small
-        self._apart = False
+        self._before = Message(0, 0, 0, NEVER)  # the message before the neighbor's last two
+        self._previous = self._before
 
     def weigh(self, own: Own, neighbor: Neighbor) -> None:
         """Called for each round in which the neighbor's newest message is fit for use."""
@@ -63,19 +63,30 @@ class Doubt:
             level = float(min(self._unweighed, _LITTLE)) if gap > 1.0 else 0.0
         elif gap > 1.0:
             level += float(min(rounds, 2)) * (_COVERED if _covered(own, message, share) else 1.0)
-        elif self._apart and gap < _CLOSE and own.round - self._close_at <= _LEAP:
-            level = _MOST  # out and straight back, as no average goes
         else:
             level -= _FORGETTING * float(rounds)
         if not neighbor.hears_us or _unbacked(tally):
             # Nothing shows who is off, and leaving each other out would keep it so.
             level = min(level, float(_LITTLE))
         self._informed = self._informed + rounds if rounds <= _BREAK and tally is not None else 0
-        if gap < _CLOSE and self._informed > _SETTLING:
-            self._close_at = own.round
-        self._round, self._apart, self._unweighed = own.round, gap > 1.0, 0
+        if self._leapt(neighbor):
+            level = _MOST
+        self._round, self._unweighed = own.round, 0
         self._level = clip(level, 0.0, _MOST)
         self.raised = level >= _ENOUGH or (self.raised and level > float(_LITTLE))
+
+    def _leapt(self, neighbor: Neighbor) -> bool:
+        """Whether an estimate has just gone far out and straight back, as no average does."""
+        if neighbor.previous is self._previous:
+            return False
+        self._before, self._previous = self._previous, neighbor.previous
+        first, second, third = self._before, neighbor.previous, neighbor.message
+        if third.round - first.round > _LEAP or first.flags or second.flags:
+            return False
+        share_gap = self._share_gap * (1.0 if self._informed > _SETTLING else _UNSETTLED)
+        return _out_and_back(
+            first.est_voltage, second.est_voltage, third.est_voltage, self._voltage_gap
+        ) or _out_and_back(first.est_share, second.est_share, third.est_share, share_gap)
 
     def _yardstick(self, own: Own, round: i64) -> tuple[bool, float, float]:
         """What an honest estimate of that round should be near, if this node can tell."""
@@ -86,6 +97,10 @@ class Doubt:
         if tally is not None and (tally.credible or tally.majority):
             return True, clip(tally.voltage, tally.low_voltage, tally.high_voltage), tally.share
         return False, 0.0, 0.0
+
+
+def _out_and_back(first: float, second: float, third: float, gap: float) -> bool:
+    return second - max(first, third) > gap or min(first, third) - second > gap
 
 
 def _unbacked(tally: Tally | None) -> bool:

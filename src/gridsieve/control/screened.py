@@ -10,7 +10,7 @@ from gridsieve.control.balance import Balance
 from gridsieve.control.doubt import Doubt
 from gridsieve.control.inputs import Inputs
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
+from gridsieve.control.neighbor import NEVER, SUSPECT, Finding, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
 from gridsieve.control.policy import Policy
@@ -24,6 +24,7 @@ _PULL: Final = 0.4  # toward the census's target, each round
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.006  # smaller errors are left to the census
+_OVERLAP: Final = 24  # rounds between two epochs
 _TARGET_LASTS: Final = 20  # rounds without steering
 
 _APART: Final = Finding(SUSPECT, "its estimates stay far from this node's")
@@ -88,8 +89,8 @@ class Screened(Policy):
         self._steered = own.round
         tally = own.tally
         if tally is not None and tally is not self._tally:
-            self._tally = tally
             self._retarget(own, tally)
+            self._tally = tally
         setpoint = own.setpoint + _PULL * (self._target - own.setpoint)
         if own.sensor_fault:
             return setpoint
@@ -116,11 +117,17 @@ class Screened(Policy):
         grid = self.site.grid
         level = 1.0 + grid.droop * tally.share
         counted = own.counted
+        earlier = NEVER if self._tally is None else self._tally.epoch
         if counted is not None and counted.reading is not None:
             reference = counted.reference
             if at_limit(grid.accuracy, counted.share):
                 reference = counted.voltage + grid.droop * counted.share
-            self._target = reference + self._balance.correction(tally, counted.reading)
+            target = reference + self._balance.correction(tally, counted.reading)
+            if tally.epoch > self._balance.bold_until and tally.epoch - earlier <= _OVERLAP:
+                # This census was sampled before the last took effect. Left apart, odd and even
+                # ones can settle on two levels, and setpoints would flip between them.
+                target = (self._target + target) / 2.0
+            self._target = target
             self._offset = self._target - level
         elif own.sensor_fault:
             self._target = level + self._offset  # blind, it keeps its place among the others
