@@ -27,21 +27,23 @@ def push(rig, link, signed):
 
 def test_on_a_quick_disk_an_isolation_counts_in_the_round_of_its_proof():
     rig = lied_to()
-    suspect, hijacked = rig.transcript("b", "a")
-    assert suspect.round == hijacked.round == hijacked.synced_round == rig.round - 1
-    assert suspect.synced_round == -1
+    (change,) = rig.transcript("b", "a")
+    assert change.verdict == "hijacked"
+    assert change.round == change.synced_round == rig.round - 1
+    assert not rig.uses("b", "a")
 
 
 def test_on_a_slow_disk_the_liar_is_left_out_but_not_yet_reported():
     rig = lied_to(delay=50)
     found = rig.round - 1
+    assert not rig.uses("b", "a")
     for _ in rig.each(49):
         assert rig.story("b", "a") == "suspect"
         assert not rig.uses("b", "a")
         assert rig["b"].status == "ok"
     assert [node.stored() for node in rig.nodes.values()] == [[]] * 4
     assert rig.run(1).story("b", "a") == "suspect hijacked"
-    assert rig.transcript("b", "a")[-1].synced_round == found + 50
+    assert [change.synced_round for change in rig.transcript("b", "a")] == [-1, found + 50]
 
 
 def test_on_a_full_disk_the_isolation_waits_and_the_setpoint_stops():
@@ -106,6 +108,14 @@ def test_a_lost_isolation_is_handed_back_before_the_liar_is_used(lost):
     assert rig.run(1).story("b", "a") == "hijacked"
 
 
+def test_a_restarted_node_moves_nothing_until_its_disk_has_answered():
+    rig = Rig().settle()
+    rig.start("b", Disk(delay=50))
+    for _ in rig.each(50):
+        assert rig["b"].status == "joining"
+    assert rig.run(10)["b"].status == "ok"
+
+
 def test_a_long_notice_comes_back_in_pieces_from_a_keeper_that_restarted():
     rig = Rig(3).settle()
     rig.lie("ab", lambda packet: bytes(2000))
@@ -123,7 +133,7 @@ def test_an_isolation_comes_back_when_its_only_keeper_does():
     rig.start("b", Disk())
     assert rig.run(60).story("b", "a") == "trusted"
     rig["c"].running = True
-    assert rig.run(20).story("b", "a") == "trusted suspect hijacked"
+    assert rig.run(20).story("b", "a") == "trusted hijacked"
 
 
 @pytest.mark.parametrize("observer", [0, 1], ids=["in its own name", "in the receiver's"])
@@ -135,6 +145,14 @@ def test_another_nodes_word_isolates_nobody(observer):
     push(rig, "ab", bytes(signed))
     assert rig.run(50).story("b", "c") == ""
     assert [kept.observer for kept in rig["b"].stored()] == ([0] if observer == 0 else [])
+
+
+def test_a_liar_cannot_fill_a_neighbors_disk_with_notices():
+    rig = Rig(4, "ab bc cd").settle()
+    for subject, round in [(1, 1), (1, 2), (1, 3), (2, 1), (3, 1)]:
+        push(rig, "ab", sign_notice(rig["a"].keys, 0, subject, True, round, b"", "x", []).signed)
+        rig.run(3)
+    assert [(kept.subject, kept.round) for kept in rig["b"].stored()] == [(1, 1)]
 
 
 def test_the_operator_reinstates_a_node_for_good():
@@ -168,6 +186,15 @@ def test_a_lie_from_before_the_cleaning_is_not_held_against_a_node():
     assert rig.run(80).isolations() == set()
 
 
+def test_the_last_lie_before_the_cleaning_is_not_used():
+    rig = with_liar()
+    rig.lie("ab", false_share)
+    rig.run(1).cut("ab")
+    rig.run(1).hand(rig.order("a"), "b")
+    for _ in rig.each(20):
+        assert not rig.uses("b", "a")
+
+
 def test_a_new_lie_isolates_again_and_the_old_order_does_not_undo_that():
     rig = with_liar()
     order = rig.order("a")
@@ -186,6 +213,8 @@ def test_no_node_reinstates_itself():
     keys = rig["a"].keys
     with pytest.raises(Malformed):
         rig.hand(sign_order(keys.signing, 0, rig.round), "b")
+    with pytest.raises(Malformed):
+        sign_notice(keys, 0, 1, False, rig.round, rig.order("d"), "reinstated", [])
     rig.start("a", Disk())
     # Its accomplice c passes on a pardon in b's name, with an order that the operator did sign.
     pardon = sign_notice(keys, 0, 1, False, rig.round, rig.order("a"), "reinstated", []).signed

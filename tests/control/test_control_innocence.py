@@ -8,6 +8,8 @@ from control_rig import NAMES, SETTLED, Disk, Rig
 
 from gridsieve.control.baselines import Average
 from gridsieve.control.fields import LARGEST
+from gridsieve.control.message import OLDEST_SAMPLE
+from gridsieve.control.neighbor import TIMELY
 from gridsieve.control.reading import WHOLE, sign_reading
 from gridsieve.control.screened import Screened
 
@@ -67,6 +69,16 @@ def test_no_storm_isolates_anybody(seed):
     assert rig.isolations() == set()
     assert not any(notice.isolated for node in rig.nodes.values() for notice in node.stored())
     assert {"trusted", "stale"} <= {change.verdict for _, change in rig.changes}
+
+
+@pytest.mark.parametrize("limit", [TIMELY, OLDEST_SAMPLE])
+@pytest.mark.parametrize("more", [-1, 0, 1, 2])
+def test_no_gap_in_the_samples_isolates_anybody(limit, more):
+    rig = Rig(3).settle()
+    rig["a"].blind = True
+    rig.run(limit + more)["a"].blind = False
+    assert rig.run(20).isolations() == set()
+    assert rig["a"].status == "ok"
 
 
 def test_an_order_that_comes_between_two_rounds_breaks_no_chain():

@@ -7,7 +7,7 @@ import pytest
 from control_rig import Rig
 
 from gridsieve.control import proof
-from gridsieve.control.message import JOINING
+from gridsieve.control.message import JOINING, OLDEST_SAMPLE
 from gridsieve.control.notice import sign_notice
 from gridsieve.control.seal import TAG_BYTES, seal
 
@@ -33,7 +33,7 @@ def estimates_while_joining(rig, packet):
 
 @redone
 def old_readings(message):
-    message.sensed_at -= 50
+    message.sensed_at = message.round - OLDEST_SAMPLE - 1
 
 
 @redone
@@ -54,6 +54,11 @@ def a_neighbor_counted_twice(message):
 @redone
 def another_past(message):
     message.last_share += 1e-9
+
+
+@redone
+def another_input(message):
+    message.input_share, message.high_share = 0.9, 1.0
 
 
 @redone
@@ -122,7 +127,7 @@ def rechecked(rig, reason, evidence, subject=0):
 @pytest.mark.parametrize(("lie", "reason"), (IN_MESSAGES | IN_THE_CENSUS).items())
 def test_a_proof_isolates_its_sender_and_rechecks(lie, reason):
     rig = told(lie, 1 if lie in IN_MESSAGES else 120)
-    assert rig.story("b", "a") == "suspect hijacked"
+    assert rig.story("b", "a") == "hijacked"
     assert rig.isolations() == {("b", "a", reason)}
     (notice,) = rig["b"].stored()
     assert (notice.observer, notice.subject, notice.isolated, notice.reason) == (1, 0, True, reason)
@@ -153,6 +158,15 @@ def test_true_bytes_prove_nothing():
     assert rechecked(rig, "a hunch", [later]) is None
 
 
+def test_two_results_under_one_serial_number_are_proof():
+    rig = Rig().settle()
+    again = rig.packet("ab")
+    another_input(rig, again)
+    body = again.encode(again.message.encode())
+    rig.mail["b", rig.round].append(seal(rig["a"].keys.links[0], body))
+    assert rig.run(1).isolations() == {("b", "a", proof.BROKEN_CHAIN)}
+
+
 def test_a_lie_is_proof_however_late_it_comes():
     rig = Rig().settle()
     rig.delay("ab", 300)
@@ -164,9 +178,42 @@ def test_a_lie_is_proof_however_late_it_comes():
 
 def test_an_isolation_outlasts_good_behaviour_and_is_nobody_elses():
     rig = told(one_bit_off, 1).run(300)
-    assert rig.story("b", "a") == "suspect hijacked"
+    assert rig.story("b", "a") == "hijacked"
     assert not rig.uses("b", "a")
     assert rig.uses("c", "a")
+
+
+def test_a_lie_that_follows_from_its_inputs_is_left_out_but_not_isolated():
+    rig = Rig().settle()
+    told = [rig.packet("ab").message.est_share]
+
+    @redone
+    def forge(message):
+        message.last_share, message.input_share, message.high_share = told[-1], 1.4, 1.4
+
+    def lie(packet):
+        forge(rig, packet)
+        told.append(packet.message.est_share)
+
+    rig.lie("ab", lie)
+    assert rig.run(50).story("b", "a") == "suspect"
+    assert not rig.uses("b", "a")
+    assert rig["b"].stored() == []
+
+
+def test_a_voltage_that_the_lines_contradict_is_doubted_by_those_who_sense_them():
+    rig = Rig(5).settle()  # the lines run a-b-c-d-e
+
+    def lie(packet):
+        packet.readings[:] = [
+            rig.resign(one, "c", voltage=one.voltage + 0.02) if one.origin == 2 else one
+            for one in packet.readings
+        ]
+
+    rig.lie("ca cb cd ce", lie)
+    rig.run(130)
+    assert [rig.story(observer, "c") for observer in "abde"] == ["", "suspect", "suspect", ""]
+    assert rig.isolations() == set()
 
 
 def test_a_datagram_without_the_links_key_is_evidence_of_nothing():

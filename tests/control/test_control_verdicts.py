@@ -5,6 +5,7 @@ import math
 import pytest
 from control_rig import SETTLED, Disk, Rig
 
+from gridsieve.control.message import OLDEST_SAMPLE
 from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
 from gridsieve.control.screened import Screened
 
@@ -157,7 +158,9 @@ def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
     rig["a"].blind = True
     held = rig.run(20)["a"].controller.setpoint
     for _ in rig.each(100):
-        assert (rig["a"].status, rig["a"].controller.setpoint) == ("joining", held)
+        assert rig["a"].controller.setpoint == held
+        age = rig.round - SETTLED
+        assert rig["a"].status == ("joining" if age > OLDEST_SAMPLE else "ok")
     rig["a"].blind = False
     assert rig.run(30).story("b", "a") == "stale trusted"
     assert rig.story("a", "b") == ""

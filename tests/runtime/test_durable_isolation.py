@@ -43,7 +43,11 @@ def test_a_healthy_disk_confirms_in_the_round_that_the_lie_is_read(tmp_path):
 def test_a_slow_disk_delays_the_isolation_but_no_round(tmp_path):
     out = run(five(HIJACK, SLOW), tmp_path)
     assert [(row["round"], row["synced_round"]) for row in isolations(out)] == [(121, 121)]
-    assert rows(out, "verdicts", observer=A, subject=B, round=101)[-1]["verdict"] == "suspect"
+    since = [row for row in rows(out, "verdicts", observer=A, subject=B) if row["round"] > 100]
+    assert [(row["round"], row["verdict"]) for row in since] == [
+        (102, "suspect"),
+        (121, "hijacked"),
+    ]
     assert len(rows(out, "rounds", node=A)) == 220
 
 
