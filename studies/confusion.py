@@ -6,12 +6,11 @@ from typing import NamedTuple
 
 from gridsieve import api
 from gridsieve.scenario.model import Scenario
-from studies.trials import KINDS, WEATHER, Plan, Tables, running, table
+from studies.trials import KINDS, VERDICTS, WEATHER, Plan, Tables, running, table
 
 ISLANDS = 10  # of each of Tarnvale's four kinds
 ONSET = 250
 WATCH = 300  # rounds
-VERDICTS = ("trusted", "stale", "suspect", "faulty", "hijacked")  # from the mildest
 SENSORS: dict[str, Tables] = {
     "default": {},
     "coarse": {"voltage_error": 0.005, "current_error": 0.01},

@@ -11,13 +11,14 @@ from typing import NamedTuple
 from gridsieve import api
 from gridsieve.judge.verdict import Verdict
 from gridsieve.scenario.model import Scenario
-from studies.trials import KINDS, LADDER, WEATHER, Plan, Tables, running, table
+from studies.trials import KINDS, LADDER, VERDICTS, WEATHER, Plan, Tables, running, table
 
 ROUNDS = 10_000
 SPACING = 150  # rounds between two faults, on average. Each lasts up to twice that.
 STORM: Tables = {"loss": 0.3, "spike_rate": 0.01, "spike_ms": 200, "duplicate": 0.02}
 DISKS = ("keep", "unsynced", "old", "empty", "damaged")
 SENSOR_FAULTS = ("stuck", "bias", "drift", "noise", "dead")
+_COLUMNS = ("runs", "broken", "link_rounds", "crash", "sensor", *VERDICTS[1:])
 
 
 class Climate(NamedTuple):
@@ -98,25 +99,11 @@ def study(plan: Plan) -> None:
             jobs = [(climate, seed, rounds) for seed in range(first, first + count)]
             for scenario, verdict, counts in plan.each(_trial, jobs):
                 total.update(counts, runs=1, link_rounds=verdict.link_rounds)
-                total["other"] += verdict.status != "held" and verdict.promises["stale"] == "held"
-                plan.demand(scenario, verdict, ["stale"])
+                total.update([verdict.status])
+                tested = [p for p, status in verdict.promises.items() if status != "not_exercised"]
+                plan.demand(scenario, verdict, tested)
                 if counts["suspect"] and "sensor" not in climate.causes:
-                    plan.miss(
-                        f"{scenario.name}, seed {scenario.seed}: a late node is suspect", scenario
-                    )
-        columns = (
-            "runs",
-            "link_rounds",
-            "crash",
-            "sensor",
-            "stale",
-            "faulty",
-            "suspect",
-            "hijacked",
-            "other",
-        )
-        rows.append([climate.name, *(total[column] for column in columns)])
-    header = ["climate", "runs", "link-rounds", "crashes", "sensor faults"]
-    table(
-        [*header, "stale", "faulty", "suspect", "hijacked", "runs breaking another promise"], rows
-    )
+                    title = f"{scenario.name}, seed {scenario.seed}"
+                    plan.miss(f"{title}: a node that was only late is suspect", scenario)
+        rows.append([climate.name, *(total[column] for column in _COLUMNS)])
+    table(["climate", *_COLUMNS], rows)

@@ -28,6 +28,7 @@ KINDS: list[Tables] = [
     {"name": "thin", "degree": 3},
 ]
 LADDER: Tables = {"name": "ladder", "degree": 3, "shape": "ladder"}
+VERDICTS = ("trusted", "stale", "suspect", "faulty", "hijacked")  # from the mildest
 MEASURES = {"estimates_agree": "estimates agree", "grid_right": "the grid is right"}
 QUIET = 200  # rounds after an event, by when an island has promised to agree
 

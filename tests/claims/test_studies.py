@@ -102,8 +102,8 @@ def test_the_ladder_agrees_unless_it_is_trimmed(monkeypatch, trimmed):
 def test_the_soak_runs_the_link_rounds_that_it_was_asked_for():
     rows, _ = study("soak")
     for climate in soak.CLIMATES:
-        assert int(rows[climate.name][1].replace(",", "")) >= climate.link_rounds / 10_000
-    assert int(rows["faults"][2]) > 0
+        assert int(rows[climate.name][2].replace(",", "")) >= climate.link_rounds / 10_000
+    assert int(rows["faults"][3]) > 0
 
 
 def test_the_soak_restarts_on_every_disk_and_breaks_every_sensor_in_every_way():
