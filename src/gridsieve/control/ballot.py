@@ -22,6 +22,7 @@ class Ballot:
         self.readings: list[Reading | None] = [None] * self.size
         self.count: i64 = 0
         self.tallied: i64 = 0  # the count at its last tally
+        self.provisional = False  # that tally still awaited readings
         self.opened_at = self.grown_at = round
         self.answered = False  # this node has added its own reading, or cannot
         slots = len(site.neighbors)

@@ -100,7 +100,7 @@ class Census:
         for ballot in self.ballots:
             if not ballot.answered and ballot.epoch <= self.closed:
                 self._answer(ballot, round)
-            if ballot.answered and ballot.count > ballot.tallied:
+            if ballot.answered and self.roll.worth_counting(ballot, round):
                 tally = self.roll.count(ballot, round)
                 if tally is not None:
                     self._adopt(ballot, tally)

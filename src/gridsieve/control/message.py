@@ -23,7 +23,7 @@ SENSOR_FAULT: Final = 2  # the sender's own readings contradict each other
 
 MOST_NEIGHBORS: Final = 32
 MOST_AHEAD: Final = 5  # rounds by which a neighbor's clock may lead
-OLDEST_QUOTE: Final = 18
+OLDEST_QUOTE: Final = 17
 OLDEST_SAMPLE: Final = 60
 
 FIXED_BYTES: Final = 139

@@ -6,7 +6,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     fact                                       verdict    ends when
     a notice on it is being written            suspect    the disk confirms
     an isolation is on disk                    hijacked   the operator reinstates the node
-    its newest message is over 18 rounds old   stale      a timely one arrives
+    its newest message is over 17 rounds old   stale      a timely one arrives
     it reports a broken sensor                 faulty     it no longer does
     it does not hear this node                 stale      it does
     it is catching up                          stale      it has

@@ -41,6 +41,12 @@ class Roll:
         self.fresh = True
         self.below = self.above = 2.0 * _DRIFT  # how far the buses reach from this one
 
+    def worth_counting(self, ballot: Ballot, round: i64) -> bool:
+        """With new readings, or once more when it is clear that the awaited will not come."""
+        if ballot.count > ballot.tallied:
+            return True
+        return ballot.provisional and round - ballot.grown_at >= _GIVE_UP
+
     def count(self, ballot: Ballot, round: i64) -> Tally | None:
         """The ballot's tally, if it is time for one."""
         lull = round - ballot.grown_at
@@ -63,6 +69,7 @@ class Roll:
         else:  # good enough to steer by, as the others who gave up waiting do
             tally = Tally(self.site.grid, ballot.epoch, tally.readings, {})
             tally.credible = False
+        ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
         self.fresh = False

@@ -96,8 +96,11 @@ class Screened(Policy):
             return setpoint
         grid = self.site.grid
         setpoint += _SHARE_GAIN * grid.droop * self._share_error(own, message)
-        if tally is not None and tally.majority:
+        if tally is not None and tally.majority and own.counted is not None:
+            # The estimate's error, as far as this node's own reading bears it out.
             error = 1.0 + self._inputs.voltage.lag - message.est_voltage
+            sensed = 1.0 - tally.voltage - (message.voltage - own.counted.voltage)
+            error = clip(error, min(0.0, sensed), max(0.0, sensed))
             setpoint += _VOLTAGE_GAIN * (error - clip(error, -_VOLTAGE_BAND, _VOLTAGE_BAND))
         return setpoint
 

@@ -5,6 +5,7 @@ import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -112,7 +113,7 @@ def _sort_notes(out: Path, scenario: Scenario, verdicts: "_Table", claims: "_Tab
     for number, island in enumerate(scenario.islands):
         names = island.nodes
         files = map(_notes, sorted(island_folder(out, number).glob("*.notes")))
-        for round, index, other, kind, *rest in heapq.merge(*files, key=lambda note: note[:2]):
+        for round, index, other, kind, *rest in _standing(heapq.merge(*files, key=_when_and_who)):
             node, to = names[index], names[other]
             if kind == "claim":
                 data = bytes.fromhex(rest[1])
@@ -124,6 +125,20 @@ def _sort_notes(out: Path, scenario: Scenario, verdicts: "_Table", claims: "_Tab
             else:
                 lies.setdefault((rest[0], node, to), {}).setdefault(kind, round)
     return lies
+
+
+def _when_and_who(note: list[Any]) -> list[Any]:
+    return note[:2]
+
+
+def _standing(notes: Iterable[list[Any]]) -> Iterator[list[Any]]:
+    """Without a ``suspect`` that its own round replaced, so that sorting by round loses nothing."""
+    for _, group in groupby(notes, _when_and_who):
+        batch = list(group)
+        last = {note[2]: note for note in batch if note[3] == "verdict"}
+        for note in batch:
+            if note[3:5] != ["verdict", "suspect"] or last[note[2]] is note:
+                yield note
 
 
 def _notes(path: Path) -> Iterator[list[Any]]:
