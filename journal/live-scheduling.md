@@ -22,7 +22,7 @@ differed from 64 by less than the noise.
 432 controllers on 16 cores, every island attacked while a tenth of them are killed
 (`experiments/live_fleet.py --scale .45 --storm`):
 
-- **Checking one signature a round when late** cut missed rounds from 2.1% to 1.1%, but starved the census,
+- **Checking one signature a round when late** cut missed rounds from 2.1% to 1.1% in one run each, but slowed the census,
   and agreement broke. A miss that shows is better than a screen that thins itself under load.
 - **`nice` for running controllers,** to favor plants and restarts, raised missed rounds from about 1.9% to
   3.5%. Restarted controllers ran sooner, and caught up no sooner.

@@ -88,6 +88,11 @@ class Command:
         due = manifest["started_unix"] + round * 0.02 * manifest["slowdown"]
         time.sleep(max(0.0, due - time.time()))
 
+    def round(self) -> int:
+        """The round that is due now."""
+        manifest = self.manifest
+        return int((time.time() - manifest["started_unix"]) / (0.02 * manifest["slowdown"]))
+
     def ends(self, *statuses: int) -> None:
         assert self.process.wait(120) in statuses, self.text
 

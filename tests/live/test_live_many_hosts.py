@@ -12,6 +12,7 @@ import pytest
 from live_rigs import ENDLESS, SECRET, alive, free_port, hijack, scenario, wait_for
 
 import gridsieve
+from gridsieve.control.message import OLDEST_SAMPLE
 from gridsieve.runtime import store
 
 pytestmark = pytest.mark.serial
@@ -45,11 +46,6 @@ def power_loss(command) -> None:
 def test_a_spread_run_survives_a_pause_and_is_gathered_in_a_shared_folder(part, write):
     write(scenario(220, hijack(50, "isle-0/0")))
     paused, plant, first = (part(index, 3, "--spread", out="shared") for index in (2, 1, 0))
-    first.says("started")
-    for command, address in zip((first, plant, paused), NAMES, strict=True):
-        for process in command.controllers().values():
-            assert [own.laddr.ip for own in process.net_connections("all")] == [address]
-    assert sorted(paused.controllers()) == ["isle-0/2"]
     first.says("isolated")
     paused.signal_all(signal.SIGSTOP)
     first.says("host 2 (127.0.0.3): out of touch")
@@ -69,6 +65,17 @@ def test_a_spread_run_survives_a_pause_and_is_gathered_in_a_shared_folder(part, 
     assert not list(first.out.glob("host-*"))
     files = (path for path in first.out.rglob("*") if path.is_file())
     assert not any(SECRET.encode() in path.read_bytes() for path in files)
+
+
+def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
+    write(scenario(ENDLESS))
+    commands = [part(index, 3, "--spread") for index in range(3)]
+    commands[0].says("started")
+    for command, address, places in zip(commands, NAMES, ([0, 3], [1], [2]), strict=True):
+        controllers = command.controllers()
+        assert sorted(controllers) == [f"isle-0/{place}" for place in places]
+        for process in controllers.values():
+            assert [own.laddr.ip for own in process.net_connections("all")] == [address]
 
 
 @pytest.mark.parametrize("victim", [0, 1])
@@ -102,18 +109,31 @@ def test_a_host_rejoins_from_its_disk_with_its_isolations(part, write, victim):
 
 
 def test_a_lost_host_is_named_and_controllers_without_a_plant_hold(part, write):
-    write(scenario(250))
-    first, plant = (part(index, 2, "--spread", "--wait", 9) for index in (0, 1))
+    write(scenario(ENDLESS))
+    first, plant = (part(index, 2, "--spread") for index in (0, 1))
     first.reach(150)
     power_loss(plant)
+    lost = first.round()
+    first.reach(lost + OLDEST_SAMPLE + 40)
+    first.signal_all(signal.SIGINT)
     first.ends(3)
     assert [host["lost"] for host in first.manifest["hosts"]] == [False, True]
-    assert any("127.0.0.2" in text for text in first.summary["hosts_lost"])
+    assert any("127.0.0.2" in text for text in gridsieve.open_run(first.out).verdict.hosts_lost)
     assert first.rounds_of("isle-0/1")
-    held = [row for row in first.rows("rounds", node="isle-0/0") if row["round"] > 220]
-    assert {row["status"] for row in held} <= {"joining", "degraded"}
+    held = [row for row in first.rows("rounds", node="isle-0/0") if row["round"] > lost + 11]
+    assert {row["status"] for row in held if row["round"] > lost + OLDEST_SAMPLE + 1} == {"joining"}
     assert len({row["setpoint"] for row in held}) == 1
     assert {row["verdict"] for row in first.rows("verdicts")} <= {"trusted", "stale"}
+
+
+def test_a_run_ends_without_a_host_that_never_comes_back(part, write):
+    write(scenario(150))
+    first, guest = (part(index, 2, "--spread", "--wait", 9) for index in (0, 1))
+    first.says("started")
+    guest.signal_all(signal.SIGKILL)
+    first.ends(3)
+    assert first.manifest["rounds_run"] == 150
+    assert any("127.0.0.2" in text for text in first.summary["hosts_lost"])
 
 
 def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):

@@ -22,12 +22,6 @@ def test_crashes_and_pauses_are_real_and_two_runs_share_a_machine(start, write):
     run.says("started")
     before = run.controllers()
     assert sorted(before) == [f"isle-0/{place}" for place in range(4)]
-    assert len({process.pid for process in before.values()}) == 4
-    for process in before.values():
-        (only,) = process.net_connections("all")
-        assert (only.type, only.laddr.ip) == (socket.SOCK_DGRAM, "127.0.0.1")
-        assert not any("numpy" in m.path or "arrow" in m.path for m in process.memory_maps())
-
     wait_for(lambda: not alive([before["isle-0/1"]]))
     wait_for(lambda: before["isle-0/3"].status() == psutil.STATUS_STOPPED)
     assert wait_for(lambda: run.controllers().get("isle-0/1")).pid != before["isle-0/1"].pid
@@ -47,6 +41,18 @@ def test_crashes_and_pauses_are_real_and_two_runs_share_a_machine(start, write):
     assert [row["round"] >= 130 for row in reloaded] == [False, True]
     assert store.read(run.out / "state/isle-0/1").notices
     assert not (run.out / "records").exists()
+
+
+def test_each_controller_is_a_small_process_with_one_socket_on_loopback(start, write):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.says("started")
+    controllers = run.controllers()
+    assert len({process.pid for process in controllers.values()}) == 4
+    for process in controllers.values():
+        (only,) = process.net_connections("all")
+        assert (only.type, only.laddr.ip) == (socket.SOCK_DGRAM, "127.0.0.1")
+        assert not any("numpy" in m.path or "arrow" in m.path for m in process.memory_maps())
 
 
 def test_nothing_outlives_a_killed_launcher(start, write):
