@@ -31,7 +31,7 @@ differed from 64 by less than the noise.
 
 A formula from the number of controllers cannot know a plug-in's cost or a machine's cold-cache cost, and
 the second varied from 120 to 230 µs between runs. So the real processes run 32 throwaway rounds, which
-also takes their page faults out of round 0. It took three tries to read the result rightly:
+also takes their page faults out of round 0. It took four tries to read the result rightly:
 
 1. The mean cost with 28% to spare gave Tarnvale a slowdown of 5.5 on 16 cores. The rehearsal is the dearest
    part of a run, since all islands hold their first census at once. Calm rounds and the mean now have
@@ -42,6 +42,10 @@ also takes their page faults out of round 0. It took three tries to read the res
 3. A small run was assumed to get a fair half of busy cores. It gets the time, but late: 32 controllers
    beside 6 busy loops on 6 cores skipped 15% of their rounds at slowdown 1. With the measured waits counted
    they chose 3.7, and skipped none.
+4. The first run on a freshly booted virtual machine chose 4.2 and 6.2 for 1,000 controllers, where later
+   runs chose 1.3 to 1.5. A rehearsal that speaks against real time is now repeated. And 640 controllers on
+   2 cores missed 3% to 5% of their first 150 rounds at the tightest fit, so a run that is slowed anyway
+   now leaves a quarter of the cores spare.
 
 ## A late plant must not see the future
 

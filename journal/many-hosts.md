@@ -3,7 +3,7 @@
 A host may be paused, cut off or lose power at any moment, host 0 too, and no other may stall. The design
 avoids having a recovery protocol at all. One machine is the case of one host, on the same code.
 
-- **The start is three meetings,** at which each host brings some numbers and gets everybody's: ports, then
+- **The start is a few meetings,** at which each host brings some numbers and gets everybody's: ports, then
   readiness, then the slowdown. All compute the same terms from them and save those. Rejoining is reading the
   terms back and binding the same ports.
 - **Only guests ask.** A broken connection is mended by asking again, since host 0 can take anything twice.

@@ -20,6 +20,7 @@ from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.layout import BAY_SIZE, Layout
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.rounds import Terminal
 from gridsieve.errors import InputError
 from gridsieve.plant import Plant
 
@@ -71,10 +72,10 @@ def test_a_brief_holds_no_other_members_keys(tmp_path):
     [
         (200, 70, 32, 32, 1, 1),
         (360, 120, 32, 32, 30, 1),  # its own first census made it late
-        (400, 120, 32, 32, 1, 1.3),
-        (200, 70, 2, 2, 1, 10),
-        (9, 9, 1, 1, 1, 1.5),
-        (200, 70, 32, 8, 1, 2.5),
+        (400, 120, 32, 32, 1, 1.7),
+        (200, 70, 2, 2, 1, 14),
+        (9, 9, 1, 1, 1, 1.8),
+        (200, 70, 32, 8, 1, 3.4),
         (3, 2, 6, 1, 1, 1),
         (3, 2, 6, 1, 20, 4),
     ],
@@ -82,7 +83,7 @@ def test_a_brief_holds_no_other_members_keys(tmp_path):
 def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, free, late_ms, slowdown):
     meter = SimpleNamespace(cores=range(cores), seconds=1.0, idle_seconds=free / 2)
     rehearsal = pace.Rehearsal(free / 2, start_ms / 1000, calm_ms / 1000, [late_ms / 1000])
-    assert pace.least_slowdown(rehearsal, meter, 10, cores) == slowdown
+    assert pace.least_slowdown(rehearsal, meter, cores, 10, 3000) == slowdown
 
 
 @pytest.mark.parametrize(
@@ -163,6 +164,17 @@ def test_a_cable_takes_only_what_its_other_end_sealed():
     for place in range(len(sealed)):
         altered = sealed[:place] + bytes([sealed[place] ^ 1]) + sealed[place + 1 :]
         assert cable.open(altered, len(command)) is None
+
+
+@pytest.mark.parametrize(
+    ("given", "taken", "setpoint"),
+    [(50, False, 1), (49, True, 1.01), (40, True, 1.01), (39, True, 1)],
+)
+def test_a_converter_follows_no_command_from_its_future_or_from_long_ago(given, taken, setpoint):
+    model = scenarios.loads(scenario(10))
+    plant = Plant(model, model.islands[0])
+    assert Terminal(plant, 2, 0, None).follow(wires.command(1.01, given), 50) == taken
+    assert list(plant.setpoints) == [1, 1, setpoint, 1]
 
 
 def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave():

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 import gridsieve
 from gridsieve.engine.live import news, panel
 from gridsieve.engine.live.briefs import Briefs
-from gridsieve.engine.live.members import Fittings
+from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, Fittings
 from gridsieve.engine.live.nursery import Child, Orders
 from gridsieve.engine.live.panel import DONE, EPOCH, PERIOD, STAGE, Panel
 from gridsieve.engine.live.part import Part
@@ -35,7 +35,8 @@ class Crew:
     ) -> None:
         self._controllers = len(part.layout.seats_on(part.host))
         self._spool = Spool(part.scenario.rounds)
-        self._gates = [os.eventfd(0) for _ in ("rehearsal", "start", "end")]
+        self._gates = [os.eventfd(0) for _ in range(MOST_REHEARSALS + 3)]
+        *self._rehearsal_gates, self._set_gate, self._start_gate, self._end_gate = self._gates
         self._news, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         with suppress(OSError):  # above the user's allowance, the usual size will do
             fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
@@ -62,16 +63,26 @@ class Crew:
                 folder=part.folder,
                 children=children,
                 fittings=Fittings(
-                    pages, writer, self._gates[0], self._gates[1], self._spool.descriptor
+                    pages,
+                    writer,
+                    self._spool.descriptor,
+                    self._rehearsal_gates,
+                    self._set_gate,
+                    self._start_gate,
                 ),
-                end_gate=self._gates[2],
+                end_gate=self._end_gate,
                 briefs=told.fileno(),
                 absence=absence,
             )
             pickle.dump(orders, ordered)
             told.flush()
             ordered.seek(0)
-            passed = [*orders.fittings, orders.end_gate, orders.briefs, ordered.fileno()]
+            passed = [
+                *orders.fittings.descriptors(),
+                orders.end_gate,
+                orders.briefs,
+                ordered.fileno(),
+            ]
             self._nursery = subprocess.Popen(
                 [*python("nursery"), str(os.getpid()), str(ordered.fileno())],
                 stdin=subprocess.DEVNULL,
@@ -95,12 +106,15 @@ class Crew:
         done = self._panel.column(DONE)[self._controllers : len(self._names)]
         return int(min(done)) if done else None
 
-    def rehearse(self, epoch: float, period: float) -> None:
-        self._open(0, epoch, period)
+    def rehearse(self, take: int, start: float, period: float) -> None:
+        self._open(self._rehearsal_gates[take], start - take * REHEARSED_ROUNDS * period, period)
+
+    def get_set(self) -> None:
+        os.eventfd_write(self._set_gate, 1)
 
     def start(self, epoch: float, period: float) -> None:
         self._panel.wipe()
-        self._open(1, epoch, period)
+        self._open(self._start_gate, epoch, period)
 
     def set_epoch(self, epoch: float) -> None:
         if self._panel.get(0, EPOCH) != epoch:
@@ -109,7 +123,7 @@ class Crew:
     def _open(self, gate: int, epoch: float, period: float) -> None:
         self._panel.fill(PERIOD, period)
         self._panel.fill(EPOCH, epoch)
-        os.eventfd_write(self._gates[gate], 1)
+        os.eventfd_write(gate, 1)
 
     def listen(self, wait_s: float) -> list[news.News]:
         """The news so far, waiting that long for the first."""
@@ -137,7 +151,7 @@ class Crew:
 
     def dismiss(self) -> list[news.News]:
         """End every process, and return the last news."""
-        os.eventfd_write(self._gates[2], 1)
+        os.eventfd_write(self._end_gate, 1)
         try:
             self._nursery.wait(ENDING_S)
         except subprocess.TimeoutExpired:

@@ -4,6 +4,7 @@ import math
 import shutil
 import time
 from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 from threading import Event, Thread
 
@@ -15,10 +16,11 @@ from gridsieve.engine.live.clock import boot_id
 from gridsieve.engine.live.courier import Courier
 from gridsieve.engine.live.crew import Crew
 from gridsieve.engine.live.hosts import Hosts
-from gridsieve.engine.live.members import REHEARSED_ROUNDS, WARM_ROUNDS
-from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, REHEARSED, SPENT
+from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, WARM_ROUNDS
+from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, SET, SPENT
 from gridsieve.engine.live.part import Part, Saved, Terms, sync_disk
 from gridsieve.engine.live.patience import Patience
+from gridsieve.engine.live.protocol import Met
 from gridsieve.engine.live.remote import Remotes
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
@@ -62,6 +64,7 @@ class Launcher:
         self._archive: Archive | None = None
         self._failure: str | None = None
         self._shown: set[news.News] = set()
+        self._stages = count()
         self._rejoining = False
         self._cpu_before = 0.0
         self._spent: dict[str, float] = {}  # CPU seconds, by nursery
@@ -105,7 +108,7 @@ class Launcher:
             self._archive.manifest.save(part.out)
             briefs.public_keys().save(part.out)
         if terms is None:
-            terms = Terms(nonce, ports, *self._rehearse(crew))
+            terms = Terms(nonce, ports, *self._prepare(crew))
 
         self._cpu_before = time.process_time()
         crew.start(terms.epoch - self._clock.offset, part.period(terms.slowdown))
@@ -132,37 +135,60 @@ class Launcher:
         self._remotes.check()
 
     def _swap_ports(self, mine: list[int]) -> list[list[int]]:
-        met = self._peers.meet("ports", list(map(float, mine)))
+        met = self._meet(list(map(float, mine)))
         ports = [list(map(int, row)) for row in met.values]
         if ports[self._part.host] != mine or list(map(len, ports)) != self._part.layout.members:
             raise SimulatorError("a host was started twice during the roll call; start all again")
         return ports
 
-    def _rehearse(self, crew: Crew) -> tuple[float, float]:
-        """The slowdown that every host can hold, and the time of round 0."""
-        part, cores = self._part, limits.cores()
-        self._call_roll(crew, READY)
-        wanted = part.layout.members[part.host] * _REHEARSAL_MEMBER_S / cores
-        met = self._peers.meet("ready", [max(_REHEARSAL_ROUND_S, wanted)])
-        period = max(values[0] for values in met.values)
-        lead = 0.05 + 2 * period + (_NETWORK_LEAD_S if part.networked else 0.0)
-        crew.rehearse(met.time + lead - self._clock.offset, period)
-        warm = met.time + lead + (WARM_ROUNDS + 0.5) * period
-        self._patience.until(lambda: self._clock.now() > warm, warm - met.time)
+    def _prepare(self, crew: Crew) -> tuple[float, float]:
+        """The slowdown that every host can hold, and the time of round 0.
 
-        meter = pace.Meter()
-        over = warm + (REHEARSED_ROUNDS - WARM_ROUNDS) * period
-        self._patience.until(lambda: self._clock.now() > over, over - warm)
-        meter.stop()
-        self._call_roll(crew, REHEARSED)
-        spent, start, calm = (sum(crew.column(cell)) for cell in (SPENT, COST, CALM_COST))
-        rehearsal = pace.Rehearsal(spent, start, calm, crew.column(LATE))
-        least = pace.least_slowdown(rehearsal, meter, part.scenario.round_ms, cores)
-        met = self._peers.meet("rehearsed", [part.slowdown or least])
-        slowdown = max(values[0] for values in met.values)
+        A cold machine is slow at first. So a rehearsal that speaks against real time is repeated,
+        and once more if that helped.
+        """
+        part = self._part
+        self._call_roll(crew, READY)
+        wanted = part.layout.members[part.host] * _REHEARSAL_MEMBER_S / limits.cores()
+        period, moment = self._agree(max(_REHEARSAL_ROUND_S, wanted))
+        lead = 0.05 + 2 * period + (_NETWORK_LEAD_S if part.networked else 0.0)
+        slowdown = math.inf
+        for take in range(MOST_REHEARSALS):
+            least, before = self._rehearse(crew, take, moment + lead, period), slowdown
+            slowdown, moment = self._agree(part.slowdown or least)
+            if part.slowdown or slowdown == 1 or slowdown > 0.8 * before:
+                break
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
-        return slowdown, met.time + lead + part.period(slowdown) / 2
+        crew.get_set()
+        self._call_roll(crew, SET)
+        return slowdown, self._meet([]).time + lead + part.period(slowdown) / 2
+
+    def _rehearse(self, crew: Crew, take: int, start: float, period: float) -> float:
+        """The least slowdown for this machine."""
+        crew.rehearse(take, start - self._clock.offset, period)
+        self._wait_until(start + (WARM_ROUNDS + 0.5) * period)
+        meter = pace.Meter()
+        self._wait_until(start + (REHEARSED_ROUNDS + 0.5) * period)
+        meter.stop()
+        self._call_roll(crew, READY + take + 1)
+        spent, mean, calm = (sum(crew.column(cell)) for cell in (SPENT, COST, CALM_COST))
+        rehearsal = pace.Rehearsal(spent, mean, calm, crew.column(LATE))
+        scenario = self._part.scenario
+        return pace.least_slowdown(
+            rehearsal, meter, limits.cores(), scenario.round_ms, scenario.rounds
+        )
+
+    def _wait_until(self, moment: float) -> None:
+        self._patience.until(lambda: self._clock.now() > moment, moment - self._clock.now())
+
+    def _meet(self, values: list[float]) -> Met:
+        return self._peers.meet(next(self._stages), values)
+
+    def _agree(self, value: float) -> tuple[float, float]:
+        """The greatest of the hosts' values, and when the last one came."""
+        met = self._meet([value])
+        return max(values[0] for values in met.values), met.time
 
     def _call_roll(self, crew: Crew, stage: float) -> None:
         wait_s = self._part.hosts.wait_s

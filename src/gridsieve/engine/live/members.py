@@ -11,7 +11,9 @@ import secrets
 import select
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +27,7 @@ from gridsieve.engine.live.panel import (
     LATE,
     PERIOD,
     READY,
-    REHEARSED,
+    SET,
     SPENT,
     STAGE,
     Panel,
@@ -44,6 +46,7 @@ from gridsieve.scenario.model import Scenario
 
 WARM_ROUNDS = 12
 REHEARSED_ROUNDS = 32
+MOST_REHEARSALS = 3
 
 Address = tuple[str, int]
 
@@ -53,9 +56,14 @@ class Fittings(NamedTuple):
 
     panel: int
     news: int
-    rehearsal_gate: int
-    start_gate: int
     spool: int
+    rehearsal_gates: list[int]
+    set_gate: int  # there will be no further rehearsal
+    start_gate: int
+
+    def descriptors(self) -> list[int]:
+        gates = [*self.rehearsal_gates, self.set_gate, self.start_gate]
+        return [self.panel, self.news, self.spool, *gates]
 
 
 class Birth(NamedTuple):
@@ -121,17 +129,20 @@ class ControllerBrief(NamedTuple):
         node = Node(
             kit._replace(site=site, keys=keys), incarnation, writer, rounds, notes, announce
         )
-        page.set(0, STAGE, REHEARSED)
+        page.set(0, STAGE, SET)
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
         real.run(node, birth.first or 0, kit.scenario.rounds)
 
     def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
-        kit = self.kit._replace(scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys)
-        writer = Writer(kit, Drive.simulated())
-        node = Node(kit._replace(orders=[]), 1, writer, logs.RoundLog(32), logs.Notes(len))
-        _rehearse(page, 0, self.phase, fittings, lambda round: pacer.run(node, round, round + 1))
+        kit = self.kit._replace(
+            scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys, orders=[]
+        )
+        for take in _takes(page, 0, fittings):
+            writer = Writer(kit, Drive.simulated())
+            node = Node(kit, take + 1, writer, logs.RoundLog(32), logs.Notes(len))
+            _rehearse(page, 0, self.phase, take, partial(pacer.run, node))
 
 
 class Wiring(NamedTuple):
@@ -173,34 +184,42 @@ class BayBrief(NamedTuple):
         first = 0
         if birth.first is None:
             understudy = bay([Plant(_calm(part), part.islands[0]) for part in parts], True)
-            _rehearse(
-                panel, birth.member, self.phase, fittings, lambda r: understudy.run([], r, r + 1)
-            )
+            for take in _takes(panel, birth.member, fittings):
+                _rehearse(panel, birth.member, self.phase, take, partial(understudy.run, []))
         else:
             first = _replay(plants, folders)
-        panel.set(birth.member, STAGE, REHEARSED)
+        panel.set(birth.member, STAGE, SET)
         _wait(fittings.start_gate)
         bay(plants, False).run(plant_logs, first, parts[0].rounds)
 
 
 def _calm(part: Scenario) -> Scenario:
-    return replace(part, events=[], rounds=REHEARSED_ROUNDS)
+    return replace(part, events=[], rounds=MOST_REHEARSALS * REHEARSED_ROUNDS)
+
+
+def _takes(panel: Panel, member: int, fittings: Fittings) -> Iterator[int]:
+    """The number of each rehearsal, as the launcher calls for it."""
+    for take in count():
+        panel.set(member, STAGE, READY + take)
+        if fittings.set_gate in _wait(
+            *fittings.rehearsal_gates[take : take + 1], fittings.set_gate
+        ):
+            return
+        yield take
 
 
 def _rehearse(
-    panel: Panel, member: int, phase: float, fittings: Fittings, play: Callable[[int], int]
+    panel: Panel, member: int, phase: float, take: int, play: Callable[[int, int], int]
 ) -> None:
-    """``play`` runs a round, and returns 0 if it came too late to."""
-    panel.set(member, STAGE, READY)
-    _wait(fittings.rehearsal_gate)
+    """``play`` runs a range of rounds, and says how many it did not skip."""
     costs: dict[int, float] = {}
     delays = []
-    for round in range(REHEARSED_ROUNDS):
-        before = time.process_time()
-        if play(round):
-            costs[round] = time.process_time() - before
+    for turn in range(REHEARSED_ROUNDS):
+        round, before = take * REHEARSED_ROUNDS + turn, time.process_time()
+        if play(round, round + 1):
+            costs[turn] = time.process_time() - before
         delays.append(time.monotonic() - panel.due(member, round + phase))
-    warm = [cost for round, cost in costs.items() if round >= WARM_ROUNDS]
+    warm = [cost for turn, cost in costs.items() if turn >= WARM_ROUNDS]
     known = sorted(warm or costs.values()) or [0.0]
     panel.set(member, SPENT, sum(warm))
     panel.set(member, COST, sum(known) / len(known))
@@ -215,12 +234,12 @@ def _replay(plants: list[Plant], folders: list[Path]) -> int:
     while True:
         followed = []
         for plant, file in zip(plants, files, strict=True):
-            count = len(plant.setpoints)
-            size = logs.plant_size(count)
+            converters = len(plant.setpoints)
+            size = logs.plant_size(converters)
             row = struct.unpack(f"<{size // 8}d", file.read(size).ljust(size, b"\0"))
             if not row[0] == row[-1] == round + 1:
                 return round
-            followed.append(row[-1 - count : -1])
+            followed.append(row[-1 - converters : -1])
         for plant, setpoints in zip(plants, followed, strict=True):
             for index, setpoint in enumerate(setpoints):
                 plant.setpoints[index] = setpoint
@@ -228,8 +247,9 @@ def _replay(plants: list[Plant], folders: list[Path]) -> int:
         round += 1
 
 
-def _wait(gate: int) -> None:
-    """The launcher keeps the deadline, and its end is this process's end."""
+def _wait(*gates: int) -> list[int]:
+    """Those that are open. The launcher keeps the deadline, and its end is this process's end."""
     poll = select.poll()
-    poll.register(gate, select.POLLIN)
-    poll.poll()
+    for gate in gates:
+        poll.register(gate, select.POLLIN)
+    return [gate for gate, _ in poll.poll()]

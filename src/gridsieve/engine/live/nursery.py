@@ -200,7 +200,7 @@ class Nursery:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             brief = pickle.loads(os.pread(orders.briefs, *child.brief))
             self._panel.close()
-            _close_all_but([child.socket, *orders.fittings])
+            _close_all_but([child.socket, *orders.fittings.descriptors()])
             birth = Birth(member, child.socket, orders.folder, first, disks, child.areas)
             gc.enable()
             brief.live(birth, orders.fittings)

@@ -8,8 +8,11 @@ from typing import NamedTuple
 
 import psutil
 
-CALM_SHARE = 0.6  # of the cores; censuses and attacks need the rest
-_START_SHARE = 1.15  # a few rounds missed at the start are a fair price for real time
+# The most of the cores that a calm round and a round of the first census may take. Real time is
+# worth a tight fit, and in a long run even some rounds missed at its start. A slowed run is not.
+_REAL_CALM, _REAL_START, _LONG_START = 0.6, 0.9, 1.15
+_SLOWED_CALM, _SLOWED_START = 0.5, 0.75
+_LONG_ROUNDS = 1000
 _CROWDED_SHARE = 0.25  # of the cores, in the hands of other programs
 _WAIT_MARGIN = 2.0
 
@@ -39,20 +42,23 @@ class Meter:
         return sum(spent.idle + spent.iowait for core, spent in times if core in self.cores)
 
 
-def least_slowdown(rehearsal: Rehearsal, meter: Meter, round_ms: float, allowed: float) -> float:
+def least_slowdown(
+    rehearsal: Rehearsal, meter: Meter, allowed: float, round_ms: float, rounds: int
+) -> float:
     """1 if this machine can hold real time, else the least slowdown, rounded up to two digits.
 
     The run counts on no more cores than it used or found idle. Where other programs are busy, it
     also waits its turn behind them, so a round must outlast the waits that it has seen.
     """
-    free = max(0.01, (meter.idle_seconds + rehearsal.spent) / meter.seconds)
+    free = max(0.01, (meter.idle_seconds + rehearsal.spent) / max(meter.seconds, 1e-3))
     capacity = min(allowed, free) * round_ms / 1000
     calm, start = rehearsal.calm_round / capacity, rehearsal.start_round / capacity
     waits = 0.0
     if free < (1 - _CROWDED_SHARE) * len(meter.cores):
         waits = _WAIT_MARGIN * statistics.median(rehearsal.late) / (round_ms / 1000)
-    if max(calm / CALM_SHARE, start / _START_SHARE, waits) <= 1:
+    start_share = _LONG_START if rounds >= _LONG_ROUNDS else _REAL_START
+    if calm <= _REAL_CALM and start <= start_share and waits <= 1:
         return 1.0
-    needed = max(calm / CALM_SHARE, start, waits)
+    needed = max(calm / _SLOWED_CALM, start / _SLOWED_START, waits)
     digits = 1 - math.floor(math.log10(needed))
     return round(math.ceil(needed * 10.0**digits - 1e-9) / 10.0**digits, digits)

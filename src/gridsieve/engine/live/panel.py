@@ -24,8 +24,9 @@ EPOCH: Final = 7  # when round 0 is due at phase 0, on the monotonic clock
 PERIOD: Final = 8  # seconds
 FRAMES: Final = 72  # the byte at which the converter's last two samples lie
 
+# A member's stage is READY plus the rehearsals that it has finished, and at last SET.
 READY: Final = 1.0
-REHEARSED: Final = 2.0
+SET: Final = 99.0
 
 
 @final

@@ -23,7 +23,7 @@ _NONCE = 32
 _LENGTH = struct.Struct("!I")
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
-Stage = Literal["ports", "ready", "rehearsed"]
+Stage = Annotated[int, msgspec.Meta(ge=0, le=15)]  # how many meetings came before
 
 
 class Message(msgspec.Struct, tag=True, forbid_unknown_fields=True):

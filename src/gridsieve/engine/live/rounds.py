@@ -25,6 +25,7 @@ from gridsieve.runtime.node import Node
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _COMMAND_SIZE: Final = 16
+_OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 # Bound once, so that compiled callers look nothing up.
 _now: Final = time.monotonic
 _warm: Final = heap.warm
@@ -125,10 +126,11 @@ class Terminal:
 
     def follow(self, command: bytes, round: i64) -> bool:
         """Take up a command for the step of this round, if it was given in an earlier one."""
-        if wires.round_of(command, 8) >= round:
+        age = round - wires.round_of(command, 8)
+        if age <= 0:
             return False
         setpoint = read_f64_le(command, 0)
-        if not math.isnan(setpoint):
+        if age <= _OLDEST_COMMAND and not math.isnan(setpoint):
             self.plant.setpoints[self.index] = setpoint
         return True
 
