@@ -13,7 +13,7 @@ import psutil
 _REAL_CALM, _REAL_START, _LONG_START = 0.6, 0.9, 1.15
 _SLOWED_CALM, _SLOWED_START = 0.5, 0.75
 _LONG_ROUNDS = 1000
-_CROWDED_SHARE = 0.25  # of the cores, in the hands of other programs
+_CROWDED_SHARE = 0.5  # of the cores, in the hands of other programs
 _WAIT_MARGIN = 2.0
 
 
