@@ -42,6 +42,12 @@ def test_plain_attacks_send_their_values_and_are_isolated(event, expected):
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
+def test_a_whole_replayed_message_is_isolated_by_those_who_see_it_begin():
+    bench = Bench(island_with({"attack": "replay", "age": 25, "options": {"plays": "message"}}))
+    assert list(bench.rounds(60, 64))
+    assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
+
+
 def test_random_values_are_plausible_and_follow_the_seed():
     def values(seed):
         bench = Bench(island_with({"attack": "random"}, seed=seed)).run_until(61)

@@ -71,6 +71,12 @@ class Folder:
         return grids
 
     @cached_property
+    def delivered(self) -> dict[tuple[str, str], int | None]:
+        """When a liar's first lie to a neighbor got through."""
+        lies = pq.read_table(self.path / "lies.parquet").to_pylist()
+        return {(lie["node"], lie["to"]): lie["delivered"] for lie in reversed(lies)}
+
+    @cached_property
     def islands(self) -> list["Island"]:
         return [Island(self, spec) for spec in self.scenario["island"]]
 
@@ -81,6 +87,7 @@ class Island:
     def __init__(self, folder: Folder, spec: dict):
         self.scenario, self.rounds, self.name = folder.scenario, folder.rounds, spec["name"]
         self.droop, prefix = spec["droop"], self.name + "/"
+        self.delivered = folder.delivered
         places = [i for i, node in enumerate(folder.nodes) if node.startswith(prefix)]
         self.nodes = [folder.nodes[i] for i in places]
         self.index = {node: i for i, node in enumerate(self.nodes)}

@@ -157,12 +157,14 @@ def restart(isle: Island, crash: dict, isolations: list[dict]) -> Iterator[str]:
             yield f"the isolation of {isle.nodes[j]} never comes back: {who}"
 
 
-def deadline(isle: Island, j: int, start: int, rounds: int, allowed, what: str) -> Iterator[str]:
+def deadline(
+    isle: Island, j: int, start: int, rounds: int, allowed, what: str, whom=None
+) -> Iterator[str]:
     """Each healthy, connected neighbor of node j must reach one of these verdicts in time."""
     when = slice(start, start + rounds + 1)
     if when.stop > isle.rounds or not isle.assumed[when].all():
         return
-    for i in isle.neighbors(j):
+    for i in isle.neighbors(j) if whom is None else whom:
         reached = np.isin(isle.holds[start:, i, j], allowed)
         bound = isle.healthy[when, i].all() and isle.connects[when, i, j].all()
         if bound and not reached[: rounds + 1].any():
@@ -182,7 +184,15 @@ def caught(isle: Island) -> Iterator[str]:
         truth = {name: isle.grid[name][start, j] for name in FAR if name in spec}
         far = any(abs(spec[name] - value) > FAR[name] for name, value in truth.items())
         if event["kind"] == "forge" and far and (event["until"] or isle.rounds) > start + 50:
-            yield from deadline(isle, j, start, 50, [HIJACKED, FAULTY, SUSPECT], "forge uncaught")
+            out = [HIJACKED, FAULTY, SUSPECT]
+            for i in isle.neighbors(j):
+                since = start
+                if every > 1:  # a lone lie that the network dropped starts no clock
+                    arrived = isle.delivered.get((isle.nodes[j], isle.nodes[i]))
+                    if arrived is None:
+                        continue
+                    since = arrived if arrived - start >= every else start
+                yield from deadline(isle, j, since, 50, out, "forge uncaught", [i])
     for event in isle.of("sensor"):
         j, start, end, spec = event["i"], event["round"], event["until"], event["spec"]
         name = {"voltage": "voltage", "current": "share"}.get(spec["sensor"])

@@ -289,8 +289,7 @@ for lie in ("offset-tiny", "replay", "forge", "stealth", "frame", "garbage"):
         add(f"{lie}-{label}", liar, *events, islands=RING12)
     add(f"{lie}-adjacent", named("hijack", [0, 1], **keys), islands=RING12, control={"f": 2})
     add(f"{lie}-every-2", drawn("hijack", every=2, **keys))
-    weather = {} if lie == "forge" else WEATHER  # its deadline has room for one lie alone
-    add(f"{lie}-every-50", drawn("hijack", every=50, **keys), network=weather)
+    add(f"{lie}-every-50", drawn("hijack", every=50, **keys))
 for ms in (100, 200):
     add(f"spikes-{ms}", STEP, network=WEATHER | {"spike_ms": ms}, islands=[fleet(degree=(2, 3))])
 

@@ -10,7 +10,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.inputs import BAND
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import NEVER, Neighbor
+from gridsieve.control.neighbor import NEVER, TIMELY, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip
 from gridsieve.control.site import Grid
@@ -27,11 +27,14 @@ _MOST: Final = 42.0
 _LITTLE: Final = 18
 _COVERED: Final = 1.5
 _FORGETTING: Final = 0.6
+_UNHEARD: Final = 7  # the most rounds that count for a time in which it was not heard
 _BREAK: Final = 30  # rounds without a message, after which the count starts over
 
 _SETTLING: Final = 16  # rounds; before its first census an honest share can leap too ...
-_LEAP: Final = 4  # rounds
 _UNSETTLED: Final = 4.0  # ... by this many gaps
+_LEAP: Final = 4  # rounds
+_CLOSE: Final = 0.4  # of the allowed gap
+_SAME: Final = 0.08
 
 
 @final
@@ -45,7 +48,8 @@ class Doubt:
         self._informed: i64 = 0  # rounds in a row in which this node had a census
         self._unweighed: i64 = 0  # rounds in which it had no yardstick
         self._before = Message(0, 0, 0, NEVER)  # the message before the neighbor's last two
-        self._previous = self._before
+        self._previous = self._overtaken = self._before
+        self._far_at: i64 = 0  # the last round in which it was not known to be close
 
     def weigh(self, own: Own, neighbor: Neighbor) -> None:
         """Called for each round in which the neighbor's newest message is fit for use."""
@@ -54,26 +58,46 @@ class Doubt:
         if not known:
             self._unweighed += 1
             return
-        gap = max(
-            abs(message.est_voltage - voltage) / self._voltage_gap,
-            abs(message.est_share - share) / self._share_gap,
-        )
+        gap = self._gap(message, voltage, share)
         rounds, level = own.round - self._round, self._level
         if rounds > _BREAK:
             level = float(min(self._unweighed, _LITTLE)) if gap > 1.0 else 0.0
         elif gap > 1.0:
-            level += float(min(rounds, 2)) * (_COVERED if _covered(own, message, share) else 1.0)
+            level += float(min(rounds, _UNHEARD)) * (
+                _COVERED if _covered(own, message, share) else 1.0
+            )
         else:
             level -= _FORGETTING * float(rounds)
         if not neighbor.hears_us or _unbacked(tally):
             # Nothing shows who is off, and leaving each other out would keep it so.
             level = min(level, float(_LITTLE))
         self._informed = self._informed + rounds if rounds <= _BREAK and tally is not None else 0
-        if self._leapt(neighbor):
+        if gap > _CLOSE or self._informed <= _SETTLING:
+            self._far_at = message.round
+        if self._leapt(neighbor) or self._leapt_late(own, neighbor):
             level = _MOST
         self._round, self._unweighed = own.round, 0
         self._level = clip(level, 0.0, _MOST)
         self.raised = level >= _ENOUGH or (self.raised and level > float(_LITTLE))
+
+    def _gap(self, message: Message, voltage: float, share: float) -> float:
+        """As a multiple of what is allowed."""
+        return max(
+            abs(message.est_voltage - voltage) / self._voltage_gap,
+            abs(message.est_share - share) / self._share_gap,
+        )
+
+    def _leapt_late(self, own: Own, neighbor: Neighbor) -> bool:
+        """The same for a message that was overtaken: it is far, in a time of calm."""
+        late = neighbor.overtaken
+        if late is self._overtaken:
+            return False
+        self._overtaken = late
+        if late.round <= self._far_at + _LEAP or own.round - late.round > TIMELY:
+            return False
+        known, voltage, share = self._yardstick(own, late.round - _LEAP)
+        back = self._gap(neighbor.message, voltage, share) <= _SAME
+        return known and back and self._gap(late, voltage, share) > 1.0
 
     def _leapt(self, neighbor: Neighbor) -> bool:
         """Whether an estimate has just gone far out and straight back, as no average does."""
@@ -81,8 +105,11 @@ class Doubt:
             return False
         self._before, self._previous = self._previous, neighbor.previous
         first, second, third = self._before, neighbor.previous, neighbor.message
-        if third.round - first.round > _LEAP or first.flags or second.flags:
+        span = third.round - first.round
+        if span > TIMELY or first.flags or second.flags:
             return False
+        if span > _LEAP and self._gap(third, first.est_voltage, first.est_share) > _SAME:
+            return False  # with messages lost between, only a return to the same values counts
         share_gap = self._share_gap * (1.0 if self._informed > _SETTLING else _UNSETTLED)
         return _out_and_back(
             first.est_voltage, second.est_voltage, third.est_voltage, self._voltage_gap

@@ -81,6 +81,8 @@ class Links:
             return
         if message.round > neighbor.message.round:
             self._adopt(neighbor, packet)
+        elif message.round < neighbor.message.round and not message.flags:
+            neighbor.overtaken = message
         if message.incarnation == neighbor.message.incarnation and packet.receipts:
             self.census.accept_receipts(neighbor.slot, packet)
         if neighbor.hears_us and not neighbor.accused():

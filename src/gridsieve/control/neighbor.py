@@ -56,6 +56,7 @@ class Neighbor:
         self.key = key
         self.message = Message(index, 0, 0, NEVER)  # its newest
         self.previous = self.message  # the one before that
+        self.overtaken = self.message  # the last that came after a newer one; never used
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False
