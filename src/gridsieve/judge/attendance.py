@@ -22,6 +22,9 @@ class Roll:
     due: int = 0
     present: int = 0
     overrun: int = 0  # run, but not done when the next round was due
+    starting: int = (
+        0  # not due, as the process was only being started or woken; missed all the same
+    )
     plant_due: int = 0
     plant_present: int = 0
     link_rounds: int = 0
@@ -29,14 +32,15 @@ class Roll:
     bins: Counter[int] = field(default_factory=Counter)
 
     def add(self, other: "Roll") -> None:
-        for name in ("due", "present", "overrun", "plant_due", "plant_present", "link_rounds"):
+        for name in vars(self).keys() - {"latest_ms", "bins"}:
             setattr(self, name, getattr(self, name) + getattr(other, name))
         self.latest_ms = max(self.latest_ms, other.latest_ms)
         self.bins.update(other.bins)
 
     @property
     def missed_fraction(self) -> float:
-        return (self.due - self.present + self.overrun) / max(self.due, 1)
+        running = self.due + self.starting
+        return (running - self.present + self.overrun) / max(running, 1)
 
     def lateness(self) -> Lateness:
         if not self.bins:
@@ -66,6 +70,7 @@ class Attendance:
         roll.due, roll.present, roll.plant_due, roll.plant_present = (
             self._counts[:4].sum(1).tolist()
         )
+        roll.starting += int((chunk.running & ~chunk.due)[chunk.new].sum())
         self._surplus += chunk.surplus
         watching = present & chunk.honest[chunk.new]
         roll.link_rounds += int(watching.sum(axis=0) @ self._setting.graph.degree)
