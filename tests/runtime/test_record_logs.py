@@ -202,7 +202,8 @@ def test_notes_become_verdicts_lies_and_events(tmp_path):
         second.write(b'\n[8, 1, 0, "verd')
         b.lie(21, 1, 0, "sent", 0)
         b.lie(22, 1, 0, "delivered", 0)
-        a.verdict(23, 0, 1, "suspect", "lied", -1)
+        a.verdict(22, 0, 1, "suspect", "lied", -1)
+        a.verdict(23, 0, 1, "suspect", "replaced within its round", -1)
         a.verdict(23, 0, 1, "hijacked", 'a "lie"\n', 23)
         first.write(bytes(100))
     tables.write(tmp_path, scenario, tables.hits(scenario, 100))
@@ -213,7 +214,7 @@ def test_notes_become_verdicts_lies_and_events(tmp_path):
 
     assert rows("verdicts") == [
         (7, "isle/b", "isle/a", "stale", "silent", None),
-        (23, "isle/a", "isle/b", "suspect", "lied", None),
+        (22, "isle/a", "isle/b", "suspect", "lied", None),
         (23, "isle/a", "isle/b", "hijacked", 'a "lie"\n', 23),
     ]
     assert rows("claims") == [(6, "isle/b", "isle/a", 0, None, None, None, None)]
