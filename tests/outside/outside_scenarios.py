@@ -293,5 +293,5 @@ for lie in ("offset-tiny", "replay", "forge", "stealth", "frame", "garbage"):
 for ms in (100, 200):
     add(f"spikes-{ms}", STEP, network=WEATHER | {"spike_ms": ms}, islands=[fleet(degree=(2, 3))])
 
-for name, seed in {"replay-at-start": 2, "cut-5-step": 3}.items():  # these once broke a promise
+for name, seed in {"replay-at-start": 2, "cut-5-step": 3}.items():  # two hard seeds
     SCENARIOS[f"{name}-seed-{seed}"] = f"seed = {seed}\n{SCENARIOS[name]}"

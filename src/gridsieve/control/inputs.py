@@ -79,6 +79,8 @@ class Inputs:
         low, high = min(message.voltage, self.voltage.low), max(message.voltage, self.voltage.high)
         message.low_voltage, message.high_voltage = widen(low, high, voltages, self.f)
         low, high = min(message.share, self.share.low), max(message.share, self.share.high)
-        if own.counted is not None and own.tally is not None and own.tally.count > 1:
-            low, high = min(low, own.counted.low_share), max(high, own.counted.high_share)
+        tally, counted = own.tally, own.counted
+        if counted is not None and tally is not None and tally.count > 1 and not tally.credible:
+            # A last resort against noise: its own sensor may have been off, unnoticed, back then.
+            low, high = min(low, counted.low_share), max(high, counted.high_share)
         message.low_share, message.high_share = widen(low, high, shares, self.f)

@@ -18,7 +18,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.seal import TAG_BYTES, seal, unseal
 from gridsieve.control.site import Keys, Site
 
-_STARTING: Final = 17  # rounds after a start before silence counts
+_STARTING: Final = 12  # rounds after a start before silence counts; a process is slow to start
 
 
 @final

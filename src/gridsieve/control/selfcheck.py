@@ -43,6 +43,7 @@ class SelfCheck:
     def __init__(self, grid: Grid) -> None:
         self.grid = grid
         self._fault_at: i64 = NEVER
+        self._round: i64 = NEVER
         self._zeros: i64 = 0
         self._excess = 0.0  # by which the last readings missed the converter equation
         self._jitter = 0.0
@@ -62,6 +63,9 @@ class SelfCheck:
     def passes(self, sample: Sample) -> bool:
         """Take a new sample. False from a fault until some time after it."""
         grid = self.grid
+        if sample.round - self._round > _LINGER:
+            self._bias = self._jitter = 0.0  # the sensor may have been mended meanwhile
+        self._round = sample.round
         dead = sample.share == 0.0 and grid.accuracy.current_noise > 0.0
         self._zeros = self._zeros + 1 if dead else 0
         if not at_limit(grid.accuracy, sample.share):
