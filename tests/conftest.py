@@ -1,5 +1,6 @@
 """What tests of every area share."""
 
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -65,3 +66,8 @@ def shell(tmp_path) -> Shell:
 @pytest.fixture(scope="module")
 def module_shell(tmp_path_factory) -> Shell:
     return Shell(tmp_path_factory.mktemp("shell"))
+
+
+def pytest_configure():
+    """A background job inherits an ignored SIGINT, and would hand it on to the Ctrl-C tests."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
