@@ -37,8 +37,9 @@ def compiled() -> list[Extension]:
 only_metadata = {"egg_info", "dist_info", "sdist"} & set(sys.argv) and "bdist_wheel" not in sys.argv
 heap = Extension("gridsieve.engine.live.heap", ["src/gridsieve/engine/live/heap.c"])
 udp = Extension("gridsieve.engine.live.udp", ["src/gridsieve/engine/live/udp.c"])
+curve = Extension("gridsieve.control.curve", ["src/gridsieve/control/curve.c"])
 siphash = Extension("gridsieve.control.siphash", ["src/gridsieve/control/siphash.c"])
 setup(
-    ext_modules=[*([] if only_metadata else compiled()), heap, siphash, udp],
+    ext_modules=[*([] if only_metadata else compiled()), curve, heap, siphash, udp],
     options={"build_ext": {"parallel": True}},
 )

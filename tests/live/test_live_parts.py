@@ -16,8 +16,10 @@ from hypothesis import strategies as st
 from live_rigs import scenario
 
 from gridsieve import scenario as scenarios
+from gridsieve.control import seal
 from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
+from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.layout import BAY_SIZE, Layout
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.rounds import Terminal
@@ -229,3 +231,21 @@ def test_any_traceback_fits_one_write_and_keeps_both_ends(filler, times):
     assert len(line) <= select.PIPE_BUF
     (failed,) = news.parse(b'\n{"torn' + line + b"\0\0")
     assert failed.text.startswith("first") and failed.text.endswith("last")
+
+
+def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
+    hosts = Hosts(["127.0.0.1", "127.0.0.2"], index=1, spread=True)
+    part = Part(scenarios.loads(scenario(10, controllers=6)), tmp_path, hosts, None, b"s" * 32)
+    briefs = Briefs(part, "tables", [list(range(count)) for count in part.layout.members])
+    keyring = Keyring.create(briefs.checked_keys())
+    keyring.lend()
+    keyring.fill()
+    os.close(keyring.descriptor)
+    made = seal._own_table.cache_info().misses
+    *controllers, _ = [brief for _, brief, _ in briefs]
+    for brief in controllers:
+        for keys in (brief.kit.keys, brief.rehearsal_keys):
+            signed = seal.sign(keys.signing, b"a reading")
+            passed = [seal.verify_signature(key, signed) for key in (*keys.public, keys.operator)]
+            assert passed == [place == brief.kit.place for place in range(7)]
+    assert seal._own_table.cache_info().misses == made

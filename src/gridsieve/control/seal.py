@@ -2,19 +2,28 @@
 
 from collections.abc import Callable
 from functools import lru_cache
+from hashlib import sha512
 from typing import Final
 
-from nacl.bindings import crypto_sign, crypto_sign_open
-from nacl.exceptions import BadSignatureError
+from nacl.bindings import crypto_sign
 
-from gridsieve.control import siphash
+from gridsieve.control import curve, siphash
 
 TAG_BYTES: Final = 8
 SIGNATURE_BYTES: Final = 64
 
+_ORDER: Final = 2**252 + 27742317777372353535851937790883648493  # of Ed25519's base point
+
 # Bound once, so that compiled callers look nothing up.
 _seal: Final = siphash.seal
 _unseal: Final = siphash.unseal
+_check: Final = curve.check
+_sha512: Final = sha512
+
+# A check needs a table of its key's multiples, which takes as long to make as a dozen checks.
+# A process keeps enough of them for the largest island and its operator.
+_lent_tables: Final[dict[bytes, memoryview]] = {}
+_own_table: Final = lru_cache(maxsize=257)(curve.tabulate)
 
 
 def seal(key: bytes, body: bytes) -> bytes:
@@ -32,12 +41,21 @@ def sign(signing_key: bytes, payload: bytes) -> bytes:
     return crypto_sign(payload, signing_key)
 
 
+def lend_tables(tables: dict[bytes, memoryview]) -> None:
+    """Spare this process, and those that it forks, the making of these public keys' tables."""
+    _lent_tables.update(tables)
+
+
 def _verify(public_key: bytes, signed: bytes) -> bool:
-    try:
-        crypto_sign_open(signed, public_key)
-    except BadSignatureError:
+    """As strict as libsodium: no cofactor, no second spelling, no point of small order."""
+    table = _lent_tables.get(public_key) or _own_table(public_key)
+    if table is None or len(signed) < SIGNATURE_BYTES:
         return False
-    return True
+    if int.from_bytes(signed[32:SIGNATURE_BYTES], "little") >= _ORDER:
+        return False
+    digest = _sha512(signed[:32] + public_key + signed[SIGNATURE_BYTES:]).digest()
+    challenge = int.from_bytes(digest, "little") % _ORDER
+    return _check(table, signed, challenge.to_bytes(32, "little"))
 
 
 _shared: Final = lru_cache(maxsize=4096)(_verify)

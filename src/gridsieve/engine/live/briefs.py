@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from gridsieve import commission
 from gridsieve.engine.live.layout import Bay, Seat
 from gridsieve.engine.live.members import Address, BayBrief, CableKeys, ControllerBrief, Wiring
@@ -29,13 +31,20 @@ class Briefs:
             if number in here or part.host == 0
         }
         self._steps = {number: timeline.steps(self._islands[number]) for number in here}
-        self._rehearsal_keys = {
-            number: commission.keys(rehearsal, part.scenario.islands[number]) for number in here
+        self._rehearsal_keys = {  # the same in every island, so that they need few tables
+            number: commission.keys(rehearsal, replace(part.scenario.islands[number], name=""))
+            for number in here
         }
 
     def public_keys(self) -> PublicKeys:
         """Of the whole fleet, on host 0."""
         return PublicKeys.of([kit for kits in self._kits.values() for kit in kits])
+
+    def checked_keys(self) -> list[bytes]:
+        """The public keys under which this machine's controllers check signatures."""
+        sets = [keys[0] for keys in self._rehearsal_keys.values()]
+        sets += [self._kits[number][0].keys for number in self._rehearsal_keys]
+        return list(dict.fromkeys(key for keys in sets for key in (*keys.public, keys.operator)))
 
     def __iter__(self) -> Iterator[Briefing]:
         """By member number."""

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import gridsieve
 from gridsieve.engine.live import news, panel
 from gridsieve.engine.live.briefs import Briefs
+from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, Fittings
 from gridsieve.engine.live.nursery import Child, Orders
 from gridsieve.engine.live.panel import DONE, EPOCH, PERIOD, STAGE, Panel
@@ -46,6 +47,8 @@ class Crew:
             handed.callback(os.close, writer)
             self._panel = Panel(pages, 0, max(1, len(sockets)))
             self._panel.wipe()
+            keyring = Keyring.create(briefs.checked_keys())
+            handed.callback(os.close, keyring.descriptor)
             told, ordered = (
                 handed.enter_context(open(os.memfd_create(f"gridsieve-{name}"), "r+b"))
                 for name in ("briefs", "orders")
@@ -72,6 +75,7 @@ class Crew:
                 ),
                 end_gate=self._end_gate,
                 briefs=told.fileno(),
+                keyring=keyring,
                 absence=absence,
             )
             pickle.dump(orders, ordered)
@@ -81,6 +85,7 @@ class Crew:
                 *orders.fittings.descriptors(),
                 orders.end_gate,
                 orders.briefs,
+                keyring.descriptor,
                 ordered.fileno(),
             ]
             self._nursery = subprocess.Popen(
@@ -90,6 +95,7 @@ class Crew:
                 pass_fds=[*passed, *(own.fileno() for own in sockets)],
                 env=_ONE_THREAD | environment(),
             )
+            keyring.fill()
         for own in sockets:
             own.close()
 

@@ -1,7 +1,7 @@
 """The small, warm parent of a machine's members. It forks them, breaks them and reaps them.
 
-It has one thread, loads neither NumPy nor PyArrow, and never reads a key: each member reads its
-own brief after the fork. It holds every member's socket, so that a crash does not free a port.
+It has one thread, loads neither NumPy nor PyArrow, and reads no secret key: each member reads
+its own brief after the fork. It holds every member's socket, so that a crash does not free a port.
 """
 
 import gc
@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from gridsieve import plugins
 from gridsieve.engine.live import news
+from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.members import Birth, Fittings
 from gridsieve.engine.live.panel import DONE, Panel
 from gridsieve.errors import InputError, SimulatorError
@@ -56,6 +57,7 @@ class Orders(NamedTuple):
     fittings: Fittings
     end_gate: int
     briefs: int
+    keyring: Keyring
     absence: news.Absent | None  # that this start ends, if the host is rejoining
 
 
@@ -254,6 +256,7 @@ def main() -> None:
         plugins.policy(orders.scenario)
     if orders.absence is not None:
         _announce_return(orders, orders.absence)
+    orders.keyring.lend()
     gc.freeze()
     members, parent = len(orders.children), os.getpid()
     count = max(1, min(members // BROOD, cores()))

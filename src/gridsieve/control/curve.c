@@ -1,0 +1,309 @@
+/* The curve arithmetic of an Ed25519 check (RFC 8032), for keys that are known beforehand.
+ *
+ * A check asks whether R = [S]B - [k]A. With a table of multiples of the key A, like the one of
+ * the base point B, nearly all of its 253 doublings fall away. Every input is public, so nothing
+ * here runs in constant time: it must never be used to sign. The tests compare it with libsodium.
+ */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <stdint.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+
+/* Numbers modulo p = 2^255 - 19, in five limbs of 51 bits.
+ *
+ * A product's limbs are "short": barely over 2^51 at most. Sums and differences carry nothing.
+ * A factor's limbs must be under 2^54, and what is subtracted must be short. */
+
+enum { LIMBS = 5, LIMB_BITS = 51, BYTES = 32 };
+#define MASK ((UINT64_C(1) << LIMB_BITS) - 1)
+
+typedef unsigned __int128 Wide;
+typedef struct { uint64_t limb[LIMBS]; } Number;
+
+static const Number ZERO = {{0}}, ONE = {{1}};
+
+INLINE Number plus(Number a, Number b) {
+    for (int i = 0; i < LIMBS; i++) a.limb[i] += b.limb[i];
+    return a;
+}
+
+INLINE Number minus(Number a, Number b) {
+    for (int i = 0; i < LIMBS; i++) a.limb[i] += 2 * (i ? MASK : MASK - 18) - b.limb[i]; /* 2p */
+    return a;
+}
+
+/* Each limb hands its excess to the next. That of the last comes round, since 2^255 = 19. */
+#define CARRIED(sum)                                                                               \
+    ((Number){{((uint64_t)sum[0] & MASK) + (uint64_t)(sum[4] >> LIMB_BITS) * 19,                   \
+               ((uint64_t)sum[1] & MASK) + (uint64_t)(sum[0] >> LIMB_BITS),                        \
+               ((uint64_t)sum[2] & MASK) + (uint64_t)(sum[1] >> LIMB_BITS),                        \
+               ((uint64_t)sum[3] & MASK) + (uint64_t)(sum[2] >> LIMB_BITS),                        \
+               ((uint64_t)sum[4] & MASK) + (uint64_t)(sum[3] >> LIMB_BITS)}})
+
+INLINE Number shortened(Number a) { return CARRIED(a.limb); }
+
+INLINE Number times(Number a, Number b) {
+    Wide sum[LIMBS] = {0};
+#pragma GCC unroll 5
+    for (int i = 0; i < LIMBS; i++) {
+#pragma GCC unroll 5
+        for (int j = 0; j < LIMBS; j++) {
+            sum[i] += (Wide)a.limb[j] * (j <= i ? b.limb[i - j] : 19 * b.limb[LIMBS + i - j]);
+        }
+    }
+    return shortened(CARRIED(sum));
+}
+
+INLINE Number squared(Number a) {
+    Wide sum[LIMBS] = {0};
+#pragma GCC unroll 5
+    for (int i = 0; i < LIMBS; i++) {
+#pragma GCC unroll 5
+        for (int j = i; j < LIMBS; j++) {
+            sum[(i + j) % LIMBS] +=
+                (Wide)(a.limb[i] * (i == j ? 1 : 2)) * (a.limb[j] * (i + j < LIMBS ? 1 : 19));
+        }
+    }
+    return shortened(CARRIED(sum));
+}
+
+/* a^(2^doublings) b. Whatever is not hot goes through here, to keep the code small. */
+static __attribute__((noinline)) Number raised(Number a, int doublings, Number b) {
+    while (doublings--) a = squared(a);
+    return times(a, b);
+}
+
+static Number product(Number a, Number b) { return raised(a, 0, b); }
+
+/* a^((p - 5) / 8), which is a^(2^252 - 3). Inverses and roots follow from it. */
+static Number eighth_power(Number a) {
+    Number power = a; /* its exponent is a run of ones, as long as the leading bits of 250 say */
+    for (int bit = 6; bit >= 0; bit--) {
+        power = raised(power, 250 >> (bit + 1), power);
+        if (250 >> bit & 1) power = raised(power, 1, a);
+    }
+    return raised(power, 2, a);
+}
+
+static Number inverse(Number a) { return raised(eighth_power(a), 3, raised(a, 1, a)); }
+
+/* The one form that is below p. */
+static Number least(Number a) {
+    a = shortened(a);
+    uint64_t carry = 19;
+    for (int i = 0; i < LIMBS; i++) carry = (a.limb[i] + carry) >> LIMB_BITS;
+    carry *= 19; /* if a + 19 reaches 2^255, then a - p is that sum without its top bit */
+    for (int i = 0; i < LIMBS; i++) {
+        carry += a.limb[i];
+        a.limb[i] = carry & MASK;
+        carry >>= LIMB_BITS;
+    }
+    return a;
+}
+
+static int reduces_to(Number a, Number reduced) {
+    a = least(a);
+    return memcmp(&a, &reduced, sizeof a) == 0;
+}
+
+static int is_odd(Number a) { return least(a).limb[0] & 1; }
+
+static Number negated(Number a) { return shortened(minus(ZERO, a)); }
+
+/* Points of -x^2 + y^2 = 1 + d x^2 y^2. The formulas hold for all of them, with no special case. */
+
+typedef struct { Number x, y, z, t; } Point; /* (x/z, y/z), with t = xy/z; all short */
+typedef struct { Number sum, difference, twist; } Addend; /* y + x, y - x and 2dxy */
+
+static const Point NEUTRAL = {.y = {{1}}, .z = {{1}}};
+static Number d, root_of_minus_one;
+
+/* The last step of both a sum and a doubling. The letters are those of RFC 8032, 5.1.4. */
+static __attribute__((noinline)) void complete(Point *p, const Number efgh[4]) {
+    Number e = efgh[0], f = efgh[1], g = efgh[2], h = efgh[3];
+    *p = (Point){times(e, f), times(g, h), times(f, g), times(e, h)};
+}
+
+static void add(Point *p, const Addend *q) {
+    Number a = times(minus(p->y, p->x), q->difference), b = times(plus(p->y, p->x), q->sum);
+    Number c = times(p->t, q->twist), twice_z = plus(p->z, p->z);
+    complete(p, (Number[]){minus(b, a), minus(twice_z, c), plus(twice_z, c), plus(b, a)});
+}
+
+static void twice(Point *p) {
+    Number a = squared(p->x), b = squared(p->y), c = squared(p->z);
+    Number h = plus(a, b), g = minus(a, b);
+    complete(p, (Number[]){minus(h, squared(plus(p->x, p->y))), plus(plus(c, c), g), g, h});
+}
+
+/* The eight points whose order divides 8 are those with x = 0, y = 0 or x^2 + y^2 = 0. */
+static int has_small_order(const Point *p) {
+    Number squares = plus(product(p->x, p->x), product(p->y, p->y));
+    return reduces_to(product(product(p->x, p->y), squares), ZERO);
+}
+
+/* A point is written as its y, with the parity of its x in the top bit. This y may exceed p. */
+static Number written_y(const uint8_t *bytes) {
+    Number y = ZERO;
+    for (int i = 0; i < BYTES; i++) {
+        int limb = 8 * i / LIMB_BITS, shift = 8 * i % LIMB_BITS;
+        y.limb[limb] |= (uint64_t)bytes[i] << shift & MASK;
+        if (limb + 1 < LIMBS) y.limb[limb + 1] |= (uint64_t)bytes[i] >> (LIMB_BITS - shift);
+    }
+    return y;
+}
+
+static int is_written_as(const Point *p, const uint8_t *bytes) {
+    Number scale = inverse(p->z);
+    return reduces_to(product(p->y, scale), written_y(bytes)) &&
+           is_odd(product(p->x, scale)) == bytes[BYTES - 1] >> 7;
+}
+
+/* The opposite of the point that the bytes stand for. False if they are no key. */
+static int read_opposite(Point *p, const uint8_t *bytes) {
+    Number y = written_y(bytes), yy = product(y, y);
+    Number xx = product(minus(yy, ONE), inverse(plus(product(d, yy), ONE)));
+    Number x = product(eighth_power(xx), xx);
+    if (!reduces_to(product(x, x), least(xx))) x = product(x, root_of_minus_one);
+    if (is_odd(x) == bytes[BYTES - 1] >> 7) x = negated(x);
+    *p = (Point){x, y, ONE, product(x, y)};
+    return reduces_to(y, y) && reduces_to(product(x, x), least(xx)) && !has_small_order(p);
+}
+
+/* Tables, after Lim and Lee. A comb's teeth pick bits of the scalar that lie GAP apart, and its
+ * table has the multiple for each pattern of them. The combs slide along, one doubling a step. */
+
+enum {
+    TEETH = 8,
+    COMBS = 2,
+    GAP = 8 * BYTES / (TEETH * COMBS),
+    PATTERNS = 1 << TEETH,
+    CACHE_LINE = 64,
+};
+
+typedef struct { Addend addend; uint64_t padding; } Entry; /* two cache lines */
+typedef struct { Entry comb[COMBS][PATTERNS]; } Table;
+
+static _Alignas(CACHE_LINE) Table base;
+
+/* Bring points to z = 1 with one inversion between them. */
+static void enter(Entry *entries, const Point *points, int count) {
+    Number before[PATTERNS], all = ONE, twice_d = plus(d, d);
+    for (int i = 0; i < count; i++) {
+        before[i] = all;
+        all = product(all, points[i].z);
+    }
+    Number undo = inverse(all);
+    for (int i = count - 1; i >= 0; i--) {
+        Number scale = product(undo, before[i]);
+        Number x = product(points[i].x, scale), y = product(points[i].y, scale);
+        entries[i] = (Entry){{plus(y, x), minus(y, x), product(product(x, y), twice_d)}, 0};
+        undo = product(undo, points[i].z);
+    }
+}
+
+static void fill(Table *table, Point point) {
+    Point points[PATTERNS];
+    Entry teeth[COMBS * TEETH];
+    for (int tooth = 0; tooth < COMBS * TEETH; tooth++) {
+        points[tooth] = point;
+        for (int i = 0; i < GAP; i++) twice(&point);
+    }
+    enter(teeth, points, COMBS * TEETH);
+    for (int comb = 0; comb < COMBS; comb++) {
+        points[0] = NEUTRAL;
+        for (int pattern = 1; pattern < PATTERNS; pattern++) {
+            points[pattern] = points[pattern & (pattern - 1)]; /* without its lowest tooth */
+            add(&points[pattern], &teeth[comb * TEETH + __builtin_ctz(pattern)].addend);
+        }
+        enter(table->comb[comb], points, PATTERNS);
+    }
+}
+
+/* What each comb picks at each step. Tables are cold, so all of it is fetched ahead. */
+static void pick(const Addend *picks[GAP][COMBS], const Table *table, const uint8_t *scalar) {
+    for (int step = GAP - 1; step >= 0; step--) {
+        for (int comb = 0; comb < COMBS; comb++) {
+            int pattern = 0;
+            for (int tooth = 0; tooth < TEETH; tooth++) {
+                int bit = (comb * TEETH + tooth) * GAP + step;
+                pattern |= (scalar[bit / 8] >> bit % 8 & 1) << tooth;
+            }
+            picks[step][comb] = &table->comb[comb][pattern].addend;
+            __builtin_prefetch(picks[step][comb]);
+            __builtin_prefetch((const char *)picks[step][comb] + CACHE_LINE);
+        }
+    }
+}
+
+static int holds(const Table *key, const uint8_t *signature, const uint8_t *challenge) {
+    const Addend *of_base[GAP][COMBS], *of_key[GAP][COMBS];
+    pick(of_base, &base, signature + BYTES);
+    pick(of_key, key, challenge);
+    Point r = NEUTRAL;
+    for (int step = GAP - 1; step >= 0; step--) {
+        for (int comb = 0; comb < COMBS; comb++) {
+            add(&r, of_base[step][comb]);
+            add(&r, of_key[step][comb]);
+        }
+        if (step) twice(&r);
+    }
+    return is_written_as(&r, signature) && !has_small_order(&r);
+}
+
+static const uint8_t *bytes_of(PyObject *object, Py_ssize_t least_size) {
+    int fits = PyBytes_Check(object) && PyBytes_GET_SIZE(object) >= least_size;
+    return fits ? (const uint8_t *)PyBytes_AS_STRING(object) : NULL;
+}
+
+static PyObject *tabulate(PyObject *module, PyObject *key) {
+    Point opposite;
+    const uint8_t *bytes = bytes_of(key, BYTES);
+    if (bytes == NULL || PyBytes_GET_SIZE(key) > BYTES || !read_opposite(&opposite, bytes))
+        Py_RETURN_NONE;
+    PyObject *table = PyBytes_FromStringAndSize(NULL, sizeof(Table));
+    if (table != NULL) fill((Table *)PyBytes_AS_STRING(table), opposite);
+    return table;
+}
+
+static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    const uint8_t *signature = count == 3 ? bytes_of(args[1], 2 * BYTES) : NULL;
+    const uint8_t *challenge = count == 3 ? bytes_of(args[2], BYTES) : NULL;
+    Py_buffer table;
+    if (signature && challenge && PyObject_GetBuffer(args[0], &table, PyBUF_SIMPLE) == 0) {
+        int whole = table.len == sizeof(Table) && (uintptr_t)table.buf % _Alignof(Table) == 0;
+        int good = whole && holds(table.buf, signature, challenge);
+        PyBuffer_Release(&table);
+        if (whole) return PyBool_FromLong(good);
+    }
+    PyErr_SetString(PyExc_TypeError, "expected a key's table, a signature and a challenge");
+    return NULL;
+}
+
+static PyMethodDef functions[] = {
+    {"tabulate", tabulate, METH_O, NULL},
+    {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "curve", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit_curve(void) {
+    Number two = {{2}};
+    d = negated(product((Number){{121665}}, inverse((Number){{121666}})));
+    root_of_minus_one = raised(eighth_power(two), 1, two);
+    uint8_t opposite_of_base[BYTES]; /* y = 4/5, and an odd x */
+    memset(opposite_of_base, 0x66, BYTES);
+    opposite_of_base[0] = 0x58;
+    opposite_of_base[BYTES - 1] |= 0x80;
+    Point point;
+    read_opposite(&point, opposite_of_base);
+    fill(&base, point);
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntConstant(module, "TABLE_BYTES", sizeof(Table))) Py_CLEAR(module);
+    return module;
+}

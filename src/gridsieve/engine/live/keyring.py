@@ -1,0 +1,37 @@
+"""The tables that make signature checks cheap, once for the machine and read-only to its members.
+
+They follow from public keys alone. Each controller still makes every check itself.
+"""
+
+import mmap
+import os
+from typing import NamedTuple
+
+from gridsieve.control import curve, seal
+
+
+class Keyring(NamedTuple):
+    descriptor: int
+    public_keys: list[bytes]
+
+    @classmethod
+    def create(cls, public_keys: list[bytes]) -> "Keyring":
+        descriptor = os.memfd_create("gridsieve-keyring")
+        os.ftruncate(descriptor, max(1, len(public_keys)) * curve.TABLE_BYTES)
+        return cls(descriptor, public_keys)
+
+    def fill(self) -> None:
+        """This may go on while the members start, but must be done before they run a round."""
+        with open(self.descriptor, "wb", closefd=False) as file:
+            for key in self.public_keys:
+                table = curve.tabulate(key)
+                assert table is not None, "commissioning makes only good keys"
+                file.write(table)
+
+    def lend(self) -> None:
+        """To this process and those that it forks."""
+        tables = memoryview(mmap.mmap(self.descriptor, 0, prot=mmap.PROT_READ))
+        size = curve.TABLE_BYTES
+        seal.lend_tables(
+            {key: tables[i * size : (i + 1) * size] for i, key in enumerate(self.public_keys)}
+        )
