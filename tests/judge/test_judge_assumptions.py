@@ -139,15 +139,80 @@ def test_a_lone_converter_can_be_judged(tmp_path):
 def test_a_lone_converter_must_hold_so_its_grid_need_not_be_right(tmp_path):
     isle = {"name": "i", "buses": [{"name": "a", "rating_kw": 50, "load_kw": 25}]}
     run = record(tmp_path / "run", {"rounds": 220, "island": [isle]})
-    run.set("plant", "round == 210", voltage=0.9)
+    run.set("plant", "round == 210", voltage=0.96)
     verdict = run.judge()
     (found,) = verdict.islands
     assert [(one.assumption, one.until) for one in found.assumptions_left] == [("unlinked", 220)]
-    assert (verdict.exit_code, found.mean_voltage_error) == (0, pytest.approx(0.1))
-    assert verdict.promises["agreement"] == verdict.promises["safe"] == "not_exercised"
+    assert (verdict.exit_code, found.mean_voltage_error) == (0, pytest.approx(0.04))
+    assert (verdict.promises["agreement"], verdict.promises["safe"]) == ("not_exercised", "held")
     assert verdict.findings["agreement"].excused[0].clause == "mean voltage off"
     run.set("rounds", "round == 210", est_share=0.9, setpoint=1.01)
     assert {promise for promise, _ in broken(run.judge())} == {"range", "hold"}
+
+
+@pytest.mark.parametrize(("droop", "safe"), [(0.05, "broken"), (0.06, "not_exercised")])
+def test_a_lone_converter_is_safe_unless_its_droop_can_reach_the_limit(tmp_path, droop, safe):
+    isle = {"name": "i", "droop": droop, "buses": [{"name": "a", "rating_kw": 50, "load_kw": 25}]}
+    run = record(tmp_path / "run", {"rounds": 220, "island": [isle]})
+    run.set("plant", "round == 210", voltage=0.94)
+    assert run.judge().promises["safe"] == safe
+
+
+@pytest.mark.parametrize(
+    ("at", "others", "expected"),
+    [
+        (200, [], [("disk", 200, 800)]),
+        (201, [], []),
+        (300, [liar(400, "i/4")], []),
+        (300, [event(500, "load", "i/4", scale=1.1)], [("disk", 500, 800)]),
+        (300, [event(150, "load", "i/4", scale=1.1)], [("disk", 300, 800)]),
+        (300, [event(50, "cut", "i/4", until=350)], [("disk", 300, 800)]),
+    ],
+)
+def test_a_full_disk_excuses_nothing_while_the_setpoint_is_still_right(at, others, expected):
+    assert left(event(at, "disk", "i/0", until=800, fault="full"), *others) == expected
+
+
+@pytest.mark.parametrize(
+    ("where", "values", "clauses"),
+    [
+        ("node == 'i/0'", {"share": 1.1, "voltage": 0.94}, set()),
+        ("node == 'i/1'", {"share": 0.53}, {"true shares apart"}),
+        ("node == 'i/1'", {"voltage": 0.94}, {"voltage off nominal"}),
+        ("node != 'i/0'", {"voltage": 0.98}, {"mean voltage off"}),
+        ("node != 'i/0'", {"share": 0.89, "voltage": 0.98}, {"mean voltage off"}),
+        ("node != 'i/0'", {"share": 0.91, "voltage": 0.94}, set()),
+    ],
+)
+def test_the_others_make_up_for_a_full_disk_while_they_can(tmp_path, where, values, clauses):
+    full = event(0, "disk", "i/0", fault="full")
+    run = record(tmp_path / "run", {"rounds": 220, "island": [island("i")], "event": [full]})
+    run.set("plant", "round >= 200", share=0.5, voltage=1.0)
+    run.set("plant", f"round == 210 and {where}", **values)
+    assert {clause for _, clause in broken(run.judge())} == clauses
+
+
+@pytest.mark.parametrize(
+    ("fault", "round", "waived"), [("full", 290, False), ("slow", 290, True), ("slow", 340, False)]
+)
+def test_only_a_late_write_may_part_a_held_setpoint_from_the_disk(tmp_path, fault, round, waived):
+    disk = event(230, "disk", "i/0", until=300, fault=fault)
+    disk |= {"delay_ms": 100} if fault == "slow" else {}
+    events = [event(210, "cut", "i/0"), disk]
+    run = record(tmp_path / "run", {"rounds": 350, "island": [island("i")], "event": events})
+    run.set("rounds", f"node == 'i/0' and round == {round}", committed=lambda old: old + 1e-9)
+    assert (("hold", "the setpoint is committed") not in broken(run.judge())) == waived
+
+
+@pytest.mark.parametrize(("delay_ms", "due"), [(50, 80), (150, 92)])
+def test_a_slow_disk_delays_an_isolation_by_no_more_than_it_must(tmp_path, delay_ms, due):
+    events = [event(20, "disk", "i/1", fault="slow", delay_ms=delay_ms), liar(60, "i/0")]
+    run = record(tmp_path / "run", {"rounds": 130, "island": [island("i")], "event": events})
+    isolation = "observer == 'i/1' and verdict == 'hijacked'"
+    run.set("verdicts", isolation, round=due, synced_round=due)
+    assert run.judge().promises["caught"] == "held"
+    run.set("verdicts", isolation, round=due + 1)
+    assert ("caught", "rounds until a liar is isolated") in broken(run.judge())
 
 
 def test_one_link_is_enough_even_while_it_is_cut():
@@ -179,13 +244,18 @@ def test_an_order_voids_what_a_framer_held_but_excuses_no_new_isolation(tmp_path
 
 
 @pytest.mark.parametrize(
-    ("at", "every", "delivered", "due"),
-    [(0, 1, 0, 50), (60, 1, 62, 110), (60, 10, 60, 110), (60, 10, 70, 120)],
+    ("at", "keys", "delivered", "due"),
+    [
+        (0, {}, 0, 50),
+        (60, {}, 62, 110),
+        (60, {"every": 10}, 60, 110),
+        (60, {"every": 10}, 70, 110),
+        (60, {"every": 10}, 120, 122),
+        (60, {"until": 61}, 60, 110),
+    ],
 )
-def test_a_forger_has_50_rounds_however_early_or_seldom_it_lies(
-    tmp_path, at, every, delivered, due
-):
-    forge = event(at, "hijack", "i/0", attack="forge", voltage=0.9, every=every)
+def test_a_forger_has_50_rounds_however_early_or_seldom_it_lies(tmp_path, at, keys, delivered, due):
+    forge = event(at, "hijack", "i/0", attack="forge", voltage=0.9, **keys)
     run = record(tmp_path / "run", {"rounds": 180, "island": [island("i")], "event": [forge]})
     run.set("events", "event == 0", first_lie=at)
     run.set("lies", "event == 0", round=at, delivered=delivered)
@@ -195,3 +265,13 @@ def test_a_forger_has_50_rounds_however_early_or_seldom_it_lies(
     assert run.judge().promises["caught"] == "held"
     run.set("verdicts", "reason == 'planted' and observer == 'i/1'", round=due + 1)
     assert ("caught", "rounds until a forger is left out") in broken(run.judge())
+
+
+@pytest.mark.parametrize(("estimate", "caught"), [(1.0, "broken"), (0.99, "not_exercised")])
+def test_a_forgery_is_off_from_the_estimate_that_it_replaces(tmp_path, estimate, caught):
+    forge = event(60, "hijack", "i/0", attack="forge", voltage=0.975)
+    run = record(tmp_path / "run", {"rounds": 130, "island": [island("i")], "event": [forge]})
+    run.write("verdicts", run.read("verdicts").query("subject != 'i/0'").reset_index(drop=True))
+    run.set("plant", "node == 'i/0' and round >= 60", voltage=0.97)
+    run.set("rounds", "node == 'i/0' and round >= 60", est_voltage=estimate)
+    assert run.judge().promises["caught"] == caught

@@ -1,4 +1,4 @@
-"""Range and agreement bind a piece only while it outnumbers the liars that can speak to it."""
+"""Range binds a piece until the liars that can speak to it have long outnumbered it."""
 
 import pytest
 from judge_rigs import broken, event, island, record
@@ -9,7 +9,7 @@ from gridsieve.judge import chunks
 LINKS = [*([str(at), str(at + 1)] for at in range(8)), ["4", "8"]]
 
 
-def chain(path, *events, rounds=40):
+def chain(path, *events, rounds=240):
     """A run in which nobody is isolated."""
     isle = island("i", 9) | {"links": LINKS}
     tables = {"rounds": rounds, "control": {"f": 2}, "island": [isle], "event": list(events)}
@@ -39,13 +39,13 @@ def outnumbered(run):
 )
 def test_who_is_outnumbered(tmp_path, liars, hidden):
     run = chain(tmp_path / "run", hijack(*liars))
-    assert outnumbered(run) == [(hidden, 20, 40)] * bool(hidden)
+    assert outnumbered(run) == [(hidden, 200, 240)] * bool(hidden)
 
 
 def test_a_liar_that_is_down_or_cut_off_does_not_count(tmp_path):
-    away = event(25, "pause", "i/3", until=28), event(32, "cut", "i/3", until=35)
-    run = chain(tmp_path / "run", hijack(2, 3), *away)
-    assert [span for _, *span in outnumbered(run)] == [[20, 25], [28, 32], [35, 40]]
+    away = event(205, "pause", "i/3", until=208), event(392, "cut", "i/3", until=395)
+    run = chain(tmp_path / "run", hijack(2, 3), *away, rounds=580)
+    assert [span for _, *span in outnumbered(run)] == [[200, 205], [388, 392], [575, 580]]
 
 
 def test_a_broken_sensor_hides_nobody(tmp_path):
@@ -66,9 +66,9 @@ def hidden(tmp_path_factory):
 @pytest.mark.parametrize(
     ("node", "round", "expected"),
     [
-        ("i/0", 19, {"range"}),
-        ("i/0", 20, set()),
-        ("i/0", 249, set()),
+        ("i/0", 199, {"range"}),
+        ("i/0", 200, set()),
+        ("i/0", 249, {"agreement"}),
         ("i/5", 249, {"range", "agreement"}),
         ("i/0", 250, {"agreement"}),
         ("i/0", 449, {"agreement"}),
@@ -86,4 +86,4 @@ def test_only_those_nodes_and_rounds_are_excused(hidden, tmp_path, node, round, 
 
 def test_the_seams_between_chunks_do_not_split_the_stretch(hidden, monkeypatch):
     monkeypatch.setattr(chunks, "CELLS", 9 * 37)
-    assert outnumbered(hidden) == [(["i/0", "i/1"], 20, 250)]
+    assert outnumbered(hidden) == [(["i/0", "i/1"], 200, 250)]

@@ -107,22 +107,26 @@ class TestAgreement:
         assert fails(run, "agreement", "true shares apart").round == quiet
 
     @pytest.mark.parametrize(
-        ("status", "rounds", "heard", "excused"),
+        ("status", "rounds", "deaf", "excused"),
         [
-            ("degraded", 30, 0, True),
-            ("degraded", 31, 0, False),
-            ("joining", 30, 0, False),
-            ("degraded", 30, 4, False),
+            ("degraded", 30, (-7, 29), True),
+            ("degraded", 31, (-7, 30), False),
+            ("joining", 30, (-7, 29), False),
+            ("degraded", 30, (-6, 29), False),  # before it had to
+            ("degraded", 30, (-7, 27), True),
+            ("degraded", 30, (-7, 26), False),  # after it heard again
+            ("degraded", 30, (-30, -30), False),
         ],
     )
-    def test_long_spikes_excuse_a_short_time_degraded(self, run, status, rounds, heard, excused):
+    def test_long_spikes_excuse_a_short_time_degraded(self, run, status, rounds, deaf, excused):
         path = run.path / "scenario.toml"
         plan = scenario.read_resolved(path)
         plan.network = replace(plan.network, spike_rate=0.01, spike_ms=200.0)
         path.write_text(scenario.dumps(plan))
         for neighbor in (3, 4, 6, 7):
             run.mark(1100, "isle/5", f"isle/{neighbor}", "stale")
-        run.set("rounds", rows("isle/5", 1100, 1099 + rounds), status=status, heard=heard)
+        run.set("rounds", rows("isle/5", 1100, 1099 + rounds), status=status)
+        run.set("rounds", rows("isle/5", 1100 + deaf[0], 1100 + deaf[1]), heard=0)
         assert (("agreement", "a connected node is ok") not in broken(run.judge())) == excused
 
     def test_a_connected_node_is_ok(self, run):
@@ -132,7 +136,8 @@ class TestAgreement:
     @pytest.mark.parametrize("verdict", ["suspect", "faulty"])
     def test_no_healthy_neighbor_is_left_out(self, run, verdict):
         run.mark(900, "isle/5", "isle/6", verdict)
-        assert fails(run, "agreement", "a healthy neighbor is not left out").round == 980
+        also = ["stale"] * (verdict == "faulty")
+        assert fails(run, "agreement", "a healthy neighbor is not left out", also=also).round == 980
 
     def test_the_mean_voltage_is_nominal(self, run):
         run.set("plant", "round == 1100", voltage=1.0099)
@@ -224,6 +229,14 @@ class TestStale:
         run.mark(206, "isle/5", "isle/6", "trusted")
         fails(run, "stale", "lateness is not blamed", also=["agreement"])
 
+    @pytest.mark.parametrize(
+        ("round", "verdict", "blamed"),
+        [(699, "suspect", False), (699, "faulty", True), (701, "suspect", True)],
+    )
+    def test_nor_does_silence_with_a_liar_about(self, run, round, verdict, blamed):
+        run.mark(round, "isle/5", "isle/4", verdict)
+        fails(run, "stale", "lateness is not blamed") if blamed else holds(run)
+
 
 class TestDurable:
     ISOLATION = f"{pair('isle/6', 'isle/0')} and verdict == 'hijacked'"
@@ -248,6 +261,18 @@ class TestDurable:
     def test_it_comes_back_after_a_lost_disk(self, run):
         run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
         fails(run, "durable", "isolations come back")
+
+    def test_and_the_liar_is_not_trusted_meanwhile(self, run):
+        ok = (
+            run.read("rounds")
+            .query(f"{rows('isle/2', 660, 700)} and status == 'ok'")["round"]
+            .min()
+        )
+        run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
+        run.mark(700, "isle/2", "isle/0", "hijacked")
+        assert fails(run, "durable", "it catches up first").round == ok
+        run.mark(ok, "isle/2", "isle/0", "suspect")
+        holds(run)
 
     def test_an_order_lifts_it(self, run):
         run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and round >= 720")
@@ -374,7 +399,7 @@ class TestCaught:
         run.set("verdicts", "reason == 'planted'", round=301)
         assert fails(run, "caught", "rounds until a sensor is faulty").round == 300
 
-    @pytest.mark.parametrize("verdict", ["suspect", "trusted"])
+    @pytest.mark.parametrize("verdict", ["suspect", "stale", "trusted"])
     def test_no_other_verdict_will_do_for_it(self, run, verdict):
         if verdict == "trusted":
             run.mark(320, "holm/2", "holm/3", verdict)
@@ -397,6 +422,7 @@ class TestCaught:
             ("current", "drift", (0.001, 0.005), 0.149, "free"),
             ("current", "drift", (0.001, 0.005), 0.151, "broken"),
             ("current", "drift", (0.005, 0.01), 0.149, "free"),
+            ("current", "drift", (0.005, 0.01), 0.151, "unnoticed"),
             ("current", "drift", (0.005, 0.01), 0.264, "excused"),
             ("current", "drift", (0.005, 0.01), 0.266, "broken"),
             ("current", "noise", (0.005, 0.01), 0.151, "broken"),
@@ -419,11 +445,26 @@ class TestCaught:
         readings = {column: truth, f"sensed_{column}": truth + off}
         run.set("plant", rows("holm/3", 250, 349), **readings)
         run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
+        if outcome != "unnoticed":
+            run.mark(260, "holm/2", "holm/3", "faulty")
+            run.mark(261, "holm/2", "holm/3", "trusted")
         verdict = run.judge()
         left = [(one.assumption, one.nodes) for one in verdict.islands[1].assumptions_left]
-        assert verdict.exit_code == (outcome == "broken")
+        assert verdict.exit_code == (outcome in ("broken", "unnoticed"))
         assert left == [("sensors", ["holm/3"])] * (outcome == "excused")
         assert verdict.findings["caught"].excused_count == 50 * (outcome == "excused")
+
+    def test_a_node_that_never_saw_its_sensor_sound_cannot_see_it_change(self, run):
+        path = run.path / "scenario.toml"
+        plan = scenario.read_resolved(path)
+        plan.sensors = replace(plan.sensors, voltage_error=0.02)
+        path.write_text(scenario.dumps(plan))
+        run.set("plant", rows("holm/3", 250, 349), voltage=1.0, sensed_voltage=1.022)
+        run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
+        run.set("events", "event == 5", kind="drift", round=49)
+        assert run.judge().promises["caught"] == "held"
+        run.set("events", "event == 5", round=50)
+        assert run.judge().promises["caught"] == "broken"
 
     def test_a_mended_sensor_is_trusted_within_200_rounds(self, run):
         run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 350 <= round < 600")

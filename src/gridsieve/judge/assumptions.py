@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from gridsieve.judge.case import Case, Hit
+from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.steady import Circuit
 from gridsieve.judge.terms import COMMIT, QUIET, Array
@@ -29,7 +30,7 @@ _RESTS_ON = {
     "load": ["agreement", "safe"],
     "steady_state": ["safe"],
     "sensors": ["caught"],
-    "outnumbered": ["range", "agreement"],
+    "outnumbered": ["range"],
 }
 _FROZEN = ("disk", "unlinked")  # of agreement, these excuse only that the grid is right
 # What liars did while they had the upper hand takes this long to leave estimates and voltages.
@@ -39,13 +40,19 @@ _Found = Iterator[tuple[str, int, int, str]]
 
 
 class Assumptions:
-    def __init__(self, case: Case, graph: Graph, timeline: Timeline) -> None:
+    def __init__(self, case: Case, graph: Graph, faults: Faults, timeline: Timeline) -> None:
         self.left: list[Departure] = []
         self._graph = graph
         self._latest: dict[tuple[str, ...], Departure] = {}  # by assumption and nodes
         found = [*_shape(case, graph), *_compromise(case, graph, timeline), *_loads(case)]
         for name, start, until, words in sorted(found):
             self.leave(name, start, until, words)
+        self._ratings = np.array([bus.rating_kw for bus in case.island.converters])
+        # Alone at its nominal setpoint, a converter is safe if its droop cannot reach the limit.
+        self._safe_alone = graph.size == 1 and case.island.droop * SHARE_LIMIT <= VOLTAGE_LIMIT
+        for node in range(graph.size):
+            for departure in _frozen(node, graph, faults, timeline):
+                self.leave(*departure, [node])
 
     def leave(
         self, name: str, start: int, until: int, words: str, nodes: Iterable[int] = ()
@@ -60,30 +67,35 @@ class Assumptions:
             assumption=name,
             start=start,
             until=until,
-            promises=_RESTS_ON[name],
+            promises=["agreement"] if name in _FROZEN and self._safe_alone else _RESTS_ON[name],
             words=words,
             nodes=names,
         )
         insort(self.left, departure, key=lambda one: (one.start, one.assumption, one.nodes))
 
-    def excuse(self, promise: str, first: int, stop: int, *, setpoints: bool = True) -> Array:
-        """For each of these rounds, whether the promise does not bind in it.
-
-        ``setpoints`` is false for a clause that does not need them to be free to move.
-        """
+    def excuse(self, promise: str, first: int, stop: int) -> Array:
+        """For each of these rounds, whether the promise binds nobody in it."""
         excused = np.zeros(stop - first, bool)
         for departure in self.left:
-            if not departure.nodes and (setpoints or departure.assumption not in _FROZEN):
+            if not departure.nodes:
                 excused[_rows(departure, promise, first)] = True
         return excused
 
-    def excuse_nodes(self, promise: str, first: int, stop: int) -> Array:
-        """The same by round and node, for a clause about a node's estimates or verdicts."""
-        everybody = self.excuse(promise, first, stop, setpoints=False)
-        excused = np.repeat(everybody[:, None], self._graph.size, axis=1)
+    def excuse_nodes(self, promise: str, first: int, stop: int, *, frozen: bool = False) -> Array:
+        """The same by round and node: for estimates and verdicts, or if frozen, for converters."""
+        excused = np.repeat(self.excuse(promise, first, stop)[:, None], self._graph.size, axis=1)
         for departure in self.left:
-            for name in departure.nodes:
+            for name in departure.nodes if (departure.assumption in _FROZEN) == frozen else ():
                 excused[_rows(departure, promise, first), self._graph.index[name]] = True
+        return excused
+
+    def excuse_converters(self, promise: str, first: int, shares: Array) -> Array:
+        """Those that may not move, and the rest too while they are left too much to carry."""
+        excused = self.excuse_nodes(promise, first, first + len(shares), frozen=True)
+        if excused.any():
+            free = ~excused * self._ratings
+            carried = np.abs(np.nansum(shares * free, axis=1))
+            excused[excused.any(axis=1) & (carried > _LOADING * free.sum(axis=1))] = True
         return excused
 
 
@@ -98,11 +110,24 @@ def _rows(departure: Departure, promise: str, first: int) -> slice:
 def _shape(case: Case, graph: Graph) -> _Found:
     if graph.size > _CONTROLLERS:
         yield "size", 0, case.rounds, f"it has {graph.size} controllers, more than {_CONTROLLERS}"
-    if not graph.degree.all():
-        name = graph.names[graph.degree.argmin()]
-        yield "unlinked", 0, case.rounds, f"{name} has no link, so must hold its setpoint"
     if not graph.within(np.ones(graph.edges, bool), _HOPS).all():
         yield "span", 0, case.rounds, f"its links span more than {_HOPS} hops"
+
+
+def _frozen(node: int, graph: Graph, faults: Faults, timeline: Timeline) -> _Found:
+    """When a node may not move a setpoint that may be wrong."""
+    name = graph.names[node]
+    if not graph.degree[node]:
+        yield "unlinked", 0, timeline.rounds, f"{name} has no link, so must hold its setpoint"
+    for start, until in timeline.spells(timeline.disk[:, node] > COMMIT / 2):
+        before = timeline.at(max(start - 1, 0))
+        quiet = start > QUIET + faults.marks[faults.marks < start].max(initial=0)
+        right = quiet and timeline.whole[before] and timeline.healthy[before, node]
+        # A setpoint that was right stays so until a load changes.
+        wrong = int(faults.loads[faults.loads >= start].min(initial=until)) if right else start
+        if wrong < until:
+            words = f"{name} cannot commit its setpoint in time, so must not move it"
+            yield "disk", wrong, until, words
 
 
 def _compromise(case: Case, graph: Graph, timeline: Timeline) -> _Found:
@@ -111,9 +136,6 @@ def _compromise(case: Case, graph: Graph, timeline: Timeline) -> _Found:
         span = int(timeline.starts[stretch]), int(timeline.ends[stretch])
         if (blind := timeline.blind[stretch]).any():
             yield "plant", *span, f"{graph.names[blind.argmax()]} is cut off from its plant"
-        if (stuck := timeline.disk[stretch] > COMMIT / 2).any():
-            name = graph.names[stuck.argmax()]
-            yield "disk", *span, f"{name} cannot commit its setpoint in time, so must not move it"
         if healthy.all():
             continue
         bad = np.bincount(graph.observer, ~healthy[graph.subject], graph.size) * healthy

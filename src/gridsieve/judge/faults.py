@@ -18,9 +18,9 @@ _SEARCH = 4096  # rounds read at a time in the search for an outage
 class Effect(NamedTuple):
     """One thing that is amiss with some nodes, or some edges, for a span of rounds.
 
-    On nodes: ``hijacked``, ``broken`` (a sensor), ``down``, ``blind`` (cut off from the plant)
-    and ``disk`` (``amount`` is a sync's rounds). On edges: ``cut``, ``loss`` (in place of the
-    background's), ``more_loss`` (on top of it) and ``delay`` (rounds).
+    On nodes: ``hijacked``, ``broken`` (a sensor), ``down``, ``blind`` (cut off from the plant),
+    ``disk`` (``amount`` is a sync's rounds) and ``slow`` (a disk whose writes land late). On edges:
+    ``cut``, ``loss`` (in place of the background's), ``more_loss`` (on top of it) and ``delay``.
     """
 
     what: str
@@ -85,6 +85,7 @@ class Faults:
                 else:  # the last slow write ends after the event
                     until = min(hit.until + math.ceil(slow), NEVER)
                     self.effects.append(Effect("disk", hit.start, until, [node], slow))
+                    self.effects.append(Effect("slow", hit.start, until, [node]))
             case "cut" | "link":
                 self._spans.setdefault(hit.number, []).append(hit)
 
@@ -137,6 +138,7 @@ class Faults:
                 add("delay", edges, placed.delay)
             case "disk":
                 add("disk", inside, placed.delay)
+                add("slow", inside)
 
     def _add_power_loss(self, inside: Array, start: int, until: int) -> None:
         """The file says roughly when. The longest gap in a node's rows then says exactly."""

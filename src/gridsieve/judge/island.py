@@ -8,7 +8,7 @@ from gridsieve.judge import chunks
 from gridsieve.judge.attendance import Attendance, Roll
 from gridsieve.judge.case import Case
 from gridsieve.judge.ledger import Ledger, Standing
-from gridsieve.judge.outnumbered import note_outnumbered
+from gridsieve.judge.outnumbered import Outnumbered
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -44,7 +44,7 @@ class Outcome:
 
 def judge_island(case: Case) -> Outcome:
     setting = Setting(case)
-    attendance = Attendance(setting)
+    attendance, outnumbered = Attendance(setting), Outnumbered(setting)
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
@@ -52,7 +52,7 @@ def judge_island(case: Case) -> Outcome:
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, problems):
             attendance.see(chunk)
-            note_outnumbered(chunk)
+            outnumbered.see(chunk)
             for check in checks:
                 check.see(chunk)
         caught.close()

@@ -14,7 +14,7 @@ class Setting:
         self.graph = Graph(case.island)
         self.faults = Faults(case, self.graph)
         self.timeline = Timeline(case, self.graph, self.faults)
-        self.assumptions = Assumptions(case, self.graph, self.timeline)
+        self.assumptions = Assumptions(case, self.graph, self.faults, self.timeline)
         self.start_up = START_UP * case.live
 
     def hits(self, *kinds: str) -> list[tuple[int, Hit]]:

@@ -34,6 +34,7 @@ class Timeline:
         self.stopped = self._any("down", graph.size, sure=True)
         self.blind = self._any("blind", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
+        self.slow = self._any("slow", graph.size)
 
         network = case.settings.network
         named = self._total("loss", graph.edges, np.maximum, -1.0)

@@ -26,6 +26,8 @@ ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
 SPIKE_GRACE = 30  # rounds
+SPIKE_SILENCE = 8  # rounds unheard, after which promise 3 leaves only 3 more to say so
+SPIKE_RECOVERY = 2  # rounds to be ok again
 
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
@@ -71,59 +73,66 @@ class Agreement(Check):
                 f" above that of {self.names[lowest]}"
             )
 
-        clause = f"{what} estimates apart"
-        return self._gauge(chunk, quiet, "estimates", clause, above, ESTIMATE_LIMIT, describe)
+        self._note(chunk, quiet, "estimates", above)
+        clause, excused = f"{what} estimates apart", self.excused_nodes(chunk)
+        return self._gauge(chunk, quiet, clause, above, ESTIMATE_LIMIT, describe, excused)
 
     def _grid(self, chunk: Chunk, quiet: Array) -> Array:
         """Judge the physical truth, and return the rounds in which it was wrong."""
-        whole = self.timeline.whole[chunk.stretch]
+        whole, excused = self.timeline.whole[chunk.stretch], self.excused_converters(chunk)
         mean = np.where(whole, chunk.voltage.mean(axis=1), np.nan)[:, None]
-        shares = np.where(chunk.healthy & whole[:, None], chunk.share, np.nan)
-        apart = windows.spread(shares)[:, None]
+        off = np.abs(mean - 1)
 
-        def describe_mean(row: int, _: int) -> tuple[str, str]:
+        def describe(row: int, _: int) -> tuple[str, str]:
             return "", f"the converter buses' mean voltage is {mean[row, 0]:.4f}"
 
-        def describe_shares(row: int, _: int) -> tuple[str, str]:
-            low, high = np.nanargmin(shares[row]), np.nanargmax(shares[row])
+        self._note(chunk, quiet, "mean", off)
+        helpless = (excused | ~chunk.healthy).all(axis=1)
+        wrong = self._gauge(
+            chunk, quiet, "mean voltage off", off, MEAN_VOLTAGE_LIMIT, describe, helpless
+        )
+        return wrong | self._shares(chunk, quiet, chunk.healthy & whole[:, None], excused)
+
+    def _shares(self, chunk: Chunk, quiet: Array, judged: Array, excused: Array) -> Array:
+        """Judge the spread of the converters that are bound, then that of all if any is not."""
+        groups = judged & ~excused, judged
+        apart = np.column_stack([windows.spread(np.where(g, chunk.share, np.nan)) for g in groups])
+        self._note(chunk, quiet, "shares", apart)
+        apart[(groups[0] == judged).all(axis=1), 1] = np.nan
+
+        def describe(row: int, group: int) -> tuple[str, str]:
+            shares = np.where(groups[group][row], chunk.share[row], np.nan)
+            low, high = np.nanargmin(shares), np.nanargmax(shares)
             return self.names[high], (
-                f"it carries a share of {shares[row, high]:.4f},"
-                f" and {self.names[low]} one of {shares[row, low]:.4f}"
+                f"it carries a share of {shares[high]:.4f},"
+                f" and {self.names[low]} one of {shares[low]:.4f}"
             )
 
-        off = np.abs(mean - 1)
-        wrong = self._gauge(
-            chunk, quiet, "mean", "mean voltage off", off, MEAN_VOLTAGE_LIMIT, describe_mean
+        free = np.broadcast_to([False, True], apart.shape)
+        return self._gauge(
+            chunk, quiet, "true shares apart", apart, self._share_limit, describe, free
         )
-        return wrong | self._gauge(
-            chunk, quiet, "shares", "true shares apart", apart, self._share_limit, describe_shares
-        )
+
+    def _note(self, chunk: Chunk, quiet: Array, figure: str, values: Array) -> None:
+        judged = values[chunk.new][quiet[chunk.new]]
+        worst = np.fmax.reduce(judged, None, initial=self.worst.get(figure, -1.0))
+        if worst >= 0:
+            self.worst[figure] = finite(worst)
 
     def _gauge(
         self,
         chunk: Chunk,
         quiet: Array,
-        figure: str,
         clause: str,
         values: Array,
         limit: float,
         describe: Describe,
+        excused: Array,
     ) -> Array:
         judged = np.where(quiet[:, None], values, np.nan)
         self.ledger.exercised |= self.ledger.gauge(
-            chunk,
-            clause,
-            judged,
-            (limit, "pu"),
-            describe,
-            excused=self.excused_nodes(chunk)
-            if figure == "estimates"
-            else self.excused(chunk.first, chunk.stop),
-            doubtful=chunk.murky,
+            chunk, clause, judged, (limit, "pu"), describe, excused=excused, doubtful=chunk.murky
         )
-        worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
-        if worst >= 0:
-            self.worst[figure] = finite(worst)
         return np.asarray((values > limit).any(axis=1))
 
     def _trust(self, chunk: Chunk, quiet: Array) -> None:
@@ -145,10 +154,13 @@ class Agreement(Check):
             # A run of such spikes is a slow link while it lasts, and promise 4 wants that stale.
             fresh = self._mates[chunk.stretch] & (chunk.held != STALE)
             late = ~graph.by_observer(np.logical_or, fresh, False)
-            # Its own verdicts are not enough: it heard nobody, or a neighbor did not hear it.
+            # Its own verdicts are not enough: `heard` must show that none of them got through.
             unheard = self._mates[chunk.stretch] & (chunk.held[:, graph.back] == STALE)
             shown = (chunk.heard == 0) | graph.by_observer(np.logical_or, unheard, False)
-            waiting = (chunk.status == DEGRADED) & (windows.count(shown, NOTICE) > 0)
+            others = ~self._mates[chunk.stretch] & (chunk.silence < TIMELY)
+            deaf = chunk.heard <= graph.by_observer(np.add, others.astype(np.int32), 0)
+            due = (windows.streak(deaf) >= SPIKE_SILENCE) & (windows.count(shown, NOTICE) > 0)
+            waiting = (chunk.status == DEGRADED) & (windows.count(due, SPIKE_RECOVERY) > 0)
             unwell &= ~(late & waiting & (windows.streak(late) <= SPIKE_GRACE))
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
             chunk.held & (SUSPECT | FAULTY) != 0

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridsieve.judge import windows
+from gridsieve.judge.case import Hit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import standing
 from gridsieve.judge.liars import PLAIN, Hijack, Liars, Told
@@ -15,10 +16,12 @@ from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     LEFT_OUT,
+    NEVER,
     PHYSICS,
     QUIET,
     STALE,
     START_UP,
+    TIMELY,
     TRUSTED,
     VERDICT_NAMES,
     Array,
@@ -118,7 +121,8 @@ class Caught(Check):
         # An isolation waits for its write, and meanwhile the liar must be left out.
         if syncing := timeline.sync_rounds(observer, start - 1, start + limit):
             self._add(("rounds until a liar is left out", cause), edge, start, LEFT_OUT, limit)
-            limit += syncing
+            prompt = told.delay + 1 + self.setting.case.live if start == first_lie else limit
+            limit = min(max(limit, prompt + syncing + self.setting.start_up), limit + syncing)
             slowest = timeline.sync_rounds(observer, start - 1, start + limit)
             if slowest > syncing or timeline.first_spell(bound, start, limit) != start:
                 return
@@ -133,15 +137,18 @@ class Caught(Check):
             (hit.event.share, chunk.share, chunk.est_share, SHARE_OFF),
         ):
             if forged is not None:
-                near_estimate = np.abs(forged - estimate[:, node]) <= limit  # none while joining
-                off |= (np.abs(forged - truth[:, node]) > limit) & ~near_estimate
-        off &= (chunk.rounds >= told.isolated.start) & (chunk.rounds < hit.until)
-        ripe = np.flatnonzero(windows.streak(off & self._bound[chunk.stretch, told.edge]) > PHYSICS)
+                own = estimate[:, node]  # none while joining
+                off |= np.abs(forged - np.where(np.isnan(own), truth[:, node], own)) > limit
+        first_lie = told.isolated.start
+        off &= (chunk.rounds >= first_lie) & (chunk.rounds < hit.until)
+        lasted = windows.streak(off & self._bound[chunk.stretch, told.edge])
+        # One that ends sooner counts if it was far off from its first lie to its end.
+        ripe = np.flatnonzero(lasted >= max(min(PHYSICS + 1, hit.until - first_lie), 1))
         if not len(ripe):
             return False
-        start = chunk.first + int(ripe[0]) - PHYSICS
-        read = told.isolated.start + told.delay  # the first lie that got through
-        limit = max(PHYSICS, read + (1 if hit.event.every == 1 else PHYSICS - 1) - start)
+        start = chunk.first + int(ripe[0] - lasted[ripe[0]]) + 1
+        read = first_lie + told.delay  # the first lie that got through
+        limit = max(PHYSICS, read + 1 - start)
         if self.timeline.first_spell(self._bound[:, told.edge], start, limit) == start:
             hijack.must_catch = True
             duty = "rounds until a forger is left out", "the forgery"
@@ -159,11 +166,11 @@ class Caught(Check):
 
     def _broken_sensors(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
-        promised, sure = self._far_off(chunk)
+        promised, sure, change = self._far_off(chunk)
         if not promised.any():
             return
         unnamed = windows.streak(held & (FAULTY | HIJACKED) == 0)
-        unheard = (held == STALE) & self.timeline.rough[chunk.stretch]
+        unheard = (held == STALE) & (self.timeline.flight >= TIMELY)[chunk.stretch]
         lasted, surely = windows.streak(promised), windows.streak(sure)
 
         def overlooked(rounds: Array) -> Array:
@@ -181,7 +188,10 @@ class Caught(Check):
         excused = windows.count(self.excused(chunk.first, chunk.stop), PHYSICS) > 0
         tested = (unnamed < lasted) | (surely > PHYSICS)
         self.ledger.exercised |= bool((tested & ~excused[:, None]).any())
-        waited = overlooked(surely)
+        # A change may be a sensor that mends as well, so it need only be named once.
+        changed = windows.streak(change)
+        unnoticed = (changed > 0) & (unnamed >= changed) & ~unheard
+        waited = np.maximum(overlooked(surely), np.where(unnoticed, changed, -1))
         self.ledger.gauge(
             chunk,
             clause,
@@ -199,7 +209,7 @@ class Caught(Check):
         """Name each fault that was overlooked, and excused because physics may hide it."""
         case = self.setting.case
         for node, hit in self._sensors:
-            promised, sure = sizes(hit.event, case.settings.sensors, case.island.droop)
+            promised, sure, _ = sizes(hit.event, case.settings.sensors, case.island.droop)
             rounds = chunk.rounds[hidden[:, self.graph.watching(node)].any(axis=1)]
             if (
                 sure > promised
@@ -212,10 +222,19 @@ class Caught(Check):
                 until = min(hit.until, case.rounds)
                 self.setting.assumptions.leave("sensors", hit.start, until, words, [node])
 
+    def _knows_sound(self, node: int, hit: Hit) -> int:
+        """Until which round a node remembers how its sensors read before this fault."""
+        timeline, since = self.timeline, hit.start - PHYSICS
+        before = timeline.during(since, hit.start - 1)
+        if since < 0 or not (timeline.healthy & timeline.running)[before, node].all():
+            return 0
+        restarts = (one.round for one in self.setting.faults.restarts if one.node == node)
+        return min((round for round in restarts if round > since), default=NEVER)
+
     def _far_off(self, chunk: Chunk) -> Array:
-        """The bound edges whose subject has a sensor dead or far off, for each of the two sizes."""
+        """The bound edges whose subject has a sensor dead or far off, for each of the sizes."""
         case, graph = self.setting.case, self.graph
-        off = np.zeros((2, *chunk.present.shape), bool)
+        off = np.zeros((3, *chunk.present.shape), bool)
         for node, hit in self._sensors:
             event = hit.event
             sensed, truth = (
@@ -225,9 +244,10 @@ class Caught(Check):
             )
             error = np.abs(sensed[:, node] - truth[:, node])
             broken = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
+            spans = broken, broken, broken & (chunk.rounds < self._knows_sound(node, hit))
             for at, limit in enumerate(sizes(event, case.settings.sensors, case.island.droop)):
                 noisy = event.fault == "noise" and (event.size or 0) > limit
-                off[at, :, node] |= broken & (event.fault == "dead" or noisy or error > limit)
+                off[at, :, node] |= spans[at] & (event.fault == "dead" or noisy or error > limit)
         off = (off & chunk.honest & chunk.present)[:, :, graph.subject]
         result: Array = off & self._bound[chunk.stretch] & chunk.present[:, graph.observer]
         return result

@@ -31,3 +31,7 @@ class Check(ABC):
     def excused_nodes(self, chunk: Chunk) -> Array:
         """The same by round and node, for a clause about a node's estimates or verdicts."""
         return self.setting.assumptions.excuse_nodes(self.promise, chunk.first, chunk.stop)
+
+    def excused_converters(self, chunk: Chunk) -> Array:
+        """The same for a clause about a node's true voltage or share."""
+        return self.setting.assumptions.excuse_converters(self.promise, chunk.first, chunk.share)

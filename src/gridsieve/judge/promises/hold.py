@@ -5,7 +5,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.terms import COMMIT, DEGRADED, JOINING, NOTICE, OK, TIMELY, TRUSTED, Array
+from gridsieve.judge.terms import DEGRADED, JOINING, NOTICE, OK, TIMELY, TRUSTED, Array
 
 
 def moved(chunk: Chunk, still: Array) -> tuple[Array, Array]:
@@ -74,8 +74,8 @@ class Hold(Check):
         self.ledger.sweep(
             chunk, "the converter stays", converter, describe_converter, doubtful=chunk.murky
         )
-        # No node can make the two equal while its disk does not take writes, nor just after.
-        troubled = self.timeline.disk[chunk.stretch] > 0
-        can_write = windows.count(troubled, COMMIT) == 0
+        # A slow write may land under a held setpoint, and a full disk may never have taken one.
+        troubled = (self.timeline.disk[chunk.stretch] > 0) & np.isnan(committed)
+        can_write = windows.count(troubled | self.timeline.slow[chunk.stretch], NOTICE) == 0
         apart = holding & (chunk.status != JOINING) & (setpoint != committed) & can_write
         self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap, doubtful=unsure)

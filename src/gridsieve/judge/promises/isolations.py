@@ -7,10 +7,11 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger, standing
 from gridsieve.judge.promises.commits import Start
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import HIJACKED, NEVER, ORDER
+from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED
 
 TOLD = 50  # rounds of connection after which a neighbor has heard of an isolation
 HANDED_BACK = 100  # rounds of connection in which it must hand that back
@@ -31,10 +32,13 @@ class Isolations:
         self._ledger = ledger
         self._spells: list[list[Spell]] = [[] for _ in range(self._graph.edges)]
         self._intact = True
+        self._wiped = [one for one in setting.faults.restarts if not one.intact]
+        self._trusting: set[tuple[int, int]] = set()  # edge and round, when first ok after that
 
     def see(self, chunk: Chunk) -> None:
         self._intact = chunk.verdicts_intact
         self._synced(chunk)
+        self._wiped = [restart for restart in self._wiped if not self._rejoined(chunk, restart)]
         isolated = chunk.held == HIJACKED
         if not isolated.any():
             return
@@ -92,6 +96,14 @@ class Isolations:
             name = self._graph.names[observer]
             self._ledger.fail("synced before it takes effect", round, name, words, grave=True)
 
+    def _rejoined(self, chunk: Chunk, restart: Restart) -> bool:
+        """Note whom a node trusts in its first round as ``ok``, if that has come."""
+        ok = np.flatnonzero((chunk.status[:, restart.node] == OK) & (chunk.rounds >= restart.round))
+        for edge in self._graph.listening(restart.node) if len(ok) else ():
+            if chunk.held[ok[0], edge] == TRUSTED:
+                self._trusting.add((edge, chunk.first + int(ok[0])))
+        return len(ok) > 0
+
     def _overdue(self, chunk: Chunk) -> None:
         graph = self._graph
         clean = self._timeline.reinstated[chunk.stretch] & chunk.honest[:, graph.subject]
@@ -147,12 +159,15 @@ class Isolations:
             if link == edge or since is None:
                 continue
             deadline = since + HANDED_BACK
-            if any(one.start <= deadline and one.until > start.reset for one in self._spells[edge]):
+            spells = self._spells[edge]
+            back = any(one.start <= deadline and one.until > start.reset for one in spells)
+            hasty = [at for one, at in self._trusting if one == edge and since <= at <= deadline]
+            if back and not (hasty and since == start.round):
                 continue
             restarts = self._setting.faults.restarts
             wiped = [one.round for one in restarts if one.node == witness and not one.intact]
             remembers = max((round for round in wiped if round <= deadline), default=0)
-            for spell in self._spells[edge]:
+            for spell in spells:
                 told = timeline.first_spell(joined, max(spell.start, remembers), TOLD)
                 if (
                     told is not None
@@ -160,15 +175,22 @@ class Isolations:
                     and timeline.honest[timeline.during(told, deadline), witness].all()
                     and self.must_hold(edge, spell.start, deadline)
                 ):
-                    words = (
-                        f"it lost its disk, and did not get back its isolation of"
-                        f" {graph.ends(edge)[1]}, which {graph.names[witness]} had heard of"
-                    )
-                    lost = self._spells[edge][-1].start < start.reset  # and not merely late
-                    self._fail(
-                        "isolations come back", edge, deadline, words, start.doubtful, grave=lost
-                    )
+                    self._forgot(start, edge, witness, min(hasty) if back else None, deadline)
                     return
+
+    def _forgot(self, start: Start, edge: int, witness: int, ok: int | None, deadline: int) -> None:
+        """It never got an isolation back in time, or was ``ok`` in this round before it had."""
+        what = (
+            f"its isolation of {self._graph.ends(edge)[1]},"
+            f" which {self._graph.names[witness]} had heard of"
+        )
+        if ok is None:
+            lost = self._spells[edge][-1].start < start.reset  # and not merely late
+            words = f"it lost its disk, and did not get back {what}"
+            self._fail("isolations come back", edge, deadline, words, start.doubtful, grave=lost)
+        else:
+            words = f"it lost its disk, and was ok before it got back {what}"
+            self._fail("it catches up first", edge, ok, words, start.doubtful)
 
     def _fail(
         self,

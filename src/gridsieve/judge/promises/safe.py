@@ -64,6 +64,6 @@ class Safe(Check):
             np.where(judged, distance, -1),
             (limit, "pu"),
             describe,
-            excused=self.excused(chunk.first, chunk.stop),
+            excused=self.excused_converters(chunk),
             doubtful=chunk.murky,
         )

@@ -112,6 +112,10 @@ class Stale(Check):
             verdict = VERDICT_NAMES[blamed[row, edge]]
             return observer, f"it marked {subject} {verdict}, which was only late or missing"
 
-        bad = (blamed != 0) & clean[:, None] & rough
+        # Whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
+        groundless = clean[:, None] | (blamed == FAULTY) | (chunk.silence > 0)
+        sound = windows.streak(chunk.healthy) > np.minimum(chunk.rounds, QUIET)[:, None]
+        bad = (blamed != 0) & groundless & rough
+        bad &= sound[:, graph.subject] & chunk.honest[:, graph.observer]
         bad &= ~self.timeline.reinstated[chunk.stretch]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
