@@ -87,7 +87,7 @@ class Agreement(Check):
             return "", f"the converter buses' mean voltage is {mean[row, 0]:.4f}"
 
         self._note(chunk, quiet, "mean", off)
-        helpless = (excused | ~chunk.healthy).all(axis=1)
+        helpless = np.asarray((excused | ~chunk.healthy).all(axis=1))
         wrong = self._gauge(
             chunk, quiet, "mean voltage off", off, MEAN_VOLTAGE_LIMIT, describe, helpless
         )
