@@ -126,6 +126,21 @@ def test_a_lost_host_is_named_and_controllers_without_a_plant_hold(part, write):
     assert {row["verdict"] for row in first.rows("verdicts")} <= {"trusted", "stale"}
 
 
+def test_a_plant_that_stalls_unasked_makes_the_run_inconclusive(part, write):
+    write(scenario(380))
+    first, guest = (part(index, 2, "--spread") for index in (0, 1))
+    first.reach(220)
+    (plant,) = {p for p in guest.family() if not p.children()} - {*guest.controllers().values()}
+    plant.suspend()
+    first.reach(first.round() + OLDEST_SAMPLE + 20)
+    plant.resume()
+    first.ends(3)
+    assert len(first.rows("plant")) == 4 * 380
+    assert "plant link failed, and nobody scheduled that" in first.summary["inconclusive"][0]
+    assert "between 127.0.0.1 and 127.0.0.2 from round" in first.text
+    assert "on 127.0.0.2 from round" in first.text
+
+
 def test_a_run_ends_without_a_host_that_never_comes_back(part, write):
     write(scenario(150))
     first, guest = (part(index, 2, "--spread", "--wait", 9) for index in (0, 1))

@@ -169,6 +169,31 @@ def test_a_cable_takes_only_what_its_other_end_sealed():
 
 
 @pytest.mark.parametrize(
+    ("no_samples", "no_commands", "asleep", "lapses"),
+    [
+        (range(20, 30), (), (), {}),
+        (range(20, 31), (), (), {20: 31}),
+        ((), range(20, 50), (), {20: 51}),  # the next sample tells that they arrive again
+        (range(20, 100), (), (), {20: 81}),  # as last told, had it been killed
+        (range(20, 51), (), range(20, 50), {}),
+    ],
+)
+def test_a_controller_reports_wires_that_fail_either_way(no_samples, no_commands, asleep, lapses):
+    controller, converter = wires.Cable(3, b"k" * 32), wires.Cable(3, b"k" * 32)
+    told = {}
+    watch = wires.Watch(told.__setitem__)
+    for round in range(100):
+        if round in asleep:
+            continue
+        if round not in no_samples and controller.open(converter.seal(b"sample"), 6):
+            controller.newest = round
+        if round not in no_commands and converter.open(controller.seal(b"set"), 3):
+            converter.newest = round
+        watch.see(round, controller.sound(controller.newest))
+    assert told == lapses
+
+
+@pytest.mark.parametrize(
     ("given", "taken", "setpoint"),
     [(50, False, 1), (49, True, 1.01), (40, True, 1.01), (39, True, 1)],
 )

@@ -92,6 +92,7 @@ def _caveats(verdict: Verdict) -> Iterator[str]:
         ("Faults from outside the program:", verdict.outside_faults),
         ("Hosts lost:", verdict.hosts_lost),
         ("Hosts that were away and came back:", verdict.hosts_absent),
+        ("The simulator's plant link failed:", verdict.lapses),
         ("The records cannot settle everything:", verdict.inconclusive),
     ):
         if lines:

@@ -53,6 +53,7 @@ class Case:
     lost: set[str]  # nodes whose host was lost, and their stores with it
     verdicts_intact: bool
     lies_intact: bool = True
+    lapses: list[tuple[int, int]] = field(default_factory=list)  # spans that cast doubt on it
     hits: list[Hit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
 

@@ -96,6 +96,14 @@ class Chunk:
         return result | (not self.verdicts_intact)
 
     @cached_property
+    def disturbed(self) -> Array:
+        """Murky, or soon after the simulator's own wires failed: for what needs the network."""
+        result: Array = self.murky.copy()
+        for start, until in self.setting.case.lapses:
+            result |= (start <= self.rounds) & (self.rounds < until)
+        return result
+
+    @cached_property
     def awake(self) -> Array:
         """For how many rounds before this one each node has run without a gap; -1 if absent."""
         return windows.streak(self.present) - 1

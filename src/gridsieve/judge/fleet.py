@@ -13,6 +13,7 @@ from gridsieve.judge import case, manifest
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Roll
 from gridsieve.judge.island import Outcome, judge_island
+from gridsieve.judge.lapses import Lapses
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
 from gridsieve.judge.terms import MISSING
@@ -54,6 +55,9 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     cases = []
     if scenario.islands and not unplaced:
         cases = case.split(folder, scenario, run, placed, problems)
+    lapses = Lapses(run, placed)
+    for one in cases:
+        one.lapses = lapses.around(one.island)
     controllers = sum(len(island.converters) for island in scenario.islands)
     rounds = cases[0].rounds if cases else run.rounds_run
     count = min(workers or cores(), max(controllers * rounds // _ROWS_PER_WORKER, 1))
@@ -63,7 +67,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     for outcome in outcomes:
         roll.add(outcome.roll)
     missing = _missing(roll)
-    problems += missing
+    problems += [*missing, *lapses.problems(roll.due)]
     for outcome in outcomes:
         for ledger in outcome.ledgers.values() if missing else ():
             ledger.doubt()
@@ -111,6 +115,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         link_rounds=roll.link_rounds,
         hosts_lost=[host.name for host in run.hosts if host.lost],
         hosts_absent=[words for host in run.hosts for words in host.absent()],
+        lapses=lapses.words(),
         outside_faults=[one.words for one in placed],
         outside=faults,
         attacks=_tallies(liars),

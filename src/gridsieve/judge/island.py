@@ -30,16 +30,21 @@ class Outcome:
     steps: list[Step]
     unsettled: int
     problems: list[str]  # with the records; they leave every promise open
+    lapses: list[tuple[int, int]]
 
     @property
     def doubts(self) -> list[str]:
-        """For each promise, the first failure that missing records may explain."""
+        """For each promise, the first failure that missing records or a lapse may explain."""
         return [
             f"{promise} failed at {doubt.node or doubt.island} in round {doubt.round},"
-            f" but records are missing: {doubt.words}"
+            f" but {self._obstacle(doubt.round)}: {doubt.words}"
             for promise, ledger in self.ledgers.items()
             for doubt in ledger.found[Standing.DOUBTFUL][:1]
         ]
+
+    def _obstacle(self, round: int) -> str:
+        lapsed = any(start <= round < until for start, until in self.lapses)
+        return "the simulator's plant link had failed" if lapsed else "records are missing"
 
 
 def judge_island(case: Case) -> Outcome:
@@ -88,4 +93,5 @@ def judge_island(case: Case) -> Outcome:
         steps,
         unsettled,
         problems,
+        case.lapses,
     )

@@ -17,12 +17,21 @@ class Absence(msgspec.Struct):
     cause: str = "out of touch"
 
 
+class Lapse(msgspec.Struct):
+    """Rounds in which a running controller's wires to its converter carried nothing."""
+
+    node: str
+    round: int
+    until: int
+
+
 class Host(msgspec.Struct):
     name: str
     lost: bool = False
     nodes: list[str] = []
     islands: list[str] = []  # those whose plant it ran
     absences: list[Absence] = []
+    lapses: list[Lapse] = []
 
     def absent(self) -> list[str]:
         """In words, each time that the other hosts found this one gone."""

@@ -14,6 +14,7 @@ PHYSICS: Final = 50  # to notice a reading that physics contradicts
 COMMIT: Final = 100  # at most, between two commits of a moving setpoint
 ORDER: Final = 50  # to carry out an operator's order
 TIMELY: Final = 10  # a message older than this is late
+BLIND: Final = 60  # without a sample, after which a controller drops out
 START_UP: Final = 20  # what a real process may take to start or wake
 MISSING: Final = 0.05  # the share of rounds that may lack a record
 

@@ -196,6 +196,7 @@ class Verdict(Struct, kw_only=True):
     link_rounds: int  # directed: an honest observer's rounds, times its neighbors
     hosts_lost: list[str]  # by name; their stores and last records were never gathered
     hosts_absent: list[str] = []  # in words: each time that a host was out of touch or restarted
+    lapses: list[str] = []  # in words: each time that controllers lost their plants, untold
     outside_faults: list[str]  # in words
     outside: list[OutsideFault] = []  # the same, as told
     attacks: dict[str, Tally]

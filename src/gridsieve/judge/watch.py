@@ -32,7 +32,7 @@ class Watch:
                 row = wait.deadline - chunk.first
                 if wait.deadline >= chunk.start:
                     absent = not chunk.present[row, observers[wait.edge]]
-                    wait.doubtful = bool(chunk.murky[row]) or absent
+                    wait.doubtful = bool(chunk.disturbed[row]) or absent
             skipped = max(wait.start - chunk.first, 0)
             found = (chunk.held[skipped:, wait.edge] & wait.wanted).nonzero()[0]
             if len(found):

@@ -2,6 +2,7 @@
 
 import mmap
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import cycle, islice
@@ -97,6 +98,10 @@ class Archive:
         part = self._part
         back = {0} | {entry.host for entry in entries if isinstance(entry, news.Gathered)}
         absences = {(e.host, e.round, e.cause): e for e in entries if isinstance(e, news.Absent)}
+        lapses: dict[str, dict[int, int]] = defaultdict(dict)  # by node and start
+        for entry in entries:
+            if isinstance(entry, news.Lapse):
+                lapses[entry.node][entry.round] = entry.until
         return [
             {
                 "name": name,
@@ -107,6 +112,11 @@ class Archive:
                     {"round": absence.round, "until": absence.until, "cause": absence.cause}
                     for key, absence in sorted(absences.items())
                     if key[0] == host
+                ],
+                "lapses": [
+                    {"node": node, "round": round, "until": until}
+                    for node in part.names_on(host)
+                    for round, until in lapses[node].items()
                 ],
             }
             for host, name in enumerate(part.hosts.names)

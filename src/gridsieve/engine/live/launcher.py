@@ -274,7 +274,7 @@ class Launcher:
                 if self._failure is not None:
                     continue  # every controller of a broken plug-in says the same
                 self._failure = item.text
-            elif not isinstance(item, news.Applied) and item not in self._shown:
+            elif not isinstance(item, news.Applied | news.Lapse) and item not in self._shown:
                 self._shown.add(item)
                 self._show(item)
             kept.append(news.line(item))

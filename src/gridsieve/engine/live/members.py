@@ -34,7 +34,7 @@ from gridsieve.engine.live.panel import (
 )
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
-from gridsieve.engine.live.wires import Cable
+from gridsieve.engine.live.wires import Cable, Watch
 from gridsieve.plant.grid import Plant
 from gridsieve.records import logs
 from gridsieve.records.spool import Area, PlantLog, Spool, node_logs
@@ -113,6 +113,9 @@ class ControllerBrief(NamedTuple):
             subject_name = kit.scenario.islands[0].nodes[subject]
             news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
 
+        def lapsed(start: int, until: int) -> None:
+            news.tell(fittings.news, news.Lapse(kit.name, start, until))
+
         def pacer(rehearsal: bool) -> Pacer:
             cable = self.cable.cable(rehearsal) if self.cable else None
             return Pacer(page, port, self.phase, self.lines, cable, len(kit.neighbors))
@@ -133,7 +136,7 @@ class ControllerBrief(NamedTuple):
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
-        real.run(node, birth.first or 0, kit.scenario.rounds)
+        real.run(node, Watch(lapsed), birth.first or 0, kit.scenario.rounds)
 
     def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
         kit = self.kit._replace(
@@ -142,7 +145,7 @@ class ControllerBrief(NamedTuple):
         for take in _takes(page, 0, fittings):
             writer = Writer(kit, Drive.simulated())
             node = Node(kit, take + 1, writer, logs.RoundLog(32), logs.Notes(len))
-            _rehearse(page, 0, self.phase, take, partial(pacer.run, node))
+            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, Watch(lambda *_: None)))
 
 
 class Wiring(NamedTuple):

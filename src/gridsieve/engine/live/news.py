@@ -51,13 +51,21 @@ class Absent(msgspec.Struct, tag=True, frozen=True):
     cause: str
 
 
+class Lapse(msgspec.Struct, tag=True, frozen=True):
+    """A running controller's wires to its converter carried nothing, one way or both."""
+
+    node: str
+    round: int
+    until: int  # so far
+
+
 class Gathered(msgspec.Struct, tag=True, frozen=True):
     """Host 0 has all of this host's records and stores."""
 
     host: int
 
 
-News = Isolated | Applied | Failed | Spent | Absent | Gathered
+News = Isolated | Applied | Failed | Spent | Absent | Lapse | Gathered
 _decoder: msgspec.json.Decoder[News] = msgspec.json.Decoder(News)
 
 

@@ -17,7 +17,7 @@ from gridsieve.control.sample import Sample
 from gridsieve.engine.live import heap, wires
 from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, Panel
 from gridsieve.engine.live.udp import Port
-from gridsieve.engine.live.wires import Cable
+from gridsieve.engine.live.wires import Cable, Watch
 from gridsieve.plant.grid import Plant
 from gridsieve.records.spool import PlantLog
 from gridsieve.runtime.node import Node
@@ -50,7 +50,7 @@ class Pacer:
         self._head = slice(0, FRAMES + 2 * self._size)
         self._command = slice(0, _COMMAND_SIZE)
 
-    def run(self, node: Node, first: i64, end: i64) -> int:
+    def run(self, node: Node, watch: Watch, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
         memory: Any = self._memory
         period = self._page.get(0, PERIOD)
@@ -81,6 +81,8 @@ class Pacer:
             memory[self._command] = command
             due = origin + float(round) * period
             node.finish(round, max(0.0, _now() - due) * 1000.0)
+            sampled: i64 = -1 if sample is None else sample.round
+            watch.see(round, sampled if self._cable is None else self._cable.sound(sampled))
             if node.isolating:
                 node.confirm(round, max(0.0, due + period - _now()))
             round += 1

@@ -7,13 +7,23 @@ so that a late controller can still read the sample of the round that it is runn
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from hashlib import blake2s
 from hmac import compare_digest
 from typing import TYPE_CHECKING, Final, final
 
-from librt.strings import BytesWriter, read_f64_le, read_u32_le, write_f64_le, write_u32_le
+from librt.strings import (
+    BytesWriter,
+    read_f64_le,
+    read_i64_le,
+    read_u32_le,
+    write_f64_le,
+    write_i64_le,
+    write_u32_le,
+)
 from mypy_extensions import i64, u32
 
+from gridsieve.control.neighbor import NEVER, TIMELY
 from gridsieve.control.sample import Sample
 
 if TYPE_CHECKING:
@@ -21,8 +31,9 @@ if TYPE_CHECKING:
 
 _FIELDS: Final = 6  # round + 1, four readings, and after the line currents the sum of all these
 _MARK: Final = 0xCAB1E0FF
-_HEADER: Final = 8  # the mark and the terminal's number
+_HEADER: Final = 16  # the mark, the terminal's number, and the sender's ``newest``
 _TAG: Final = 12
+_RETELL: Final = 25  # rounds between two reports of a lapse that goes on
 
 
 def frame_size(lines: i64) -> i64:
@@ -94,15 +105,22 @@ class Cable:
     """
 
     def __init__(self, terminal: i64, key: bytes) -> None:
-        header = BytesWriter()
-        write_u32_le(header, _MARK)
-        write_u32_le(header, u32(terminal))
-        self._header = header.getvalue()
+        self._terminal = terminal
         self._keyed = blake2s(key=key, digest_size=_TAG)
         self.newest: i64 = -1  # the latest round received; its owner refuses any that is not later
+        self._echo: i64 = -1  # the other end's ``newest``, as last heard
+
+    def sound(self, sampled: i64) -> i64:
+        """A controller's latest round of working wires: that of its sample, if commands arrive."""
+        return sampled if sampled - self._echo <= TIMELY else self._echo
 
     def seal(self, payload: bytes) -> bytes:
-        body = self._header + payload
+        out = BytesWriter()
+        write_u32_le(out, _MARK)
+        write_u32_le(out, u32(self._terminal))
+        write_i64_le(out, self.newest)
+        out.write(payload)
+        body = out.getvalue()
         return body + self._tag(body)
 
     def open(self, datagram: bytes, size: i64) -> bytes | None:
@@ -110,9 +128,44 @@ class Cable:
         if len(datagram) != _HEADER + size + _TAG:
             return None
         body = datagram[:-_TAG]
-        return body[_HEADER:] if compare_digest(self._tag(body), datagram[-_TAG:]) else None
+        if not compare_digest(self._tag(body), datagram[-_TAG:]):
+            return None
+        self._echo = max(self._echo, read_i64_le(body, 8))
+        return body[_HEADER:]
 
     def _tag(self, body: bytes) -> bytes:
         mac = self._keyed.copy()
         mac.update(body)
         return mac.digest()
+
+
+@final
+class Watch:
+    """Reports each span of over ``TIMELY`` rounds in which a controller's wires carried nothing.
+
+    Such a lapse is the simulator's own failure, and the judge must know of it. One that goes on
+    is reported again and again, as the process may be killed at any time.
+    """
+
+    def __init__(self, report: Callable[[int, int], object]) -> None:
+        self._report = report
+        self._round: i64 = NEVER
+        self._woke: i64 = 0  # what the wires did while the controller slept is no lapse
+        self._start: i64 = -1
+        self._told: i64 = NEVER
+
+    def see(self, round: i64, sound: i64) -> None:
+        """``sound`` is the latest round in which the wires are known to have worked both ways."""
+        if round - self._round > TIMELY:
+            self._woke = round
+        first = max(sound, self._woke) + 1
+        if round - first >= TIMELY:
+            if self._start < 0:
+                self._start, self._told = first, NEVER
+            if round - self._told >= _RETELL:
+                self._told = round
+                self._report(self._start, round + 1)
+        elif self._start >= 0:
+            self._report(self._start, self._round + 1)
+            self._start = -1
+        self._round = round

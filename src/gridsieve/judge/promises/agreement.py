@@ -131,7 +131,13 @@ class Agreement(Check):
     ) -> Array:
         judged = np.where(quiet[:, None], values, np.nan)
         self.ledger.exercised |= self.ledger.gauge(
-            chunk, clause, judged, (limit, "pu"), describe, excused=excused, doubtful=chunk.murky
+            chunk,
+            clause,
+            judged,
+            (limit, "pu"),
+            describe,
+            excused=excused,
+            doubtful=chunk.disturbed,
         )
         return np.asarray((values > limit).any(axis=1))
 
@@ -175,5 +181,10 @@ class Agreement(Check):
             ),
         ):
             self.ledger.sweep(
-                chunk, clause, bad & quiet[:, None], describe, excused=free, doubtful=chunk.murky
+                chunk,
+                clause,
+                bad & quiet[:, None],
+                describe,
+                excused=free,
+                doubtful=chunk.disturbed,
             )

@@ -199,7 +199,7 @@ class Caught(Check):
             (PHYSICS, "rounds"),
             describe,
             excused=excused,
-            doubtful=chunk.murky,
+            doubtful=chunk.disturbed,
         )
         hidden = (overlooked(lasted) > PHYSICS) & (waited <= PHYSICS)
         self.ledger.sweep(chunk, clause, hidden, describe, excused=True)

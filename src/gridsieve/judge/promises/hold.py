@@ -72,7 +72,7 @@ class Hold(Check):
         own, converter = moved(chunk, holding)
         self.ledger.sweep(chunk, "the setpoint stays", own, describe_move, doubtful=unsure)
         self.ledger.sweep(
-            chunk, "the converter stays", converter, describe_converter, doubtful=chunk.murky
+            chunk, "the converter stays", converter, describe_converter, doubtful=chunk.disturbed
         )
         # A slow write may land under a held setpoint, and a full disk may never have taken one.
         troubled = (self.timeline.disk[chunk.stretch] > 0) & np.isnan(committed)

@@ -65,5 +65,5 @@ class Safe(Check):
             (limit, "pu"),
             describe,
             excused=self.excused_converters(chunk),
-            doubtful=chunk.murky,
+            doubtful=chunk.disturbed,
         )
