@@ -7,7 +7,7 @@ from click.testing import CliRunner
 
 import gridsieve
 from gridsieve.attacks.stealth import Stealth
-from studies import confusion, ladder, soak, stealth, tarnvale
+from studies import confusion, ladder, settling, soak, stealth, tarnvale
 from studies.__main__ import main
 
 FLEET = """
@@ -91,6 +91,15 @@ def test_settling_tells_a_quick_policy_from_one_that_never_settles(fleet, trimme
     assert 0 < int(rows["load steps alone"][2]) <= 60
     monkeypatch.setattr(tarnvale, "SCENARIO", trimmed)
     assert "load steps alone" in study("settling", expect=1)[1]
+
+
+@pytest.mark.parametrize(
+    ("limit", "words"), [("MEDIAN", "at a median of"), ("WORST", "after round")]
+)
+def test_settling_misses_each_of_its_limits(fleet, monkeypatch, limit, words):
+    fleet("screened")
+    monkeypatch.setattr(settling, limit, 1)
+    assert all(words in miss for miss in study("settling", expect=1)[1].splitlines())
 
 
 def test_the_ladder_agrees_unless_it_is_trimmed(monkeypatch, trimmed):

@@ -68,9 +68,9 @@ def test_a_spread_run_survives_a_pause_and_is_gathered_in_a_shared_folder(part, 
 
 
 def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
-    write(scenario(ENDLESS))
+    write(scenario(ENDLESS, hijack(50, "isle-0/0")))
     commands = [part(index, 3, "--spread") for index in range(3)]
-    commands[0].says("started")
+    commands[0].says("isolated")
     for command, address, places in zip(commands, NAMES, ([0, 3], [1], [2]), strict=True):
         controllers = command.controllers()
         assert sorted(controllers) == [f"isle-0/{place}" for place in places]
@@ -148,6 +148,7 @@ def test_a_run_ends_without_a_host_that_never_comes_back(part, write):
     guest.signal_all(signal.SIGKILL)
     first.ends(3)
     assert first.manifest["rounds_run"] == 150
+    assert [host["lost"] for host in first.manifest["hosts"]] == [False, True]
     assert any("127.0.0.2" in text for text in first.summary["hosts_lost"])
 
 

@@ -44,9 +44,9 @@ def test_crashes_and_pauses_are_real_and_two_runs_share_a_machine(start, write):
 
 
 def test_each_controller_is_a_small_process_with_one_socket_on_loopback(start, write):
-    write(scenario(ENDLESS))
+    write(scenario(ENDLESS, hijack(45, "isle-0/0")))
     run = start("out")
-    run.says("started")
+    run.says("isolated")
     controllers = run.controllers()
     assert len({process.pid for process in controllers.values()}) == 4
     for process in controllers.values():
