@@ -27,9 +27,9 @@ def push(rig, link, signed):
 
 def test_on_a_quick_disk_an_isolation_counts_in_the_round_of_its_proof():
     rig = lied_to()
-    (change,) = rig.transcript("b", "a")
-    assert change.verdict == "hijacked"
-    assert change.round == change.synced_round == rig.round - 1
+    assert rig.story("b", "a") == "suspect hijacked"
+    left_out, isolated = rig.transcript("b", "a")
+    assert left_out.round == isolated.round == isolated.synced_round == rig.round - 1
     assert not rig.uses("b", "a")
 
 
@@ -87,6 +87,18 @@ def test_a_moving_setpoint_is_committed_every_hundred_rounds(delay):
     assert commits[-1] == rig["a"].disk.setpoint
 
 
+def test_a_write_that_was_slow_to_fail_is_made_again_at_once():
+    rig = Rig().settle()
+    a = rig["a"]
+    a.disk.delay, a.disk.full = 50, True
+    while a.write is None:
+        rig.run(1)
+    committed = a.controller.committed
+    rig.run(50)
+    a.disk.full = False
+    assert rig.run(51)["a"].controller.committed != committed
+
+
 @pytest.mark.parametrize("lost", ["empty", "old", "damaged", "slow and empty"])
 def test_a_lost_isolation_is_handed_back_before_the_liar_is_used(lost):
     rig = with_liar()
@@ -133,7 +145,7 @@ def test_an_isolation_comes_back_when_its_only_keeper_does():
     rig.start("b", Disk())
     assert rig.run(60).story("b", "a") == "trusted"
     rig["c"].running = True
-    assert rig.run(20).story("b", "a") == "trusted hijacked"
+    assert rig.run(20).story("b", "a") == "trusted suspect hijacked"
 
 
 @pytest.mark.parametrize("observer", [0, 1], ids=["in its own name", "in the receiver's"])

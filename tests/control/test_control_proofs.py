@@ -7,7 +7,7 @@ import pytest
 from control_rig import Rig
 
 from gridsieve.control import proof
-from gridsieve.control.message import JOINING, OLDEST_SAMPLE
+from gridsieve.control.message import JOINING
 from gridsieve.control.notice import sign_notice
 from gridsieve.control.seal import TAG_BYTES, seal
 
@@ -33,7 +33,7 @@ def estimates_while_joining(rig, packet):
 
 @redone
 def old_readings(message):
-    message.sensed_at = message.round - OLDEST_SAMPLE - 1
+    message.sensed_at = message.round - 61
 
 
 @redone
@@ -127,7 +127,7 @@ def rechecked(rig, reason, evidence, subject=0):
 @pytest.mark.parametrize(("lie", "reason"), (IN_MESSAGES | IN_THE_CENSUS).items())
 def test_a_proof_isolates_its_sender_and_rechecks(lie, reason):
     rig = told(lie, 1 if lie in IN_MESSAGES else 120)
-    assert rig.story("b", "a") == "hijacked"
+    assert rig.story("b", "a") == "suspect hijacked"
     assert rig.isolations() == {("b", "a", reason)}
     (notice,) = rig["b"].stored()
     assert (notice.observer, notice.subject, notice.isolated, notice.reason) == (1, 0, True, reason)
@@ -135,6 +135,17 @@ def test_a_proof_isolates_its_sender_and_rechecks(lie, reason):
     assert rechecked(rig, reason, []) is False
     if reason != proof.FORGED_READING:  # which names no relay
         assert rechecked(rig, reason, notice.evidence, subject=3) is False
+
+
+def test_readings_may_be_sixty_rounds_old():
+    """Stored evidence is checked against this limit, so it can never move."""
+    rig = Rig(4, LINKS).settle()
+    message = rig.packet("ab").message
+    proves = []
+    for age in (-1, 0, 60, 61):
+        message.sensed_at = message.round - age
+        proves.append(rechecked(rig, proof.BROKEN_RULES, [message.encode()]))
+    assert proves == [True, False, False, True]
 
 
 def test_true_bytes_prove_nothing():
@@ -178,7 +189,7 @@ def test_a_lie_is_proof_however_late_it_comes():
 
 def test_an_isolation_outlasts_good_behaviour_and_is_nobody_elses():
     rig = told(one_bit_off, 1).run(300)
-    assert rig.story("b", "a") == "hijacked"
+    assert rig.story("b", "a") == "suspect hijacked"
     assert not rig.uses("b", "a")
     assert rig.uses("c", "a")
 

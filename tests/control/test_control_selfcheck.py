@@ -17,7 +17,14 @@ GRID = Grid(1, 0.05, Accuracy(0.0005, 0.001, 0.001, 0.005, 0.2), [1.0], [[]], [[
 def sample(round, share, voltage_off=0.0, share_off=0.0):
     """From a converter at nominal voltage, by sensors that are off by this much."""
     reference = 1.0 + GRID.droop * share
-    return Sample(round, 1.0 + voltage_off, share + share_off, reference, reference, [])
+    noise = 1e-6 * (-1) ** round
+    voltage, share = 1.0 + voltage_off + noise, share + share_off + noise
+    return Sample(round, voltage, share, reference, reference, [])
+
+
+def stuck(true, voltage=None, share=None):
+    voltage, share = voltage or true.voltage, true.share if share is None else share
+    return Sample(true.round, voltage, share, true.reference, true.setpoint, [])
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -34,7 +41,8 @@ def test_the_worst_healthy_sensors_never_fail_whatever_the_load_does(sign):
 SLIGHT = {
     "a bias": lambda round: sample(round, 0.5, voltage_off=0.003),
     "noise": lambda round: sample(round, 0.5, voltage_off=0.003 * (-1) ** round),
-    "a dead sensor at a light load": lambda round: sample(round, 0.01, share_off=-0.01),
+    "a dead sensor at a light load": lambda round: stuck(sample(round, 0.01), share=0.0),
+    "a sensor stuck at the truth": lambda round: stuck(sample(round, 0.5), voltage=1.0),
 }
 
 
@@ -45,6 +53,12 @@ def test_a_fault_that_no_single_sample_shows_is_found_over_time(fault):
     assert all(obeys_converter(GRID, one.voltage, one.share, one.reference) for one in samples)
     results = [check.passes(one) for one in samples]
     assert (results[0], results[-1]) == (True, False)
+
+
+def test_sensors_without_noise_may_repeat_themselves():
+    exact = Grid(1, 0.05, Accuracy(0.0, 0.0, 0.0, 0.0, 0.0), [1.0], [[]], [[]], [0.0], 0)
+    check = SelfCheck(exact)
+    assert all(check.passes(stuck(sample(round, 0.5), 1.0, 0.5)) for round in range(100))
 
 
 def test_one_impossible_sample_fails_at_once_and_is_forgiven_later():

@@ -5,7 +5,6 @@ import math
 import pytest
 from control_rig import SETTLED, Disk, Rig
 
-from gridsieve.control.message import OLDEST_SAMPLE
 from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
 from gridsieve.control.screened import Screened
 
@@ -86,6 +85,8 @@ def test_a_neighbor_is_left_out_for_as_long_as_the_policy_doubts_it(verdict):
         ("voltage", {"fault": "bias", "size": -0.021}),
         ("voltage", {"fault": "noise", "size": 0.05}),
         ("voltage", {"fault": "drift", "size": 1e12}),
+        ("voltage", {"fault": "stuck"}),
+        ("current", {"fault": "stuck"}),
         ("current", {"fault": "dead"}),
         ("current", {"fault": "bias", "size": 0.16}),
         ("current", {"fault": "bias", "size": -1e12}),
@@ -142,6 +143,22 @@ def test_a_node_that_starts_alone_stays_joining_and_moves_nothing(disk):
     assert rig.run(30)["a"].status == "ok"
 
 
+def test_a_node_that_joins_with_nobody_to_use_does_not_fall_back_on_an_old_disk():
+    class Wary(Screened):
+        def judge(self, own, neighbor):
+            return Finding(SUSPECT, "a hunch")
+
+    rig = Rig().settle()
+    followed, a = rig.plant.setpoints[0], rig["a"]
+    rig.policy = Wary
+    rig.start("a", Disk(setpoint=0.9, full=True))
+    for _ in rig.each(200):
+        assert (a.status, rig.plant.setpoints[0]) == ("joining", followed)
+    a.disk.full = False
+    assert rig.run(20)["a"].status == "degraded"
+    assert a.controller.setpoint == a.controller.committed == followed
+
+
 def test_a_woken_node_catches_up_before_it_speaks():
     rig = Rig(events=[LOAD_STEP]).settle()
     rig["a"].running = False
@@ -160,7 +177,7 @@ def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
     for _ in rig.each(100):
         assert rig["a"].controller.setpoint == held
         age = rig.round - SETTLED
-        assert rig["a"].status == ("joining" if age > OLDEST_SAMPLE else "ok")
+        assert rig["a"].status == ("joining" if age > 60 else "ok")
     rig["a"].blind = False
     assert rig.run(30).story("b", "a") == "stale trusted"
     assert rig.story("a", "b") == ""

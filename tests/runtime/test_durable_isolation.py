@@ -45,7 +45,7 @@ def test_a_slow_disk_delays_the_isolation_but_no_round(tmp_path):
     assert [(row["round"], row["synced_round"]) for row in isolations(out)] == [(121, 121)]
     since = [row for row in rows(out, "verdicts", observer=A, subject=B) if row["round"] > 100]
     assert [(row["round"], row["verdict"]) for row in since] == [
-        (102, "suspect"),
+        (101, "suspect"),
         (121, "hijacked"),
     ]
     assert len(rows(out, "rounds", node=A)) == 220

@@ -202,9 +202,9 @@ class Controller:
     def _drive(self, message: Message) -> None:
         own, round = self.own, message.round
         self.holding = not self.links.usable
-        waiting = self.status == _JOINING and round - self.joined_at < _AWAIT_JOINER
-        if self.holding and waiting and self.links.awaits_joiner():
+        if self.holding and self.status == _JOINING and self._stays_joining(round):
             self.holding = False
+            own.pinned = own.setpoint != self.ledger.committed
             return
         frozen = own.blind or self.ledger.overdue(round)
         if self.holding:
@@ -220,6 +220,13 @@ class Controller:
         limited = at_limit(self.site.grid.accuracy, self.sample.share)
         own.pinned = self.holding or frozen or self.clamped or limited
         self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
+
+    def _stays_joining(self, round: i64) -> bool:
+        """With no usable neighbor. Falling back on another committed setpoint would be a move."""
+        committed = self.ledger.committed
+        if not isnan(committed) and committed != self.own.setpoint:
+            return True
+        return round - self.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
 
 
 def _make_lawful(message: Message) -> None:

@@ -16,7 +16,7 @@ from gridsieve.control.notice import Notice
 from gridsieve.control.site import Keys, Site
 
 _COMMIT_EVERY: Final = 48  # rounds; leaves room for a sync of 50 within the promised 100
-_RETRY_AFTER: Final = 8
+_RETRY_AFTER: Final = 8  # from the start of the failed write, so a slow failure is retried at once
 _OVERDUE: Final = 96
 
 
@@ -126,7 +126,7 @@ class Ledger:
         if not ok:
             self.queue = notices + self.queue
             self.outdated = True
-            self.next_write = round + _RETRY_AFTER
+            self.next_write = write.round + _RETRY_AFTER
             return []
         self.confirmed_at = round
         self.outdated = holding and not isnan(self.committed) and write.setpoint != self.committed

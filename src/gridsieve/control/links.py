@@ -185,7 +185,6 @@ class Links:
         if self.ledger.file(notice) and notice.observer == self.site.index:
             neighbor = self._subject(notice)
             neighbor.cleared_at = notice.since
-            neighbor.filed_at = self.own.round
             neighbor.syncing = notice.isolated or neighbor.accused()
 
     def enact(self, notice: Notice) -> None:

@@ -62,7 +62,6 @@ class Neighbor:
         self.hears_us = False
         self.isolation: Finding | None = None
         self.syncing = False
-        self.filed_at: i64 = NEVER  # when the notice being written was made
         self.doubt: Finding | None = None
         self.cleared_at: i64 = -1  # the round of its latest reinstatement
         self.holds = UNKNOWN
@@ -98,8 +97,6 @@ class Neighbor:
         found = self.read_off(round)
         self.linked = self.hears_us and self.audible(round)
         self.usable = found is _TRUSTED
-        if found is _SYNCING and self.filed_at == round:
-            return False  # the disk may yet confirm within this round
         if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):
             return False
         changed = found.verdict != self.holds.verdict

@@ -13,7 +13,8 @@ from gridsieve.control.site import Grid
 
 _FULL_SCALE: Final = 500.0  # per unit; a small converter's lines can carry many times its rating
 _LINGER: Final = 40  # rounds of good readings before a sensor counts as mended
-_DEAD_AFTER: Final = 8  # rounds in which a noisy sensor reads exactly zero
+_STUCK_AFTER: Final = 8  # samples in which a noisy sensor repeats itself, as a dead one does too
+_FAINT: Final = 1e-9  # noise below this may be lost in rounding
 _BIAS_WEIGHT: Final = 1.0 / 16.0
 _BIAS_SIGMAS: Final = 1.3  # of one sample, which is 7 of the running mean
 _JITTER_WEIGHT: Final = 1.0 / 32.0
@@ -44,7 +45,8 @@ class SelfCheck:
         self.grid = grid
         self._fault_at: i64 = NEVER
         self._round: i64 = NEVER
-        self._zeros: i64 = 0
+        self._voltage = self._share = 0.0  # the last readings
+        self._repeats: i64 = 0
         self._excess = 0.0  # by which the last readings missed the converter equation
         self._jitter = 0.0
         current_noise = grid.droop * grid.accuracy.current_noise
@@ -66,8 +68,11 @@ class SelfCheck:
         if sample.round - self._round > _LINGER:
             self._bias = self._jitter = 0.0  # the sensor may have been mended meanwhile
         self._round = sample.round
-        dead = sample.share == 0.0 and grid.accuracy.current_noise > 0.0
-        self._zeros = self._zeros + 1 if dead else 0
+        repeated = (sample.voltage == self._voltage and grid.accuracy.voltage_noise > _FAINT) or (
+            sample.share == self._share and grid.accuracy.current_noise > _FAINT
+        )
+        self._repeats = self._repeats + 1 if repeated else 0
+        self._voltage, self._share = sample.voltage, sample.share
         if not at_limit(grid.accuracy, sample.share):
             excess = sample.voltage + grid.droop * sample.share - sample.reference
             self._bias += _BIAS_WEIGHT * (clip(excess, -self._most, self._most) - self._bias)
@@ -78,7 +83,7 @@ class SelfCheck:
             self._jitter -= _JITTER_WEIGHT * self._jitter
             self._bias -= _BIAS_WEIGHT * self._bias
         if (
-            self._zeros >= _DEAD_AFTER
+            self._repeats >= _STUCK_AFTER
             or abs(self._bias) > self._bias_limit
             or self._jitter > _JITTER_LIMIT
             or not obeys_converter(grid, sample.voltage, sample.share, sample.reference)
