@@ -148,24 +148,28 @@ def test_a_key_of_small_order_or_in_a_second_spelling_is_no_key():
             assert not accepted(key, handmade(key, 0, written(COMMITMENT), NONCE, bytes([n])))
 
 
-def test_scalars_that_pick_the_ends_of_the_tables():
+@pytest.mark.parametrize("scalar", [0, 1, 2**128 - 1, 2**252 - 1, 2**252, ORDER - 1])
+def test_numbers_at_the_edges_of_the_tables_and_of_the_division(scalar):
     table = curve.tabulate(written(KEY))
-    scalars = 0, 1, 2**16, 2**128 - 1, 2**252 - 1, 2**252, ORDER - 1
-    for scalar, challenge in product(scalars, repeat=2):
-        point = multiple((scalar - challenge * SECRET) % ORDER, BASE)
-        signature = written(point) + little(scalar)
-        assert curve.check(table, signature, little(challenge)) == (point != NEUTRAL)
+    for rest in (0, 1, 2**16, 2**128 - 1, 2**252 - 1, 2**252, ORDER - 1):
+        point = multiple((scalar - rest * SECRET) % ORDER, BASE)
+        for quotient in (0, 1, 2**32 - 1, 2**32, 2**256 - 1, (2**512 - 1 - rest) // ORDER):
+            digest = (quotient * ORDER + rest).to_bytes(64, "little")
+            assert curve.verify(table, written(point) + little(scalar), digest) == (
+                point != NEUTRAL
+            )
+            assert not curve.verify(table, written(point) + little(scalar + ORDER), digest)
 
 
 def test_the_native_check_refuses_what_it_would_read_beyond():
     table = curve.tabulate(written(KEY))
     for arguments in (
-        (table[:-1], bytes(64), bytes(32)),
-        (memoryview(b"\0" + table)[1:], bytes(64), bytes(32)),
-        (None, bytes(64), bytes(32)),
-        (table, bytes(63), bytes(32)),
-        (table, bytes(64), bytes(31)),
+        (table[:-1], bytes(64), bytes(64)),
+        (memoryview(b"\0" + table)[1:], bytes(64), bytes(64)),
+        (None, bytes(64), bytes(64)),
+        (table, bytes(63), bytes(64)),
+        (table, bytes(64), bytes(63)),
         (table, bytes(64)),
     ):
         with pytest.raises(TypeError):
-            curve.check(*arguments)
+            curve.verify(*arguments)

@@ -174,6 +174,40 @@ static int read_opposite(Point *p, const uint8_t *bytes) {
     return reduces_to(y, y) && reduces_to(product(x, x), least(xx)) && !has_small_order(p);
 }
 
+/* Scalars, modulo the order L of the base point, in words of 32 bits with one to spare. */
+
+enum { WORDS = BYTES / 4 };
+static const uint32_t L[WORDS + 1] = {
+    0x5cf5d3ed, 0x5812631a, 0xa2f79cd6, 0x14def9de, 0, 0, 0, 0x10000000, 0,
+};
+
+/* Subtract a multiple of L, and say whether that went below zero. */
+static int overdraw(uint32_t *words, __int128 multiple) {
+    __int128 carry = 0;
+    for (int i = 0; i <= WORDS; i++) {
+        carry += words[i] - multiple * L[i];
+        words[i] = (uint32_t)carry;
+        carry >>= 32;
+    }
+    return carry < 0;
+}
+
+/* Read a number into zeroed words, and leave its remainder. True if it was below L already.
+ * This is long division. L is barely over 2^252, so a guessed digit is one over at most. */
+static int read_scalar(uint32_t *words, const uint8_t *bytes, int size) {
+    for (int i = 0; i < size; i++) words[i / 4] |= (uint32_t)bytes[i] << i % 4 * 8;
+    int below = 1;
+    for (int at = size / 4 - WORDS; at >= 0; at--) {
+        uint64_t digit = ((uint64_t)words[at + WORDS] << 32 | words[at + WORDS - 1]) >> 28;
+        if (overdraw(words + at, digit)) {
+            overdraw(words + at, -1);
+            digit--;
+        }
+        below &= digit == 0;
+    }
+    return below;
+}
+
 /* Tables, after Lim and Lee. A comb's teeth pick bits of the scalar that lie GAP apart, and its
  * table has the multiple for each pattern of them. The combs slide along, one doubling a step. */
 
@@ -225,13 +259,13 @@ static void fill(Table *table, Point point) {
 }
 
 /* What each comb picks at each step. Tables are cold, so all of it is fetched ahead. */
-static void pick(const Addend *picks[GAP][COMBS], const Table *table, const uint8_t *scalar) {
+static void pick(const Addend *picks[GAP][COMBS], const Table *table, const uint32_t *scalar) {
     for (int step = GAP - 1; step >= 0; step--) {
         for (int comb = 0; comb < COMBS; comb++) {
             int pattern = 0;
             for (int tooth = 0; tooth < TEETH; tooth++) {
                 int bit = (comb * TEETH + tooth) * GAP + step;
-                pattern |= (scalar[bit / 8] >> bit % 8 & 1) << tooth;
+                pattern |= (scalar[bit / 32] >> bit % 32 & 1) << tooth;
             }
             picks[step][comb] = &table->comb[comb][pattern].addend;
             __builtin_prefetch(picks[step][comb]);
@@ -240,10 +274,13 @@ static void pick(const Addend *picks[GAP][COMBS], const Table *table, const uint
     }
 }
 
-static int holds(const Table *key, const uint8_t *signature, const uint8_t *challenge) {
+static int holds(const Table *key, const uint8_t *signature, const uint8_t *digest) {
+    uint32_t s[WORDS + 1] = {0}, k[2 * WORDS + 1] = {0};
+    if (!read_scalar(s, signature + BYTES, BYTES)) return 0;
+    read_scalar(k, digest, 2 * BYTES);
     const Addend *of_base[GAP][COMBS], *of_key[GAP][COMBS];
-    pick(of_base, &base, signature + BYTES);
-    pick(of_key, key, challenge);
+    pick(of_base, &base, s);
+    pick(of_key, key, k);
     Point r = NEUTRAL;
     for (int step = GAP - 1; step >= 0; step--) {
         for (int comb = 0; comb < COMBS; comb++) {
@@ -270,23 +307,23 @@ static PyObject *tabulate(PyObject *module, PyObject *key) {
     return table;
 }
 
-static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+static PyObject *verify(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     const uint8_t *signature = count == 3 ? bytes_of(args[1], 2 * BYTES) : NULL;
-    const uint8_t *challenge = count == 3 ? bytes_of(args[2], BYTES) : NULL;
+    const uint8_t *digest = count == 3 ? bytes_of(args[2], 2 * BYTES) : NULL;
     Py_buffer table;
-    if (signature && challenge && PyObject_GetBuffer(args[0], &table, PyBUF_SIMPLE) == 0) {
+    if (signature && digest && PyObject_GetBuffer(args[0], &table, PyBUF_SIMPLE) == 0) {
         int whole = table.len == sizeof(Table) && (uintptr_t)table.buf % _Alignof(Table) == 0;
-        int good = whole && holds(table.buf, signature, challenge);
+        int good = whole && holds(table.buf, signature, digest);
         PyBuffer_Release(&table);
         if (whole) return PyBool_FromLong(good);
     }
-    PyErr_SetString(PyExc_TypeError, "expected a key's table, a signature and a challenge");
+    PyErr_SetString(PyExc_TypeError, "expected a key's table, a signature and a digest");
     return NULL;
 }
 
 static PyMethodDef functions[] = {
     {"tabulate", tabulate, METH_O, NULL},
-    {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
+    {"verify", (PyCFunction)(void (*)(void))verify, METH_FASTCALL, NULL},
     {NULL},
 };
 

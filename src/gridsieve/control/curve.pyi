@@ -3,5 +3,5 @@ TABLE_BYTES: int
 def tabulate(public_key: bytes, /) -> bytes | None:
     """The table of a key's multiples, or None if the bytes are no key."""
 
-def check(table: bytes | memoryview, signature: bytes, challenge: bytes, /) -> bool:
-    """Whether R is [S]B - [challenge]A, and not of small order. Both scalars must be reduced."""
+def verify(table: bytes | memoryview, signature: bytes, digest: bytes, /) -> bool:
+    """Whether S is reduced, and R is [S]B - [digest]A and not of small order."""

@@ -12,12 +12,10 @@ from gridsieve.control import curve, siphash
 TAG_BYTES: Final = 8
 SIGNATURE_BYTES: Final = 64
 
-_ORDER: Final = 2**252 + 27742317777372353535851937790883648493  # of Ed25519's base point
-
 # Bound once, so that compiled callers look nothing up.
 _seal: Final = siphash.seal
 _unseal: Final = siphash.unseal
-_check: Final = curve.check
+_check: Final = curve.verify
 _sha512: Final = sha512
 
 # A check needs a table of its key's multiples, which takes as long to make as a dozen checks.
@@ -51,11 +49,8 @@ def _verify(public_key: bytes, signed: bytes) -> bool:
     table = _lent_tables.get(public_key) or _own_table(public_key)
     if table is None or len(signed) < SIGNATURE_BYTES:
         return False
-    if int.from_bytes(signed[32:SIGNATURE_BYTES], "little") >= _ORDER:
-        return False
     digest = _sha512(signed[:32] + public_key + signed[SIGNATURE_BYTES:]).digest()
-    challenge = int.from_bytes(digest, "little") % _ORDER
-    return _check(table, signed, challenge.to_bytes(32, "little"))
+    return _check(table, signed, digest)
 
 
 _shared: Final = lru_cache(maxsize=4096)(_verify)
