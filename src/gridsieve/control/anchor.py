@@ -1,9 +1,9 @@
 """A figure of the census, as an estimate may follow it.
 
 Nodes learn of a census in different rounds, and liars can move its fence from one to the next.
-If estimates jumped with each, they would part for those rounds. So they follow with a lag,
-which melts away inside the span of all recent fences. Each of those still vouches for its
-values.
+If estimates jumped with each, they would part for those rounds. So they follow a moving average
+over the censuses' own dates, which is the same at every node that has them in time. Only a
+large change is taken at once. Each recent fence still vouches for its values meanwhile.
 """
 
 from math import inf
@@ -13,30 +13,52 @@ from mypy_extensions import i64
 
 from gridsieve.control.ranks import clip
 from gridsieve.control.tally import OLDEST_TALLY
+from gridsieve.control.windows import HEARTBEAT
 
-_SLEW: Final = 0.0002  # per round
-_NEVER: Final = 1 << 60
+_DELAY: Final = 36  # rounds from an epoch, by which its census is usually counted everywhere
+_SPAN: Final = OLDEST_TALLY - HEARTBEAT - _DELAY  # so the average outlasts no fence
+
+
+@final
+class Figure:
+    def __init__(self, epoch: i64, value: float, low: float, high: float) -> None:
+        self.epoch = epoch
+        self.value = value
+        self.low = low
+        self.high = high
 
 
 @final
 class Anchor:
-    def __init__(self) -> None:
+    def __init__(self, furthest: float) -> None:
+        self.value = 0.0
         self.low = inf
         self.high = -inf
-        self.lag = 0.0  # from the figure to what estimates take for it
-        self.final_lag = 0.0  # from the figure to the nearest value inside its fence
-        self._fences: list[tuple[int, float, float]] = []  # each with its last round
-        self._expiry: i64 = _NEVER
+        self._furthest = furthest  # from the latest figure
+        self._latest = 0.0
+        self._figures: list[Figure] = []  # those vouched for, oldest first
+        self._still_until: i64 = -1
 
-    def vouch(self, epoch: i64, low: float, high: float) -> None:
-        self._fences.append((epoch + OLDEST_TALLY, low, high))
-        self._expiry = min(self._expiry, epoch + OLDEST_TALLY)
-        self.low, self.high = min(self.low, low), max(self.high, high)
+    def adopt(self, figure: Figure, vouched: bool) -> None:
+        self._latest = figure.value
+        self._still_until = -1
+        if vouched:
+            self._figures.append(figure)
 
     def advance(self, round: i64) -> None:
-        if round > self._expiry:
-            self._fences = [fence for fence in self._fences if fence[0] >= round]
-            self.low = min([low for _, low, _ in self._fences], default=inf)
-            self.high = max([high for _, _, high in self._fences], default=-inf)
-            self._expiry = min([last for last, _, _ in self._fences], default=_NEVER)
-        self.lag += clip(self.final_lag - self.lag, -_SLEW, _SLEW)
+        if round <= self._still_until:
+            return
+        figures = self._figures
+        while figures and figures[0].epoch + OLDEST_TALLY < round:
+            del figures[0]
+        self.low, self.high = inf, -inf
+        mean = figures[0].value if figures else self._latest
+        before, part = mean, 1.0
+        for figure in figures:
+            self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
+            part = clip(float(round - figure.epoch - _DELAY) / float(_SPAN), 0.0, 1.0)
+            mean += part * (figure.value - before)
+            before = figure.value
+        self.value = clip(mean, self._latest - self._furthest, self._latest + self._furthest)
+        if figures and part == 1.0:
+            self._still_until = figures[0].epoch + OLDEST_TALLY

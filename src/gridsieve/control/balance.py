@@ -30,12 +30,15 @@ _MOST_SHARE: Final = 1.2  # the voltage is not restored at the price of more tha
 _MOST_SHARE_ALONE: Final = 0.98  # ... or this, against converters that do not follow
 
 _BOLD_CENSUSES: Final = 3  # after the one that shows a disturbance
-_CONVERGING: Final = 0.75  # it stays bold while each census narrows the bulk to this part
+_CONVERGING: Final = 0.85  # it stays bold while each census narrows the bulk to this part
 _BOLD_REACH: Final = 2.0  # widths of the bulk by which a share may then lie outside it
 _BOLD_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
 _FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
-_GROSS_ERROR: Final = 0.006  # of the mean voltage; mended at once even at rest
+_GROSS_ERROR: Final = 0.009  # of the mean voltage; mended at once even at rest ...
+_RESTORED: Final = 0.005  # ... until it is under this
+_PURSUIT: Final = 0.7
+_LOOSE: Final = 0.03
 _TRIM: Final = 0.0024  # the most that a voltage step at rest is worth in share
 
 
@@ -46,10 +49,14 @@ class Balance:
         self.moving: list[bool] = []
         self.own = vec[float]()  # this bus's voltage per share moved at each node
         self.mean = vec[float]()  # the same for the mean voltage
-        self.impedance = 0.0  # of this converter alone against the rest, per unit
         self.earlier: Tally | None = None  # of the epoch before the latest
         self.latest: Tally | None = None
         self.bold_until: i64 = 0
+        self.restoring = True  # the mean voltage, at full gain
+        self.rating = sum(site.grid.ratings)
+        self._solve([node == site.index for node in range(site.grid.size)])
+        # Of this converter alone against the rest, per unit.
+        self.impedance = site.grid.droop + self.own[site.index]
 
     def correction(self, tally: Tally, mine: Reading) -> float:
         """How far this node's setpoint was from its balanced value."""
@@ -62,7 +69,7 @@ class Balance:
         grid = self.site.grid
         bold = self._bold(tally)
         reach = _BOLD_REACH * _width(tally) if bold else 0.0
-        furthest = _BOLD_FURTHEST if bold else _FURTHEST
+        furthest = _BOLD_FURTHEST if bold else max(_FURTHEST, 2.0 * tally.scatter)
         low = max(tally.bulk_low - reach, tally.low_share - furthest)
         high = min(tally.bulk_high + reach, tally.high_share + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
@@ -76,15 +83,38 @@ class Balance:
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
         if tally.majority:
             error = 1.0 - tally.voltage
-            if not bold and abs(error) < _GROSS_ERROR:
+            self.restoring = bold or abs(error) >= (_RESTORED if self.restoring else _GROSS_ERROR)
+            if not self.restoring:
                 error = clip(error, -_TRIM * grid.droop, _TRIM * grid.droop)
-            restored = goal + error / mean_sum
+            # Absent nodes are taken to stay put, but some may be making the same step.
+            absent = self._absent(tally)
+            restored = goal + error / mean_sum * (1.0 - absent) / (1.0 - absent / 2.0)
             most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
             goal = clip(restored, min(goal, -most), max(goal, most))
+        else:
+            self.restoring = True
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
         fenced = clip(mine.share, low, high)
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
+
+    def pursuit(self, tally: Tally, mine: Reading) -> float:
+        """The same for a node that the others have cut out, and so take for one that stays put.
+
+        It follows their share slowly and loosely, since each of its moves is a load step to them.
+        """
+        grid = self.site.grid
+        gap = tally.share - mine.share
+        heard = 1.0 - self._absent(tally) - grid.ratings[self.site.index] / self.rating
+        return _PURSUIT * max(heard, 0.3) * self.impedance * (gap - clip(gap, -_LOOSE, _LOOSE))
+
+    def _absent(self, tally: Tally) -> float:
+        """The part of the island's rating that has no reading in the tally."""
+        rating = 0.0
+        for node, reading in enumerate(tally.readings):
+            if reading is None:
+                rating += self.site.grid.ratings[node]
+        return rating / self.rating
 
     def _bold(self, tally: Tally) -> bool:
         if self.latest is not None and self.latest.epoch != tally.epoch:
@@ -112,7 +142,6 @@ class Balance:
             # A converter that keeps its setpoint pushes back along its droop line.
             stiffness = _LOAD_STIFFNESS + (0.0 if moving[node] else 1.0 / grid.droop)
             matrix[node * size + node] += stiffness * grid.ratings[node]
-        self.impedance = grid.droop + grid.ratings[me] / matrix[me * size + me]
         _factor(matrix, size)
         own = vec[float]([0.0] * size)
         own[me] = 1.0

@@ -12,6 +12,17 @@ from gridsieve.control.site import Site
 _UNSENT: Final = -1
 _DELIVERED: Final = 1 << 60
 _RESEND_AFTER: Final = 3  # rounds
+_TWINS_TOLD: Final = 6  # rounds for which they are passed on; no receipt covers them
+
+
+@final
+class Twins:
+    """Two readings that one origin signed for one census."""
+
+    def __init__(self, first: Reading, second: Reading, round: i64) -> None:
+        self.first = first
+        self.second = second
+        self.found_at = round
 
 
 @final
@@ -30,7 +41,7 @@ class Ballot:
         self.due = vec[i64]([_UNSENT] * (slots * self.size))
         self.owed = vec[i64]([0] * slots)  # readings held here that the neighbor may lack
         self.receipt_due = [False] * slots
-        self.compared = [False] * slots  # a differing copy from there has been looked into
+        self.twins: list[Twins] = []
         self.origins = bytearray(bitmap_bytes(site.grid))
         self._mark(site.index)  # nobody need bring a node its own reading
 
@@ -46,6 +57,9 @@ class Ballot:
             self.receipt_due[slot] = True
             if self.due[slot * self.size + reading.origin] != _DELIVERED:
                 self.owed[slot] += 1
+
+    def disputed(self, origin: i64) -> bool:
+        return any(twins.first.origin == origin for twins in self.twins)
 
     def flowing(self, round: i64) -> bool:
         """Whether readings are coming in, and many are still to come."""
@@ -77,6 +91,14 @@ class Ballot:
         self.receipt_due[slot] = False
         packet.receipts.append(Receipt(self.epoch, bytes(self.origins)))
         return room - size
+
+    def add_twins(self, packet: Packet, round: i64, room: i64) -> i64:
+        for twins in self.twins:
+            size = 2 * len(twins.first.signed)
+            if round - twins.found_at < _TWINS_TOLD and size <= room:
+                packet.readings += [twins.first, twins.second]
+                room -= size
+        return room
 
     def add_readings(self, packet: Packet, slot: i64, round: i64, room: i64, again: bool) -> i64:
         """Put in the readings not sent yet or, ``again``, those that are overdue."""

@@ -11,7 +11,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.ballot import Ballot
+from gridsieve.control.ballot import Ballot, Twins
 from gridsieve.control.message import MOST_AHEAD
 from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.packet import Packet
@@ -24,6 +24,7 @@ from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import MEMORY, WIDTH, Window, Windows
 
 _SAMPLE_WAIT: Final = 3  # rounds after an epoch for which its last sample is awaited
+_BLIND_RESENDS: Final = 7  # rounds
 _MOVED_SIGMAS: Final = 5.0
 _MOVED_LEAST: Final = 2e-4
 
@@ -70,10 +71,8 @@ class Census:
         held = ballot.readings[reading.origin]
         if reading.origin == self.site.index or not self.checks_left:
             return True
-        if held is not None:
-            if held.signed == reading.signed or ballot.compared[slot]:
-                return True
-            ballot.compared[slot] = True
+        if held is not None and (held.signed == reading.signed or ballot.disputed(reading.origin)):
+            return True
         self.checks_left -= 1
         if not verify_signature(self.keys.public[reading.origin], reading.signed):
             return False
@@ -81,6 +80,8 @@ class Census:
             ballot.add(reading, round)
         else:
             self.twins.append((held, reading))
+            ballot.twins.append(Twins(held, reading, round))
+            self.roll.strike(ballot, reading.origin)
         return True
 
     def start_over(self, slot: i64) -> None:
@@ -114,13 +115,16 @@ class Census:
     def discard(self) -> None:
         self.tally = self.mine = None
 
-    def fill(self, packet: Packet, slot: i64, round: i64, room: i64) -> None:
+    def fill(self, packet: Packet, slot: i64, round: i64, room: i64, receipted: bool) -> None:
+        """Without receipts to end it, a ballot is sent again only while it grows."""
         for ballot in self.ballots:
             room = ballot.add_receipt(packet, slot, room)
         for ballot in self.ballots:
             room = ballot.add_readings(packet, slot, round, room, False)
         for ballot in self.ballots:
-            room = ballot.add_readings(packet, slot, round, room, True)
+            if receipted or round - ballot.grown_at <= _BLIND_RESENDS:
+                room = ballot.add_readings(packet, slot, round, room, True)
+            room = ballot.add_twins(packet, round, room)
 
     def sense(self, sample: Sample, pinned: bool) -> None:
         self.windows.add(sample, pinned)
@@ -189,5 +193,5 @@ class Census:
         ballot.tallied = ballot.count
         self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
         self.tally = tally
-        counted = ballot.readings[self.site.index] is not None
+        counted = tally.readings[self.site.index] is not None
         self.mine = self.windows.find(ballot.epoch) if counted else None

@@ -9,26 +9,32 @@ from typing import Final, final
 
 from librt.vecs import append, vec
 
-from gridsieve.control.anchor import Anchor
+from gridsieve.control.anchor import Anchor, Figure
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip, widen
 from gridsieve.control.site import Grid
 from gridsieve.control.tally import Tally
 
-BAND: Final = 0.04  # a node that the census found further from the mean share enters only this
+BAND: Final = 0.04  # of share; a difference from the mean up to this, plus the noise, is damped
 
-_JITTER: Final = 0.02  # differences from the mean share up to this, plus the noise, are damped
-_DAMPING: Final = 0.87
+_DAMPING: Final = 0.95
+_VOLTAGE_BAND: Final = 0.004
+_VOLTAGE_LAG: Final = 0.012  # the furthest that an estimate trails the latest census
+_SHARE_LAG: Final = 0.04
+
+
+def _damped(news: float, band: float) -> float:
+    return news - _DAMPING * clip(news, -band, band)
 
 
 @final
 class Inputs:
     def __init__(self, grid: Grid) -> None:
         self.f = grid.f
-        self.voltage = Anchor()
-        self.share = Anchor()
-        self._jitter = _JITTER + 4.0 * grid.accuracy.current_noise
+        self.voltage = Anchor(_VOLTAGE_LAG)
+        self.share = Anchor(_SHARE_LAG)
+        self._band = BAND + 4.0 * grid.accuracy.current_noise
         self._tally: Tally | None = None
 
     def fill(self, own: Own, message: Message) -> None:
@@ -41,33 +47,24 @@ class Inputs:
         self._bound(own, message)
         if tally is None:
             return
-        message.input_voltage = tally.voltage + self.voltage.lag
-        if counted is not None and not own.sensor_fault:
-            message.input_voltage += message.voltage - counted.voltage
+        message.input_voltage = self.voltage.value
         if tally.count > 1:
-            message.input_share = tally.share + self.share.lag + self._news(own, tally, message)
-
-    def _news(self, own: Own, tally: Tally, message: Message) -> float:
-        """How much of its own difference from the mean share a node passes on."""
-        if own.pinned or own.sensor_fault:
-            return 0.0
-        difference = message.share - tally.share - self.share.lag
-        difference -= _DAMPING * clip(difference, -self._jitter, self._jitter)
-        if own.counted is None or abs(own.counted.share - tally.share) > BAND:
-            return clip(difference, -BAND, BAND)
-        return difference
+            message.input_share = self.share.value
+        if counted is None or own.sensor_fault:
+            return
+        message.input_voltage += _damped(message.voltage - counted.voltage, _VOLTAGE_BAND)
+        if tally.count > 1 and not own.pinned:
+            # Its difference from the mean is news only as far as it arose since the census.
+            since = message.share - counted.share
+            news = clip(message.share - tally.share, min(since, 0.0), max(since, 0.0))
+            message.input_share += _damped(news, self._band)
 
     def _adopt(self, tally: Tally) -> None:
-        fenced = clip(tally.voltage, tally.low_voltage, tally.high_voltage)
-        self.voltage.final_lag = fenced - tally.voltage
-        if self._tally is None:
-            self.voltage.lag, self.share.lag = self.voltage.final_lag, 0.0
-        else:
-            lag = self.share.lag + self._tally.share - tally.share
-            self.share.lag = clip(lag, -_JITTER / 2.0, _JITTER / 2.0)
-        if tally.credible:
-            self.voltage.vouch(tally.epoch, tally.low_voltage, tally.high_voltage)
-            self.share.vouch(tally.epoch, tally.low_share, tally.high_share)
+        low, high = tally.low_voltage, tally.high_voltage
+        voltage = Figure(tally.epoch, clip(tally.voltage, low, high), low, high)
+        self.voltage.adopt(voltage, tally.credible)
+        share = Figure(tally.epoch, tally.share, tally.low_share, tally.high_share)
+        self.share.adopt(share, tally.credible)
 
     def _bound(self, own: Own, message: Message) -> None:
         voltages = vec[float](capacity=len(message.quoted))

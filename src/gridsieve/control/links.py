@@ -13,7 +13,7 @@ from gridsieve.control.message import JOINING, MOST_AHEAD, Message, claimed_roun
 from gridsieve.control.neighbor import FAULTY, HIJACKED, SUSPECT, TIMELY, Finding, Neighbor
 from gridsieve.control.notice import Notice, read_order, sign_notice
 from gridsieve.control.own import Own
-from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, Packet, decode_packet
+from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, REGARDLESS, Packet, decode_packet
 from gridsieve.control.policy import Policy
 from gridsieve.control.seal import TAG_BYTES, seal, unseal
 from gridsieve.control.site import Keys, Site
@@ -118,8 +118,9 @@ class Links:
         message = packet.message
         if message.incarnation != neighbor.message.incarnation:
             self.census.start_over(neighbor.slot)
-        neighbor.previous, neighbor.message = neighbor.message, message
-        neighbor.hears_us = packet.echo == self.census.incarnation
+        neighbor.adopt(message, self.own.round)
+        neighbor.shuns_us = packet.echo == REGARDLESS
+        neighbor.hears_us = packet.echo == self.census.incarnation or neighbor.shuns_us
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
         neighbor.judged_at = self.own.round
@@ -204,6 +205,7 @@ class Links:
     def review(self, round: i64) -> None:
         """Bring every verdict up to date."""
         self.heard = self.usable = self.linked = 0
+        shunning: i64 = 0
         for neighbor in self.neighbors:
             if self.own.round - neighbor.message.round <= TIMELY:
                 neighbor.timely_at = self.own.round
@@ -225,11 +227,14 @@ class Links:
                 self.usable += 1
             if neighbor.linked and not neighbor.accused():
                 self.linked += 1
+                if neighbor.shuns_us:
+                    shunning += 1
+        self.own.cut_out = shunning > self.site.grid.f or 0 < shunning == self.linked
 
     def caught_up(self, patient: bool) -> bool:
         """Whether the neighbors have handed back all they keep; if ``patient``, all of them."""
         for neighbor in self.neighbors:
-            if neighbor.accused():
+            if neighbor.accused() or neighbor.shuns_us:
                 continue
             if not (self.couriers[neighbor.slot].agreed() if neighbor.linked else not patient):
                 return False
@@ -251,12 +256,14 @@ class Links:
         datagrams = []
         for neighbor in self.neighbors:
             packet.clear()
-            if neighbor.audible(message.round):
+            isolated = neighbor.isolation is not None
+            if isolated:
+                packet.echo = REGARDLESS
+            elif neighbor.audible(message.round):
                 packet.echo = neighbor.message.incarnation
-            deliver = neighbor.linked and neighbor.isolation is None
-            self.couriers[neighbor.slot].fill(packet, deliver)
-            if neighbor.linked:
+            self.couriers[neighbor.slot].fill(packet, neighbor.linked and not isolated)
+            if neighbor.linked or isolated:
                 room = LARGEST_BODY - len(encoded) - LINK_BYTES - len(packet.notice)
-                self.census.fill(packet, neighbor.slot, message.round, room)
+                self.census.fill(packet, neighbor.slot, message.round, room, not isolated)
             datagrams.append(seal(neighbor.key, packet.encode(encoded)))
         return datagrams

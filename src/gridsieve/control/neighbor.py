@@ -31,6 +31,19 @@ HIJACKED: Final = "hijacked"
 TIMELY: Final = 10  # the oldest message, in rounds, that counts as heard
 NEVER: Final = -1_000_000
 
+_RECENT: Final = 8  # messages by which a link is judged
+_ALL_ARRIVED: Final = (1 << _RECENT) - 1
+_FEW: Final = 4
+_MOST: Final = 6
+
+
+def _ones(bits: i64) -> i64:
+    count: i64 = 0
+    while bits:
+        bits &= bits - 1
+        count += 1
+    return count
+
 
 @final
 class Finding:
@@ -60,6 +73,7 @@ class Neighbor:
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False
+        self.shuns_us = False  # it says that it has isolated this node
         self.isolation: Finding | None = None
         self.syncing = False
         self.doubt: Finding | None = None
@@ -67,9 +81,29 @@ class Neighbor:
         self.holds = UNKNOWN
         self.linked = False  # messages pass in time, both ways
         self.usable = False
+        self._arrivals: i64 = 0  # a bit for each of the last messages that it sent
+        self._sound = True
+
+    def adopt(self, message: Message, round: i64) -> None:
+        """Take its newest message.
+
+        A link that was losing most messages when it fell silent must prove itself first. Else
+        it would join and part two pieces of an island by turns, and shake both.
+        """
+        self.previous, self.message = self.message, message
+        if message.incarnation != self.previous.incarnation:
+            self._arrivals, self._sound = _ALL_ARRIVED, True
+            return
+        if round - self.timely_at > OLDEST_QUOTE - TIMELY and _ones(self._arrivals) < _FEW:
+            self._sound = False
+        sent = message.serial - self.previous.serial
+        self._arrivals = self._arrivals << sent & _ALL_ARRIVED if 0 < sent < _RECENT else 0
+        self._arrivals |= 1
+        if not self._sound and _ones(self._arrivals) >= _MOST:
+            self._sound = True
 
     def audible(self, round: i64) -> bool:
-        return round - self.timely_at <= OLDEST_QUOTE - TIMELY
+        return self._sound and round - self.timely_at <= OLDEST_QUOTE - TIMELY
 
     def accused(self) -> bool:
         return self.isolation is not None or self.syncing

@@ -25,6 +25,7 @@ class Own:
         self.blind = False  # its newest sample is late
         self.sensor_fault = False
         self.pinned = False  # the converter cannot follow the others just now
+        self.cut_out = False  # its neighbors have isolated it
         self.tally: Tally | None = None  # the latest census
         self.counted: Window | None = None  # this node's part in it
         self._rounds = vec[i64]([-1] * _HISTORY)

@@ -13,6 +13,7 @@ from gridsieve.control.site import Grid
 
 LARGEST_BODY: Final = 1400 - TAG_BYTES
 LINK_BYTES: Final = 26
+REGARDLESS: Final = -1  # the echo to an isolated node, which is sent the census whatever it sends
 
 
 @final

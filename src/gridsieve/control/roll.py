@@ -5,7 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
-from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.neighbor import NEVER, Neighbor
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
@@ -14,19 +14,9 @@ _ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
-_DRIFT: Final = 0.02  # per unit of voltage
-_SHARE_DRIFT: Final = 0.05
+_DRIFT: Final = 0.03  # per unit of voltage
+_SHARE_DRIFT: Final = 0.12
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
-
-
-def _relays(neighbor: Neighbor, tally: Tally) -> bool:
-    """Whether the tally has this neighbor's reading, and that of each node that it quotes."""
-    if not neighbor.linked or tally.readings[neighbor.index] is None:
-        return False
-    count = len(tally.readings)
-    return all(
-        0 <= node < count and tally.readings[node] is not None for node in neighbor.message.quoted
-    )
 
 
 @final
@@ -38,8 +28,16 @@ class Roll:
         self.neighbors = neighbors
         self.seen: dict[int, int] = {}  # the last epoch that each member took part in
         self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
+        self.struck: dict[int, int] = {}  # the last epoch for which each node signed twins
+        self.majority_at: i64 = NEVER  # the last epoch with a majority's census
         self.fresh = True
-        self.below = self.above = 2.0 * _DRIFT  # how far the buses reach from this one
+        self.below = self.above = 1.5 * _DRIFT  # how far the buses reach from this one
+
+    def strike(self, ballot: Ballot, origin: i64) -> None:
+        """Leave out a node that shows two faces, so that all who hear of it count alike."""
+        if not self._struck(origin, ballot.epoch):
+            ballot.tallied = min(ballot.tallied, ballot.count - 1)
+        self.struck[origin] = max(ballot.epoch, self.struck.get(origin, 0))
 
     def worth_counting(self, ballot: Ballot, round: i64) -> bool:
         """With new readings, or once more when it is clear that the awaited will not come."""
@@ -63,7 +61,18 @@ class Roll:
             return None
         if ballot.count < 3 * len(awaited):
             return None
-        tally = Tally(self.site.grid, ballot.epoch, ballot.readings[:], awaited)
+        if self._one_sided(ballot):
+            return None
+        readings = ballot.readings[:]
+        for node in self.struck:
+            if self._struck(node, ballot.epoch):
+                readings[node] = None
+        count = ballot.size - readings.count(None)
+        if not count or count < len(awaited):
+            return None
+        tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
+        if tally.majority:
+            self.majority_at = tally.epoch
         if tally.backed():
             tally.credible = self._credible(tally)
         else:  # good enough to steer by, as the others who gave up waiting do
@@ -79,23 +88,40 @@ class Roll:
                 self.rise[node] = tally.buses[node] - tally.voltage
         return tally
 
+    def _one_sided(self, ballot: Ballot) -> bool:
+        """Whether a neighbor that lately brought a majority's census has not heard of this one."""
+        if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > _MEMBERSHIP:
+            return False
+        return any(
+            neighbor.usable
+            and ballot.readings[neighbor.index] is None
+            and self.seen.get(neighbor.index) == self.majority_at
+            for neighbor in self.neighbors
+        )
+
+    def _struck(self, node: int, epoch: i64) -> bool:
+        return node in self.struck and self.struck[node] >= epoch - _MEMBERSHIP
+
     def _credible(self, tally: Tally) -> bool:
         """A census of a minority vouches for less than one of a majority.
 
         The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
         and so outnumber the honest nodes in sight. No node can be sure which. So the fence
-        counts only if some neighbor hides nothing that it hears, and if it lies near this
-        node's share and near where the last majority put the buses.
+        counts only if it lies near this node's share, and near where the last majority put the
+        buses.
         """
         mine = tally.readings[self.site.index]
         if mine is None:
             return tally.majority
         if tally.majority:
-            self.below = mine.voltage - min(tally.buses.values())
-            self.above = max(tally.buses.values()) - mine.voltage
+            buses = list(tally.buses.values())
+            for node, reading in enumerate(tally.readings):
+                if reading is not None and tally.supporters[node]:
+                    buses.append(reading.voltage)
+            self.below, self.above = mine.voltage - min(buses), max(buses) - mine.voltage
             return True
         return (
-            any(_relays(neighbor, tally) for neighbor in self.neighbors)
+            tally.count > 1
             and mine.share - _SHARE_DRIFT <= tally.low_share
             and tally.high_share <= mine.share + _SHARE_DRIFT
             and mine.voltage - tally.low_voltage <= self.below + _DRIFT
@@ -103,6 +129,6 @@ class Roll:
         )
 
     def _member(self, node: int, epoch: i64) -> bool:
-        if node == self.site.index:
+        if node == self.site.index or self._struck(node, epoch):
             return False  # its own reading is in by now, or there is none
         return self.fresh or (node in self.seen and self.seen[node] >= epoch - _MEMBERSHIP)

@@ -15,6 +15,7 @@ from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
 from gridsieve.control.policy import Policy
 from gridsieve.control.ranks import clip, widen
+from gridsieve.control.reading import PINNED
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
@@ -23,8 +24,11 @@ _INPUT_WEIGHT: Final = 0.2
 _PULL: Final = 0.4  # toward the census's target, each round
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
-_VOLTAGE_BAND: Final = 0.006  # smaller errors are left to the census
+_VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
 _OVERLAP: Final = 24  # rounds between two epochs
+_STIRRED: Final = 120
+_LONG_GONE: Final = 110
+_JUMP: Final = 0.01
 _TARGET_LASTS: Final = 20  # rounds without steering
 
 _APART: Final = Finding(SUSPECT, "its estimates stay far from this node's")
@@ -49,6 +53,9 @@ class Screened(Policy):
         self._tally: Tally | None = None  # that the target comes from
         self._target = nan
         self._steered: i64 = -1
+        self._share = self._reference = 0.0
+        self._stirred_at: i64 = NEVER
+        self._moved_at = vec[i64]([NEVER] * site.grid.size)
         self._offset = 0.0  # of the target from the island's mean setpoint
 
     def screens(self) -> bool:
@@ -87,22 +94,46 @@ class Screened(Policy):
         if isnan(self._target) or own.round - self._steered > _TARGET_LASTS:
             self._target = own.setpoint
         self._steered = own.round
+        self._watch(own, message)
         tally = own.tally
         if tally is not None and tally is not self._tally:
-            self._retarget(own, tally)
+            self._note_movers(own, tally)
+            if tally.majority or tally.credible or own.round - self._stirred_at <= _STIRRED:
+                self._retarget(own, tally)
             self._tally = tally
         setpoint = own.setpoint + _PULL * (self._target - own.setpoint)
         if own.sensor_fault:
             return setpoint
         grid = self.site.grid
-        setpoint += _SHARE_GAIN * grid.droop * self._share_error(own, message)
+        error = self._share_error(own, message)
+        if own.counted is not None:
+            sensed = own.counted.share - message.share
+            error = clip(error, min(0.0, sensed), max(0.0, sensed))
+        setpoint += _SHARE_GAIN * grid.droop * error
         if tally is not None and tally.majority and own.counted is not None:
             # The estimate's error, as far as this node's own reading bears it out.
-            error = 1.0 + self._inputs.voltage.lag - message.est_voltage
-            sensed = 1.0 - tally.voltage - (message.voltage - own.counted.voltage)
+            error = self._inputs.voltage.value - message.est_voltage
+            sensed = own.counted.voltage - message.voltage
+            error = clip(error, min(0.0, sensed), max(0.0, sensed))
+            sensed += 1.0 - tally.voltage
             error = clip(error, min(0.0, sensed), max(0.0, sensed))
             setpoint += _VOLTAGE_GAIN * (error - clip(error, -_VOLTAGE_BAND, _VOLTAGE_BAND))
         return setpoint
+
+    def _watch(self, own: Own, message: Message) -> None:
+        """Note a jump of the share that this node's own setpoint did not cause."""
+        jump = abs(message.share - self._share)
+        caused = abs(message.reference - self._reference) / self.site.grid.droop
+        if jump > _JUMP + 5.0 * caused + 8.0 * self.site.grid.accuracy.current_noise:
+            self._stirred_at = own.round
+        self._share, self._reference = message.share, message.reference
+
+    def _note_movers(self, own: Own, tally: Tally) -> None:
+        for node, reading in enumerate(tally.readings):
+            if reading is not None and not reading.flags & PINNED:
+                if tally.epoch - self._moved_at[node] > _LONG_GONE:
+                    self._stirred_at = own.round
+                self._moved_at[node] = tally.epoch
 
     def _share_error(self, own: Own, message: Message) -> float:
         """How far the neighbors' estimates lie above this node's of the same rounds."""
@@ -125,6 +156,10 @@ class Screened(Policy):
             reference = counted.reference
             if at_limit(grid.accuracy, counted.share):
                 reference = counted.voltage + grid.droop * counted.share
+            if own.cut_out:
+                step = self._balance.pursuit(tally, counted.reading)
+                self._target = reference + step if step else self._target
+                return
             target = reference + self._balance.correction(tally, counted.reading)
             if tally.epoch > self._balance.bold_until and tally.epoch - earlier <= _OVERLAP:
                 # This census was sampled before the last took effect. Left apart, odd and even

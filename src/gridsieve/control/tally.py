@@ -74,6 +74,8 @@ class Tally:
         outliers = max(len(held) // 4, min(_FEW, (len(held) - 1) // 2))
         self.bulk_low = min(self.low_share, shares[outliers][0])
         self.bulk_high = max(self.high_share, shares[-1 - outliers][0])
+        median = shares[len(held) // 2][0]
+        self.scatter = sorted([abs(share - median) for share, _ in shares])[(len(held) - 1) // 2]
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
         self.objectors: dict[int, list[int]] = {}
@@ -147,6 +149,8 @@ class Tally:
             reading = self.readings[node]
             doubted = node in rebuilt if self.supporters[node] else _unvouched(reading, grid)
             extra = 0.0 if doubted else reach
+            if not self.supporters[node]:
+                voltage = clip(voltage, self.low_voltage - _FURTHEST, self.high_voltage + _FURTHEST)
             buses[node] = clip(voltage, low - extra, high + extra)
         return buses
 
