@@ -37,8 +37,8 @@ _FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
 _GROSS_ERROR: Final = 0.009  # of the mean voltage; mended at once even at rest ...
 _RESTORED: Final = 0.005  # ... until it is under this
-_PURSUIT: Final = 0.7
-_LOOSE: Final = 0.03
+_HEAVY: Final = 0.9
+_LOOSE: Final = 0.06
 _TRIM: Final = 0.0024  # the most that a voltage step at rest is worth in share
 
 
@@ -55,8 +55,9 @@ class Balance:
         self.restoring = True  # the mean voltage, at full gain
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
-        # Of this converter alone against the rest, per unit.
-        self.impedance = site.grid.droop + self.own[site.index]
+        # The setpoint that moves this converter's share by one against the others' mean.
+        others = 1.0 - site.grid.ratings[site.index] / self.rating
+        self.impedance = (site.grid.droop + self.own[site.index]) * others
 
     def correction(self, tally: Tally, mine: Reading) -> float:
         """How far this node's setpoint was from its balanced value."""
@@ -83,8 +84,10 @@ class Balance:
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
         if tally.majority:
             error = 1.0 - tally.voltage
-            self.restoring = bold or abs(error) >= (_RESTORED if self.restoring else _GROSS_ERROR)
-            if not self.restoring:
+            if tally.complete or bold:
+                least = _RESTORED if self.restoring else _GROSS_ERROR
+                self.restoring = bold or abs(error) >= least
+            if not (bold or (self.restoring and tally.complete)):
                 error = clip(error, -_TRIM * grid.droop, _TRIM * grid.droop)
             # Absent nodes are taken to stay put, but some may be making the same step.
             absent = self._absent(tally)
@@ -103,10 +106,11 @@ class Balance:
 
         It follows their share slowly and loosely, since each of its moves is a load step to them.
         """
-        grid = self.site.grid
         gap = tally.share - mine.share
-        heard = 1.0 - self._absent(tally) - grid.ratings[self.site.index] / self.rating
-        return _PURSUIT * max(heard, 0.3) * self.impedance * (gap - clip(gap, -_LOOSE, _LOOSE))
+        spare = _HEAVY - max(abs(tally.share), abs(mine.share))
+        if abs(gap) <= max(_LOOSE, spare / 3.0):
+            return 0.0
+        return max(1.0 - self._absent(tally), 0.3) * self.impedance * gap
 
     def _absent(self, tally: Tally) -> float:
         """The part of the island's rating that has no reading in the tally."""

@@ -72,6 +72,10 @@ class Ballot:
             if self.readings[origin] is not None:
                 self.owed[slot] -= 1
 
+    def acknowledged(self, origin: i64) -> bool:
+        """Whether any neighbor is known to hold that reading."""
+        return any(self.due[at] == _DELIVERED for at in range(origin, len(self.due), self.size))
+
     def accept_receipt(self, slot: i64, origins: bytes) -> None:
         for origin in range(self.size):
             if origins[origin >> 3] >> (origin & 7) & 1:

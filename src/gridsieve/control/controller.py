@@ -102,6 +102,7 @@ class Controller:
         if links.screens:
             self.census.advance(round, self.sample.round)
             own.tally, own.counted = self.census.tally, self.census.mine
+            own.cut_out = self.census.cut_out
 
         message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
@@ -208,6 +209,7 @@ class Controller:
             return
         frozen = own.blind or self.ledger.overdue(round)
         if self.holding:
+            own.held_at = round
             if not isnan(self.ledger.committed):
                 own.setpoint = self.ledger.committed
         elif not frozen:

@@ -205,7 +205,6 @@ class Links:
     def review(self, round: i64) -> None:
         """Bring every verdict up to date."""
         self.heard = self.usable = self.linked = 0
-        shunning: i64 = 0
         for neighbor in self.neighbors:
             if self.own.round - neighbor.message.round <= TIMELY:
                 neighbor.timely_at = self.own.round
@@ -227,9 +226,6 @@ class Links:
                 self.usable += 1
             if neighbor.linked and not neighbor.accused():
                 self.linked += 1
-                if neighbor.shuns_us:
-                    shunning += 1
-        self.own.cut_out = shunning > self.site.grid.f or 0 < shunning == self.linked
 
     def caught_up(self, patient: bool) -> bool:
         """Whether the neighbors have handed back all they keep; if ``patient``, all of them."""

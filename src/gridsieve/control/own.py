@@ -6,7 +6,7 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.neighbor import NEVER, Neighbor
 from gridsieve.control.tally import Tally
 from gridsieve.control.windows import Window
 
@@ -25,7 +25,8 @@ class Own:
         self.blind = False  # its newest sample is late
         self.sensor_fault = False
         self.pinned = False  # the converter cannot follow the others just now
-        self.cut_out = False  # its neighbors have isolated it
+        self.cut_out = False  # no neighbor takes its readings into the census
+        self.held_at: i64 = NEVER  # the last round in which it had no usable neighbor
         self.tally: Tally | None = None  # the latest census
         self.counted: Window | None = None  # this node's part in it
         self._rounds = vec[i64]([-1] * _HISTORY)

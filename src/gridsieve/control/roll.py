@@ -28,6 +28,7 @@ class Roll:
         self.neighbors = neighbors
         self.seen: dict[int, int] = {}  # the last epoch that each member took part in
         self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
+        self.missed: dict[int, int] = {}  # the first epoch of a member's absence
         self.struck: dict[int, int] = {}  # the last epoch for which each node signed twins
         self.majority_at: i64 = NEVER  # the last epoch with a majority's census
         self.fresh = True
@@ -73,11 +74,7 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
         if tally.majority:
             self.majority_at = tally.epoch
-        if tally.backed():
-            tally.credible = self._credible(tally)
-        else:  # good enough to steer by, as the others who gave up waiting do
-            tally = Tally(self.site.grid, ballot.epoch, tally.readings, {})
-            tally.credible = False
+        tally.credible = tally.credible and self._credible(tally)
         ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -86,6 +83,9 @@ class Roll:
             if reading is not None:
                 self.seen[node] = tally.epoch
                 self.rise[node] = tally.buses[node] - tally.voltage
+                self.missed.pop(node, None)
+            elif node in awaited:
+                self.missed.setdefault(node, tally.epoch)
         return tally
 
     def _one_sided(self, ballot: Ballot) -> bool:
@@ -131,4 +131,6 @@ class Roll:
     def _member(self, node: int, epoch: i64) -> bool:
         if node == self.site.index or self._struck(node, epoch):
             return False  # its own reading is in by now, or there is none
+        if node in self.missed and self.missed[node] <= epoch - 2 * _GIVE_UP:
+            return False  # each census was overtaken by the next before it gave the node up
         return self.fresh or (node in self.seen and self.seen[node] >= epoch - _MEMBERSHIP)

@@ -28,6 +28,7 @@ _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
 _OVERLAP: Final = 24  # rounds between two epochs
 _STIRRED: Final = 120
 _LONG_GONE: Final = 110
+_COMPOSURE: Final = 8
 _JUMP: Final = 0.01
 _TARGET_LASTS: Final = 20  # rounds without steering
 
@@ -55,6 +56,7 @@ class Screened(Policy):
         self._steered: i64 = -1
         self._share = self._reference = 0.0
         self._stirred_at: i64 = NEVER
+        self._majority_at: i64 = NEVER
         self._moved_at = vec[i64]([NEVER] * site.grid.size)
         self._offset = 0.0  # of the target from the island's mean setpoint
 
@@ -95,10 +97,21 @@ class Screened(Policy):
             self._target = own.setpoint
         self._steered = own.round
         self._watch(own, message)
+        if own.round - own.held_at <= _COMPOSURE:
+            self._target = own.setpoint
+            self._tally = None
+            return own.setpoint
         tally = own.tally
         if tally is not None and tally is not self._tally:
             self._note_movers(own, tally)
-            if tally.majority or tally.credible or own.round - self._stirred_at <= _STIRRED:
+            if tally.majority:
+                self._majority_at = tally.epoch
+            stirred = own.round - self._stirred_at <= _STIRRED
+            if (
+                tally.majority
+                or tally.credible
+                or (stirred and tally.epoch - self._majority_at > _OVERLAP)
+            ):
                 self._retarget(own, tally)
             self._tally = tally
         setpoint = own.setpoint + _PULL * (self._target - own.setpoint)

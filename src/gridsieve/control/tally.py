@@ -60,22 +60,28 @@ class Tally:
         held = [reading for reading in readings if reading is not None]
         present = [reading is not None for reading in readings]
         self.count = len(held)
-        members = len(held) + len(awaited)
         # At most one part of a split island has this, so no two fight over the voltage.
         self.majority = 2 * len(held) + int(present[0]) > grid.size
-        self.credible = True  # the roll may find that the fences vouch for nothing
         voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
         shares = sorted([(reading.share, int(reading.origin)) for reading in held])
-        self.low_voltage = fence(grid, present, voltages, members)
-        self.high_voltage = fence(grid, present, voltages[::-1], members)
-        self.low_share = fence(grid, present, shares, members)
-        self.high_share = fence(grid, present, shares[::-1], members)
+        self.low_voltage = self.high_voltage = self.low_share = self.high_share = 0.0
+        for members in (len(held) + len(awaited), len(held)):
+            self.low_voltage = fence(grid, present, voltages, members)
+            self.high_voltage = fence(grid, present, voltages[::-1], members)
+            self.low_share = fence(grid, present, shares, members)
+            self.high_share = fence(grid, present, shares[::-1], members)
+            if self.low_voltage <= self.high_voltage and self.low_share <= self.high_share:
+                break
+        # With too many readings awaited the fences cross. Without them they are good enough to
+        # steer by, but vouch for nothing. The roll may find the same for other reasons.
+        self.credible = members == len(held) + len(awaited)
         # The bulk of the shares: wider than the fence where that must allow for many liars.
         outliers = max(len(held) // 4, min(_FEW, (len(held) - 1) // 2))
         self.bulk_low = min(self.low_share, shares[outliers][0])
         self.bulk_high = max(self.high_share, shares[-1 - outliers][0])
         median = shares[len(held) // 2][0]
         self.scatter = sorted([abs(share - median) for share, _ in shares])[(len(held) - 1) // 2]
+        self.complete = not awaited
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
         self.objectors: dict[int, list[int]] = {}
@@ -91,10 +97,6 @@ class Tally:
         free = [reading for reading in held if not reading.flags & PINNED]
         self.share = self._mean_share(grid, free or held)
 
-    def backed(self) -> bool:
-        """With too many readings awaited the fences can cross, and then vouch for nothing."""
-        return self.low_voltage <= self.high_voltage and self.low_share <= self.high_share
-
     def refutes(self, node: i64, witness: i64) -> bool:
         """Whether ``witness`` and another line neighbor contradict a node, and none backs it."""
         if self.supporters[node] or node not in self.objectors:
@@ -106,8 +108,6 @@ class Tally:
         """Check each line, and rebuild each voltage that fails or escapes it from the far end."""
         rebuilt: dict[int, list[float]] = {}
         for near in held:
-            if not near.flags & WHOLE:
-                continue
             for i, feeder in enumerate(grid.feeders[near.origin]):
                 if feeder.far < 0:
                     continue
@@ -117,7 +117,7 @@ class Tally:
                 ):
                     self.supporters[feeder.far] += 1
                     continue
-                if far is not None and far.flags & WHOLE:
+                if far is not None and far.flags & near.flags & WHOLE:
                     self.objectors.setdefault(feeder.far, []).append(near.origin)
                 seen = near.voltage - feeder.resistance * near.lines[i]
                 rebuilt.setdefault(feeder.far, []).append(seen)
