@@ -21,9 +21,10 @@ _SPAN: Final = OLDEST_TALLY - HEARTBEAT - _DELAY  # so the average outlasts no f
 
 @final
 class Figure:
-    def __init__(self, epoch: i64, value: float, low: float, high: float) -> None:
+    def __init__(self, epoch: i64, mean: float, low: float, high: float) -> None:
         self.epoch = epoch
-        self.value = value
+        self.value = clip(mean, low, high)
+        self.displaced = abs(mean - self.value)  # by the fence, which liars can move
         self.low = low
         self.high = high
 
@@ -53,12 +54,13 @@ class Anchor:
             del figures[0]
         self.low, self.high = inf, -inf
         mean = figures[0].value if figures else self._latest
-        before, part = mean, 1.0
+        before, part, furthest = mean, 1.0, self._furthest
         for figure in figures:
             self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
             part = clip(float(round - figure.epoch - _DELAY) / float(_SPAN), 0.0, 1.0)
             mean += part * (figure.value - before)
             before = figure.value
-        self.value = clip(mean, self._latest - self._furthest, self._latest + self._furthest)
+            furthest = max(furthest, self._furthest + figure.displaced)
+        self.value = clip(mean, self._latest - furthest, self._latest + furthest)
         if figures and part == 1.0:
             self._still_until = figures[0].epoch + OLDEST_TALLY

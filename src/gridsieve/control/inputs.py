@@ -20,8 +20,8 @@ BAND: Final = 0.04  # of share; a difference from the mean up to this, plus the 
 
 _DAMPING: Final = 0.95
 _VOLTAGE_BAND: Final = 0.004
-_VOLTAGE_LAG: Final = 0.012  # the furthest that an estimate trails the latest census
-_SHARE_LAG: Final = 0.04
+_VOLTAGE_LAG: Final = 0.005  # the furthest that an estimate trails the latest census
+_SHARE_LAG: Final = 0.03
 
 
 def _damped(news: float, band: float) -> float:
@@ -60,8 +60,7 @@ class Inputs:
             message.input_share += _damped(news, self._band)
 
     def _adopt(self, tally: Tally) -> None:
-        low, high = tally.low_voltage, tally.high_voltage
-        voltage = Figure(tally.epoch, clip(tally.voltage, low, high), low, high)
+        voltage = Figure(tally.epoch, tally.voltage, tally.low_voltage, tally.high_voltage)
         self.voltage.adopt(voltage, tally.credible)
         share = Figure(tally.epoch, tally.share, tally.low_share, tally.high_share)
         self.share.adopt(share, tally.credible)

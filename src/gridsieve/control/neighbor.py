@@ -81,7 +81,7 @@ class Neighbor:
         self.holds = UNKNOWN
         self.linked = False  # messages pass in time, both ways
         self.usable = False
-        self._arrivals: i64 = 0  # a bit for each of the last messages that it sent
+        self._arrivals: i64 = 0  # a bit for each of its last rounds
         self._sound = True
 
     def adopt(self, message: Message, round: i64) -> None:
@@ -96,7 +96,7 @@ class Neighbor:
             return
         if round - self.timely_at > OLDEST_QUOTE - TIMELY and _ones(self._arrivals) < _FEW:
             self._sound = False
-        sent = message.serial - self.previous.serial
+        sent = message.round - self.previous.round
         self._arrivals = self._arrivals << sent & _ALL_ARRIVED if 0 < sent < _RECENT else 0
         self._arrivals |= 1
         if not self._sound and _ones(self._arrivals) >= _MOST:

@@ -149,7 +149,7 @@ class Tally:
             reading = self.readings[node]
             doubted = node in rebuilt if self.supporters[node] else _unvouched(reading, grid)
             extra = 0.0 if doubted else reach
-            if not self.supporters[node]:
+            if not self.supporters[node] and grid.size <= 2 * _FEW:  # there one bus weighs much
                 voltage = clip(voltage, self.low_voltage - _FURTHEST, self.high_voltage + _FURTHEST)
             buses[node] = clip(voltage, low - extra, high + extra)
         return buses
