@@ -128,7 +128,9 @@ def rechecked(rig, reason, evidence, subject=0):
 def test_a_proof_isolates_its_sender_and_rechecks(lie, reason):
     rig = told(lie, 1 if lie in IN_MESSAGES else 120)
     assert rig.story("b", "a") == "suspect hijacked"
-    assert rig.isolations() == {("b", "a", reason)}
+    # Twins are passed on, and are proof to any neighbor of the node that signed them.
+    observers = "bc" if reason == proof.TWO_READINGS else "b"
+    assert rig.isolations() == {(observer, "a", reason) for observer in observers}
     (notice,) = rig["b"].stored()
     assert (notice.observer, notice.subject, notice.isolated, notice.reason) == (1, 0, True, reason)
     assert rechecked(rig, reason, notice.evidence) is True

@@ -13,7 +13,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot, Twins
 from gridsieve.control.message import MOST_AHEAD
-from gridsieve.control.neighbor import NEVER, Neighbor
+from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import PINNED, WHOLE, Reading, sign_reading
 from gridsieve.control.roll import Roll
@@ -44,8 +44,7 @@ class Census:
         self.signed: Window | None = None  # the latest that this node signed
         self.closed: i64 = -1  # the latest epoch whose window is complete
         self.checks_left: i64 = 0
-        self.ignored_since: i64 = NEVER  # the first epoch whose reading no neighbor took
-        self.cut_out = False  # so it has been for more than one census
+        self.cut_out = False  # no neighbor has taken this node's last two readings
         # Signatures checked in a round: enough to finish one census well before the next.
         self.budget: i64 = max(12, 2 * site.grid.size // self.windows.spacing)
         # Pairs of differing readings signed for one epoch, for the screen to take.
@@ -193,11 +192,11 @@ class Census:
 
     def _adopt(self, ballot: Ballot, tally: Tally) -> None:
         ballot.tallied = ballot.count
-        if tally.count == 1 or ballot.acknowledged(self.site.index):
-            self.ignored_since = NEVER
-        elif self.ignored_since == NEVER and tally.readings[self.site.index] is not None:
-            self.ignored_since = ballot.epoch
-        self.cut_out = NEVER < self.ignored_since < ballot.epoch
+        # The receipts for this census may still be on their way, but not those for the last.
+        me = self.site.index
+        shared = [other for other in self.ballots if other.tallied > 1 and other.readings[me]]
+        if len(shared) > 1 or ballot.acknowledged(me):
+            self.cut_out = not any(other.acknowledged(me) for other in shared)
         self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
         self.tally = tally
         counted = tally.readings[self.site.index] is not None

@@ -255,7 +255,7 @@ class Links:
             isolated = neighbor.isolation is not None
             if isolated:
                 packet.echo = REGARDLESS
-            elif neighbor.audible(message.round):
+            elif neighbor.sound and neighbor.audible(message.round):
                 packet.echo = neighbor.message.incarnation
             self.couriers[neighbor.slot].fill(packet, neighbor.linked and not isolated)
             if neighbor.linked or isolated:

@@ -11,6 +11,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     it does not hear this node                 stale      it does
     it is catching up                          stale      it has
     the policy doubts its values               suspect    the policy is content
+    it fell silent on a link that loses most   stale      6 of 8 messages arrive
     none of these                              trusted
 
 Timing appears only in the rows that say ``stale``.
@@ -56,6 +57,7 @@ UNKNOWN: Final = Finding("", "")
 _TRUSTED: Final = Finding(TRUSTED, "in order")
 _SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
 _SILENT: Final = Finding(STALE, "late or missing")
+_PATCHY: Final = Finding(STALE, "most of its messages are lost")
 _BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
 _DEAF: Final = Finding(STALE, "it does not hear this node")
 _JOINING: Final = Finding(STALE, "catching up")
@@ -82,7 +84,7 @@ class Neighbor:
         self.linked = False  # messages pass in time, both ways
         self.usable = False
         self._arrivals: i64 = 0  # a bit for each of its last rounds
-        self._sound = True
+        self.sound = True  # its link has not failed, or has proved itself since
 
     def adopt(self, message: Message, round: i64) -> None:
         """Take its newest message.
@@ -92,18 +94,18 @@ class Neighbor:
         """
         self.previous, self.message = self.message, message
         if message.incarnation != self.previous.incarnation:
-            self._arrivals, self._sound = _ALL_ARRIVED, True
+            self._arrivals, self.sound = _ALL_ARRIVED, True
             return
-        if round - self.timely_at > OLDEST_QUOTE - TIMELY and _ones(self._arrivals) < _FEW:
-            self._sound = False
+        if not self.audible(round) and _ones(self._arrivals) < _FEW:
+            self.sound = False
         sent = message.round - self.previous.round
         self._arrivals = self._arrivals << sent & _ALL_ARRIVED if 0 < sent < _RECENT else 0
         self._arrivals |= 1
-        if not self._sound and _ones(self._arrivals) >= _MOST:
-            self._sound = True
+        if not self.sound and _ones(self._arrivals) >= _MOST:
+            self.sound = True
 
     def audible(self, round: i64) -> bool:
-        return self._sound and round - self.timely_at <= OLDEST_QUOTE - TIMELY
+        return round - self.timely_at <= OLDEST_QUOTE - TIMELY
 
     def accused(self) -> bool:
         return self.isolation is not None or self.syncing
@@ -121,7 +123,7 @@ class Neighbor:
             return _DEAF
         if self.message.flags & JOINING:
             return _JOINING
-        return self.doubt or _TRUSTED
+        return self.doubt or (_TRUSTED if self.sound else _PATCHY)
 
     def review(self, round: i64, starting: bool) -> bool:
         """Bring the verdict up to date, and tell whether it changed.
@@ -129,7 +131,7 @@ class Neighbor:
         While this node is ``starting``, silence says nothing yet about a neighbor.
         """
         found = self.read_off(round)
-        self.linked = self.hears_us and self.audible(round)
+        self.linked = self.hears_us and self.sound and self.audible(round)
         self.usable = found is _TRUSTED
         if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):
             return False
