@@ -1,11 +1,13 @@
 """What each member of this machine is told. A brief holds its own member's keys and no others."""
 
+import os
+import random
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from gridsieve import commission
-from gridsieve.engine.live.layout import Bay, Seat
+from gridsieve.engine.live.layout import Bay, Seat, homes
 from gridsieve.engine.live.members import Address, BayBrief, CableKeys, ControllerBrief, Wiring
 from gridsieve.engine.live.part import Part
 from gridsieve.records.manifest import PublicKeys
@@ -23,6 +25,7 @@ class Briefs:
         self._ports = ports
         self._islands = outfit.split(part.scenario)
         self._seats = part.layout.seats_on(part.host)
+        self._homes = homes(len(self._seats), _cores())
         here = {seat.island for seat in self._seats}
         secret, rehearsal = part.key(nonce, "keys"), part.key(nonce, "rehearsal keys")
         self._kits = {
@@ -66,6 +69,7 @@ class Briefs:
             rehearsal_keys=self._rehearsal_keys[seat.island][seat.place],
             island=seat.island,
             phase=bay.phase,
+            core=self._homes[seat.member],
             lines=sum(bus in (line.start, line.end) for line in island.lines),
             addresses=[*map(self._address, neighbors), self._address(bay)],
             cable=self._cable(seat),
@@ -95,3 +99,10 @@ class Briefs:
             self._part.key(self._nonce, purpose),
             self._part.key(self._nonce, f"rehearsal {purpose}"),
         )
+
+
+def _cores() -> list[int]:
+    """Those allowed, from a random one on, so that small runs side by side use different ones."""
+    cores = sorted(os.sched_getaffinity(0))
+    first = random.randrange(len(cores))
+    return cores[first:] + cores[:first]

@@ -6,11 +6,13 @@ instead of all cores at once. Every host computes the same layout from the scena
 """
 
 import heapq
+import math
 from dataclasses import dataclass
 from itertools import count
 from typing import NamedTuple
 
 BAY_SIZE = 64  # controllers; an island that is larger has a bay to itself
+SHIFT_SIZE = 8  # the most controllers that wake together on one core
 
 
 class Seat(NamedTuple):
@@ -69,6 +71,16 @@ class Layout:
     def terminals(self, bay: Bay) -> list[Seat]:
         """The controllers that a bay serves, by terminal number."""
         return [seat for island in bay.islands for seat in self.seats[island]]
+
+
+def homes(controllers: int, cores: list[int]) -> list[int]:
+    """A core for each of a host's controllers, by member number.
+
+    They are dealt in shifts, equally many to each core. Members next to each other mostly share
+    an island, and a core's shifts lie evenly over the round and over the sizes of islands.
+    """
+    shifts = len(cores) * math.ceil(controllers / (len(cores) * SHIFT_SIZE))
+    return [cores[member * shifts // controllers % len(cores)] for member in range(controllers)]
 
 
 def _bays(sizes: list[int], hosts: range) -> list[Bay]:

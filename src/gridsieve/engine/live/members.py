@@ -12,6 +12,7 @@ import select
 import struct
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -19,6 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gridsieve.control.sample import Sample
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import heap, news
 from gridsieve.engine.live.panel import (
@@ -73,6 +75,7 @@ class Birth(NamedTuple):
     socket: int
     folder: Path
     first: int | None  # None: it is there from the start, and rehearses
+    gate: int  # opens when a later one may start: it is due, and the one before it is gone
     disks: list[tuple[str, int]]  # what a crash did to its disk
     areas: list[Area]  # its logs in the spool
 
@@ -91,6 +94,7 @@ class ControllerBrief(NamedTuple):
     rehearsal_keys: Keys
     island: int
     phase: float
+    core: int
     lines: int
     addresses: list[Address]  # the neighbors by slot, then the bay if there is a cable
     cable: CableKeys | None
@@ -100,6 +104,9 @@ class ControllerBrief(NamedTuple):
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
         kit = self.kit
+        if birth.first is not None:
+            self._limber_up()
+            _wait(birth.gate)
         page = Panel(fittings.panel, birth.member, 1)
         os.close(fittings.panel)
         port = Port(birth.socket, self.addresses)
@@ -121,6 +128,8 @@ class ControllerBrief(NamedTuple):
             return Pacer(page, port, self.phase, self.lines, cable, len(kit.neighbors))
 
         writer = ThreadWriter(kit, drive, 1.0)
+        with suppress(OSError):  # the core has been taken from the run
+            os.sched_setaffinity(0, {self.core})  # the writer's thread may still use any
         if birth.first is None:
             self._rehearse(page, pacer(True), fittings)
         gc.collect()
@@ -139,13 +148,23 @@ class ControllerBrief(NamedTuple):
         real.run(node, Watch(lapsed), birth.first or 0, kit.scenario.rounds)
 
     def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
+        for take in _takes(page, 0, fittings):
+            node = self._understudy(take)
+            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, Watch(lambda *_: None)))
+
+    def _limber_up(self) -> None:
+        """Take the page faults of a start, with a controller that hears and sends nothing."""
+        node = self._understudy(0)
+        for round in range(WARM_ROUNDS):
+            node.step(round, Sample(round, 1.0, 0.0, 1.0, 1.0, [0.0] * self.lines), [])
+            node.finish(round, 0.0)
+
+    def _understudy(self, take: int) -> Node:
         kit = self.kit._replace(
             scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys, orders=[]
         )
-        for take in _takes(page, 0, fittings):
-            writer = Writer(kit, Drive.simulated())
-            node = Node(kit, take + 1, writer, logs.RoundLog(32), logs.Notes(len))
-            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, Watch(lambda *_: None)))
+        writer = Writer(kit, Drive.simulated())
+        return Node(kit, take + 1, writer, logs.RoundLog(REHEARSED_ROUNDS), logs.Notes(len))
 
 
 class Wiring(NamedTuple):

@@ -33,6 +33,8 @@ from gridsieve.workers import cores, die_with
 STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
 ACCOUNT_S = 2.0
 LOOK_S = 0.25  # for members that have died
+SPARE_LEAD_S = 1.0  # a restart's process is forked between once and twice this long before it
+FORK_S = 0.005  # no spare is forked this close to a step, which it could delay
 BROOD = 32  # members for each nursery, as long as there are cores for more
 
 Disks = list[tuple[str, int]]
@@ -46,6 +48,14 @@ class Child(NamedTuple):
     steps: list[Step]  # its crashes and pauses
     vital: bool  # a bay, without which the run is pointless
     areas: list[Area]  # its logs in the spool
+
+
+class Spare(NamedTuple):
+    """The process for a restart to come. It touches neither disk nor socket until then."""
+
+    pid: int
+    round: int
+    gate: int
 
 
 class Orders(NamedTuple):
@@ -67,6 +77,7 @@ class Nursery:
         self._children = {member: orders.children[member] for member in members}
         self._panel = Panel(orders.fittings.panel, 0, len(orders.children))
         self._pids: dict[int, int] = {}  # by member, until it is reaped
+        self._spares: dict[int, Spare] = {}  # by member
         self._killed: set[int] = set()  # members
         self._starts: deque[tuple[int, Step]] = deque()
         self._spent = 0.0  # by the reaped, less what everybody had spent before round 0
@@ -75,7 +86,7 @@ class Nursery:
         orders = self._orders
         if orders.absence is None:
             for member in self._children:
-                self._fork(member, None, [])
+                self._launch(member, None)
                 self._reap()
         while not _is_open([orders.fittings.start_gate, orders.end_gate], LOOK_S):
             self._reap()
@@ -83,6 +94,8 @@ class Nursery:
             return
         self._spent -= self._total()
         agenda = self._agenda()
+        starts = [item for item in agenda if item[1].action == "start"]
+        unprovided = deque(sorted(starts, key=lambda item: self._fork_due(*item)))
         accounted = time.monotonic()
         while True:
             while agenda and self._due(*agenda[0]) <= time.monotonic():
@@ -93,14 +106,18 @@ class Nursery:
             wait = min(LOOK_S, self._due(*agenda[0]) - time.monotonic()) if agenda else LOOK_S
             if self._starts:
                 wait = 0.0 if self._start_next() else min(wait, 0.001)
+            elif unprovided and wait > FORK_S:
+                wait = min(wait, self._fork_due(*unprovided[0]) - time.monotonic())
+                if wait <= 0.0:
+                    self._provide(*unprovided.popleft())
             if _is_open([orders.end_gate], wait):
                 self._account()
                 return
 
     def clear(self) -> None:
-        for pid in self._pids.values():
+        for pid in self._living():
             os.kill(pid, signal.SIGKILL)
-        for pid in self._pids.values():
+        for pid in self._living():
             os.waitpid(pid, 0)
 
     def _agenda(self) -> deque[tuple[int, Step]]:
@@ -113,7 +130,7 @@ class Nursery:
                 past = [step for step in steps if step.round <= now]
                 steps = steps[len(past) :]
                 if not past or past[-1].action in ("start", "wake"):
-                    self._fork(member, now, [])
+                    self._launch(member, now)
                 else:
                     self._tell(news.Applied(child.name, past[-1].round, past[-1].round))
             agenda += [(member, step) for step in steps]
@@ -123,8 +140,15 @@ class Nursery:
         lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
         return self._panel.due(member, step.round + self._children[member].phase - lead)
 
+    def _fork_due(self, member: int, step: Step) -> float:
+        return self._due(member, step) - SPARE_LEAD_S * (1 + member / len(self._orders.children))
+
+    def _provide(self, member: int, step: Step) -> None:
+        if member not in self._spares and time.monotonic() < self._due(member, step):
+            self._spares[member] = self._spare(member, step)
+
     def _apply(self, member: int, step: Step) -> None:
-        """Signals go out at once. Forks take longer, so they queue and signals overtake them."""
+        """Signals go out at once. Starts may need a fork, so they queue behind any signal."""
         pid = self._pids.get(member)
         waiting = any(member == other for other, _ in self._starts)
         if waiting or step.action == "start" or (step.action == "wake" and pid is None):
@@ -156,17 +180,28 @@ class Nursery:
         if member in self._pids or step.action in ("kill", "pause"):
             self._signal(member, step)
         else:
-            self._fork(member, step.round, step.disks)
+            spare = self._spares.get(member)
+            if spare is not None and spare.round == step.round:
+                del self._spares[member]
+            else:
+                spare = self._spare(member, step)
+            os.eventfd_write(spare.gate, 1)
+            os.close(spare.gate)
+            self._pids[member] = spare.pid
             now = self._panel.round(member, child.phase)
             self._tell(news.Applied(child.name, step.round, max(step.round, now)))
         return True
 
     def _reap(self) -> None:
-        while self._pids:
+        while self._living():
             pid, status = os.waitpid(-1, os.WNOHANG)
             if pid == 0:
                 return
-            member = next(member for member, known in self._pids.items() if known == pid)
+            member = next((member for member, known in self._pids.items() if known == pid), None)
+            if member is None:  # a spare; another is forked when it is needed
+                member = next(member for member, spare in self._spares.items() if spare.pid == pid)
+                os.close(self._spares.pop(member).gate)
+                continue
             del self._pids[member]
             child, code = self._children[member], os.waitstatus_to_exitcode(status)
             if member in self._killed:
@@ -177,8 +212,11 @@ class Nursery:
                 text = f"{child.name} died unscheduled after {done} rounds ({how})"
                 self._tell(news.Failed(text, child.vital))
 
+    def _living(self) -> list[int]:
+        return [*self._pids.values(), *(spare.pid for spare in self._spares.values())]
+
     def _total(self) -> float:
-        running = [pid for member, pid in self._pids.items() if member not in self._killed]
+        running = set(self._living()) - {self._pids[member] for member in self._killed}
         return self._spent + time.process_time() + sum(map(_cpu_seconds, running))
 
     def _account(self) -> float:
@@ -188,22 +226,31 @@ class Nursery:
     def _tell(self, item: news.News) -> None:
         news.tell(self._orders.fittings.news, item)
 
-    def _fork(self, member: int, first: int | None, disks: Disks) -> None:
-        parent = os.getpid()
+    def _launch(self, member: int, first: int | None) -> None:
+        self._pids[member] = self._fork(member, first, [], self._orders.fittings.start_gate)
+
+    def _spare(self, member: int, step: Step) -> Spare:
+        gate = os.eventfd(0)
+        return Spare(self._fork(member, step.round, step.disks, gate), step.round, gate)
+
+    def _fork(self, member: int, first: int | None, disks: Disks, gate: int) -> int:
+        parent, child = os.getpid(), self._children[member]
         pid = os.fork()
         if pid == 0:
-            self._become(parent, member, first, disks)
-        self._pids[member] = pid
+            folder = self._orders.folder
+            self._become(
+                parent, Birth(member, child.socket, folder, first, gate, disks, child.areas)
+            )
+        return pid
 
-    def _become(self, parent: int, member: int, first: int | None, disks: Disks) -> NoReturn:
-        orders, child = self._orders, self._children[member]
+    def _become(self, parent: int, birth: Birth) -> NoReturn:
+        orders, child = self._orders, self._children[birth.member]
         try:
             die_with(parent)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             brief = pickle.loads(os.pread(orders.briefs, *child.brief))
             self._panel.close()
-            _close_all_but([child.socket, *orders.fittings.descriptors()])
-            birth = Birth(member, child.socket, orders.folder, first, disks, child.areas)
+            _close_all_but([child.socket, birth.gate, *orders.fittings.descriptors()])
             gc.enable()
             brief.live(birth, orders.fittings)
             while True:
