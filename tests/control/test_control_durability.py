@@ -1,6 +1,7 @@
 """Commit before acting, bad disks, notices handed back, and the operator's way back."""
 
-from itertools import cycle
+from itertools import cycle, pairwise
+from operator import ne
 
 import pytest
 from control_rig import Disk, Rig, false_share, with_liar
@@ -236,3 +237,12 @@ def test_no_node_reinstates_itself():
     rig.run(20).hand(rig.order("d"), "b")
     assert rig.run(60).story("b", "a") == ""
     assert not rig.uses("b", "a")
+
+
+def test_nodes_that_start_together_commit_in_different_rounds():
+    rig = Rig().settle()
+    committed = []
+    for _ in rig.each(96):
+        committed.append([node.controller.committed for node in rig.nodes.values()])
+    changes = [sum(map(ne, before, after)) for before, after in pairwise(committed)]
+    assert max(changes) == 1 and sum(changes) >= len(rig.nodes)

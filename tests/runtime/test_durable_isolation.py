@@ -18,7 +18,8 @@ from gridsieve.runtime.files import MemoryFile
 from gridsieve.runtime.node import Node
 from gridsieve.runtime.writers import ThreadWriter, Writer
 
-SLOW = {"at": 99, "until": 102, "do": "disk", "nodes": [A], "fault": "slow", "delay_ms": 200}
+# Slow for the write of the notice alone, whenever the routine commits fall.
+SLOW = {"at": 101, "until": 102, "do": "disk", "nodes": [A], "fault": "slow", "delay_ms": 200}
 
 
 def crash(at, until, disk):

@@ -63,6 +63,7 @@ class Ledger:
         self.committed = nan if setpoint is None else setpoint
         self.confirmed_at: i64 = -1  # in this incarnation
         self.next_write: i64 = 0
+        self.turn = site.grid.phase + site.index  # so that a fleet does not sync all at once
         self.queue: list[Notice] = []
         self.writing: Write | None = None
         self.in_flight: list[Notice] = []
@@ -102,7 +103,7 @@ class Ledger:
             return None
         if round < self.next_write and (not self.queue or self.retrying(round)):
             return None
-        self.next_write = round + _COMMIT_EVERY
+        self.next_write = round + _COMMIT_EVERY - (round + self.turn) % _COMMIT_EVERY
         if setpoint == self.committed and not self.queue and not self.outdated:
             self.confirmed_at = round
             return None
