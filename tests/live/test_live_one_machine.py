@@ -55,6 +55,25 @@ def test_each_controller_is_a_small_process_with_one_socket_on_loopback(start, w
         assert not any("numpy" in m.path or "arrow" in m.path for m in process.memory_maps())
 
 
+@pytest.mark.parametrize("spare_survives", [True, False])
+def test_a_restart_is_forked_ahead_but_reads_its_disk_only_then(start, write, spare_survives):
+    crash = {"at": 170, "until": 180, "do": "crash", "nodes": ["isle-0/1"]}
+    write(scenario(230, hijack(150, "isle-0/0"), crash))
+    run = start("out", "--slowdown", 1)
+    run.says("started")
+    first, before = run.controllers()["isle-0/1"], set(run.family())
+    (spare,) = wait_for(lambda: set(run.family()) - before)
+    assert run.controllers()["isle-0/1"] == first
+    if not spare_survives:
+        spare.kill()
+    wait_for(lambda: not alive([first]))
+    assert (wait_for(lambda: run.controllers().get("isle-0/1")) == spare) == spare_survives
+    run.ends(0, 1, 3)
+    assert run.manifest["failures"] == []
+    _, reloaded = run.rows("verdicts", observer="isle-0/1", verdict="hijacked")
+    assert reloaded["round"] == min(run.rounds_of("isle-0/1") - set(range(180)))
+
+
 def test_nothing_outlives_a_killed_launcher(start, write):
     write(scenario(ENDLESS, {"at": 5, "do": "pause", "nodes": ["isle-0/2"]}))
     run = start("out")

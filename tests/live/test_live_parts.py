@@ -1,5 +1,6 @@
 """The live engine's parts that need no clock: layout, limits, wires, sockets and news."""
 
+import math
 import os
 import pickle
 import select
@@ -8,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from itertools import groupby
 from types import SimpleNamespace
 
 import pytest
@@ -20,7 +22,7 @@ from gridsieve.control import seal
 from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.keyring import Keyring
-from gridsieve.engine.live.layout import BAY_SIZE, Layout
+from gridsieve.engine.live.layout import BAY_SIZE, SHIFT_SIZE, Layout, homes
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.rounds import Terminal
 from gridsieve.errors import InputError
@@ -55,6 +57,15 @@ def test_an_island_stays_with_its_plant_unless_it_is_spread(sizes, hosts):
         assert len(shares) == min(hosts, len(seats))
         assert max(shares.values()) - min(shares.values()) <= 1
     assert spread.plants_on(0) == []
+
+
+@given(st.integers(0, 2000), st.sets(st.integers(0, 99), min_size=1))
+def test_controllers_are_dealt_evenly_to_the_cores_in_short_shifts(controllers, cores):
+    dealt = homes(controllers, list(cores))
+    loads = [dealt.count(core) for core in cores]
+    assert sum(loads) == controllers
+    assert max(loads) - min(loads) <= math.ceil(controllers / len(cores) / SHIFT_SIZE)
+    assert len(cores) == 1 or all(len(list(shift)) <= SHIFT_SIZE for _, shift in groupby(dealt))
 
 
 def test_a_brief_holds_no_other_members_keys(tmp_path):
