@@ -181,7 +181,9 @@ class TestHold:
         fails(run, "hold", "the converter stays")
 
     def test_its_setpoint_is_the_committed_one(self, run):
-        run.set("rounds", "node == 'isle/4' and status == 'degraded'", setpoint=1.01)
+        run.set(
+            "rounds", "node == 'isle/4' and status == 'degraded' and round < 760", setpoint=1.01
+        )
         fails(run, "hold", "the setpoint is committed")
 
 
