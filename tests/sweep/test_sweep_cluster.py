@@ -111,6 +111,24 @@ def test_a_missing_scheduler_is_bad_input(shell):
     assert not (shell.folder / "o").exists()
 
 
+@pytest.mark.parametrize(
+    ("address", "words"),
+    [
+        ("tcp://127.0.0.1:{port}", "Connection refused"),
+        ("127.0.0.1:{port}", "Connection refused"),
+        ("tcp://127.0.0.1", "missing port"),
+        ("tpc://127.0.0.1:{port}", "unknown address scheme"),
+    ],
+)
+def test_a_bad_address_is_refused_before_dask_waits_for_it(address, words, monkeypatch):
+    monkeypatch.setattr("distributed.Client", lambda *_, **__: pytest.fail("Dask was asked"))
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        hire = crews.cluster(address.format(port=closed.getsockname()[1]), print)
+        with pytest.raises(gridsieve.InputError, match=words), hire:
+            pass
+
+
 def test_a_worker_of_another_version_refuses(shell):
     job = trial.Job(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0")
     with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):

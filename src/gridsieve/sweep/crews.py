@@ -1,6 +1,7 @@
 """Where a sweep's runs are done: on this machine's cores, or on a Dask cluster."""
 
 import shutil
+import socket
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -13,6 +14,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.sweep import trial
 from gridsieve.sweep.trial import Job, Outcome
 
+KNOCK_SECONDS = 1.2  # a lost first packet is sent again after one
 CONNECT_SECONDS = 5
 WORKERLESS_SECONDS = 120
 
@@ -46,6 +48,7 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
             '--scheduler needs Dask. In the source folder, run: pip install ".[dask]"'
         ) from None
     try:
+        _knock(address)
         client = distributed.Client(address, timeout=CONNECT_SECONDS, set_as_default=False)
     except (OSError, ValueError) as error:
         raise InputError(f"--scheduler {address}: {error}") from None
@@ -74,6 +77,18 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
         raise SimulatorError(f"one run took down several workers in turn: {error}") from None
     finally:
         client.close(timeout=CONNECT_SECONDS)
+
+
+def _knock(address: str) -> None:
+    """Fail at once on a bad address. Dask would go on trying until its time is up."""
+    from distributed.comm.addressing import get_address_host_port, parse_address
+
+    if parse_address(address)[0] not in ("inproc", "ucx"):  # all others run over TCP
+        place = get_address_host_port(address)
+        try:
+            socket.create_connection(place, KNOCK_SECONDS).close()
+        except OSError as error:
+            raise OSError(f"no scheduler answers there ({error.strerror or error})") from None
 
 
 def _on_worker(job: Job) -> Outcome:
