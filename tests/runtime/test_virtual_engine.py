@@ -1,5 +1,6 @@
 """The virtual engine's clock, network and run folder."""
 
+import gc
 import json
 import os
 import shutil
@@ -103,6 +104,23 @@ def test_an_island_does_not_notice_the_others(tmp_path):
         event.nodes = [node for node in event.nodes if node.startswith("reef-1/")]
     both, one = files(run(whole, tmp_path / "both")), files(run(alone, tmp_path / "one"))
     assert one["rounds.parquet/00000.parquet"] == both["rounds.parquet/00001.parquet"]
+
+
+def test_an_island_is_freed_without_the_garbage_collector(tmp_path):
+    thresholds, seen = gc.get_threshold(), set()
+
+    def tap(*_):
+        seen.add(gc.get_threshold()[0])
+
+    gc.collect()
+    gc.disable()
+    try:
+        run(five(), tmp_path, tap=tap)
+        assert not any(type(thing) is world.Host for thing in gc.get_objects())
+    finally:
+        gc.enable()
+    assert gc.get_threshold() == thresholds
+    assert min(seen) > 10 * thresholds[0]
 
 
 def test_the_folder_holds_its_tables_stores_and_public_keys_and_nothing_else(tmp_path):

@@ -1,8 +1,9 @@
 """Run one island and write its share of the run folder."""
 
+import gc
 import time
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
@@ -17,6 +18,7 @@ from gridsieve.runtime import outfit, store
 from gridsieve.scenario.model import Scenario
 
 _STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop
+_COLLECT_AFTER = 100_000  # new objects; an island of 64 comes to hold about half as many
 
 
 class Watcher(Protocol):
@@ -43,6 +45,18 @@ class Outcome:
     failure: str | None = None
 
 
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    """Controllers make no cyclic garbage, and a search for it walks the whole fleet's scenario."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(_COLLECT_AFTER)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+@_rare_collections()
 def run_island(job: Job, number: int, watcher: Watcher) -> Outcome:
     """Whatever ends the island's run, its files are complete up to there."""
     part = job.parts[number]
@@ -65,6 +79,7 @@ def run_island(job: Job, number: int, watcher: Watcher) -> Outcome:
                     _run_block(world, series, number, part.rounds, watcher)
             except SimulatorError as error:
                 outcome.failure = str(error)
+    world.close()
     for host in world.hosts:
         state = job.out / "state" / host.kit.name
         state.mkdir(parents=True)

@@ -69,6 +69,11 @@ class World:
         for host in self.hosts:
             self._start(host)
 
+    def close(self) -> None:
+        """A node and its host refer to each other, so neither would be freed by itself."""
+        for host in self.hosts:
+            host.node = None
+
     def open_window(self, rounds: i64) -> None:
         """Drop the rows so far, and make room for those of the next rounds."""
         self._plant_rows = []
