@@ -1,0 +1,27 @@
+# What the judge excuses
+
+About 18% of fuzz seeds left an assumption for a time, and nobody knew how much that hid. We recorded
+seeds 700000 to 700599 with the controller of c892c94, and judged the same folders before and after
+47c18cf. The shares are of all node-rounds; those before are from the first 495 seeds.
+
+| assumption | seeds, before | excused before | seeds, after | excused after |
+|---|---|---|---|---|
+| `outnumbered` | 18% | range 1.1%, agreement 0.7% | 10% | range 0.5% |
+| `disk` | 9% | safe 6.7%, the grid 4.0% | 9% | safe 0.5%, the grid 0.3% |
+
+The 18% were all `outnumbered`, but `disk` hid more, because it excused the whole island.
+
+For each excuse we asked for two runs that a controller cannot tell apart, and in which the promises
+demand opposite things. Where there was none, the excuse went.
+
+| clause | what was possible after all | new failures in 600 seeds |
+|---|---|---|
+| range of a hidden piece | The partition that the liars imitate need not agree for 200 rounds. | 2 |
+| a frozen setpoint | The other converters can make up for it. | 1 |
+| a forgery of under 50 rounds | It can be suspected at first sight. | 5 |
+| `suspect` on a silent link | Doubt need grow only with new messages. | 6 |
+| coarse sensors | Gain errors are fixed, so a change shows. | 0, but 2 of 12 direct trials |
+| long spikes | A neighbor that does not hear this node can still be used. | 0, but 24 of 24 runs with spikes of 20 rounds |
+
+We also tried not counting an isolated liar as a possible cause of suspicion. Its one new failure (seed
+700297) was a suspicion on a working link after a cut, which promise 4 does not forbid, so we dropped it.
