@@ -15,6 +15,7 @@ COMPILED = [
     "records/spool.py",
     "engine/virtual/world.py",
     "engine/live/panel.py",
+    "engine/live/relay.py",
     "engine/live/rounds.py",
     "engine/live/wires.py",
 ]

@@ -31,15 +31,20 @@ from gridsieve.plant import Plant
 SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
 
 
-@given(SIZES, st.integers(1, 9), st.booleans())
+@given(SIZES, st.integers(1, 40), st.booleans())
 def test_every_controller_and_plant_has_one_place(sizes, hosts, spread):
     layout = Layout(sizes, hosts, spread)
     assert [len(seats) for seats in layout.seats] == sizes
     plants = [island for host in range(hosts) for island in layout.plants_on(host)]
     assert sorted(plants) == list(range(len(sizes)))
     for host in range(hosts):
-        members = [place.member for place in (*layout.seats_on(host), *layout.bays_on(host))]
-        assert members == list(range(layout.members[host]))
+        relays = [relay for relay in layout.relays.values() if relay.host == host]
+        places = *layout.seats_on(host), *layout.bays_on(host), *relays
+        assert [place.member for place in places] == list(range(layout.members[host]))
+    far = [s for seats in layout.seats for s in seats if s.host != layout.bays[s.bay].host]
+    assert sorted(seat for trunk in layout.trunks for seat in trunk.seats) == far
+    for bay, relay, seats in layout.trunks:
+        assert all(seat.host == relay.host and layout.bays[seat.bay] is bay for seat in seats)
     for bay in layout.bays:
         assert len(layout.terminals(bay)) <= BAY_SIZE or len(bay.islands) == 1
     assert len({bay.phase for bay in layout.bays}) == len(layout.bays)
@@ -66,6 +71,17 @@ def test_controllers_are_dealt_evenly_to_the_cores_in_short_shifts(controllers, 
     assert sum(loads) == controllers
     assert max(loads) - min(loads) <= math.ceil(controllers / len(cores) / SHIFT_SIZE)
     assert len(cores) == 1 or all(len(list(shift)) <= SHIFT_SIZE for _, shift in groupby(dealt))
+
+
+@pytest.mark.parametrize("hosts", [8, 27, 100])
+def test_what_a_machine_sends_and_to_how_many_does_not_grow_with_the_run(hosts):
+    layout = Layout([16] * 9 * hosts, hosts, True)
+    spans = [{seat.host for seat in seats} for seats in layout.seats]
+    assert min(map(len, spans)) >= 8
+    for host in range(hosts):
+        assert len(set().union(*(span for span in spans if host in span))) <= 9
+        assert len(layout.seats_on(host)) <= 1.05 * 16 * 9
+        assert sum(host in (trunk.bay.host, trunk.relay.host) for trunk in layout.trunks) < 50
 
 
 def test_a_brief_holds_no_other_members_keys(tmp_path):
@@ -169,14 +185,15 @@ def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
 
 def test_a_cable_takes_only_what_its_other_end_sealed():
     cable, command = wires.Cable(3, b"k" * 32), wires.command(1.01, 7)
-    sealed = wires.Cable(3, b"k" * 32).seal(command)
-    assert wires.terminal_of(sealed) == 3
-    assert cable.open(sealed, len(command)) == command
+    sealed = wires.Cable(3, b"k" * 32).seal(7, command)
+    assert wires.cable_of(sealed) == 3
     assert cable.open(sealed, wires.frame_size(0)) is None
-    assert cable.open(wires.Cable(3, b"x" * 32).seal(command), len(command)) is None
+    assert cable.open(wires.Cable(3, b"x" * 32).seal(7, command), len(command)) is None
     for place in range(len(sealed)):
         altered = sealed[:place] + bytes([sealed[place] ^ 1]) + sealed[place + 1 :]
         assert cable.open(altered, len(command)) is None
+    assert cable.open(sealed, len(command)) == command
+    assert cable.open(sealed, len(command)) is None  # a copy
 
 
 @pytest.mark.parametrize(
@@ -196,11 +213,11 @@ def test_a_controller_reports_wires_that_fail_either_way(no_samples, no_commands
     for round in range(100):
         if round in asleep:
             continue
-        if round not in no_samples and controller.open(converter.seal(b"sample"), 6):
-            controller.newest = round
-        if round not in no_commands and converter.open(controller.seal(b"set"), 3):
-            converter.newest = round
-        watch.see(round, controller.sound(controller.newest))
+        if round not in no_samples:
+            controller.open(converter.seal(round, b"sample"), 6)
+        if round not in no_commands:
+            converter.open(controller.seal(round, b"set"), 3)
+        watch.see(round, controller.sound())
     assert told == lapses
 
 
@@ -211,7 +228,7 @@ def test_a_controller_reports_wires_that_fail_either_way(no_samples, no_commands
 def test_a_converter_follows_no_command_from_its_future_or_from_long_ago(given, taken, setpoint):
     model = scenarios.loads(scenario(10))
     plant = Plant(model, model.islands[0])
-    assert Terminal(plant, 2, 0, None).follow(wires.command(1.01, given), 50) == taken
+    assert Terminal(plant, 2, 0).follow(wires.command(1.01, given), 50) == taken
     assert list(plant.setpoints) == [1, 1, setpoint, 1]
 
 

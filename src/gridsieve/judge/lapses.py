@@ -31,7 +31,7 @@ class Lapses:
         self._by_island: dict[str, list[Lapse]] = defaultdict(list)
         self._unprovoked: list[Lapse] = []  # not even the aftermath of such a fault
         for number, host in hosts:
-            for lapse in host.lapses:
+            for lapse in _distinct(host.lapses):
                 island = lapse.node.partition("/")[0]
                 told = [_span(one) for one in outside if _cuts(one, lapse.node, island)]
                 for part in _without(lapse, told):
@@ -92,6 +92,14 @@ def _without(lapse: Lapse, told: list[Span]) -> list[Lapse]:
             parts.append(Lapse(lapse.node, start, min(first, lapse.until)))
         start = max(start, until)
     return parts
+
+
+def _distinct(lapses: list[Lapse]) -> list[Lapse]:
+    """A controller and its machine's relay may both report the same."""
+    by_node = defaultdict(list)
+    for lapse in lapses:
+        by_node[lapse.node].append(lapse)
+    return [Lapse(node, *span) for node, own in by_node.items() for span in _spans(own)]
 
 
 def _spans(lapses: list[Lapse]) -> list[Span]:

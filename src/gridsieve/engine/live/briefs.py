@@ -7,14 +7,23 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from gridsieve import commission
-from gridsieve.engine.live.layout import Bay, Seat, homes
-from gridsieve.engine.live.members import Address, BayBrief, CableKeys, ControllerBrief, Wiring
+from gridsieve.engine.live.layout import Bay, Relay, Seat, homes
+from gridsieve.engine.live.members import (
+    Address,
+    BayBrief,
+    CableEnd,
+    ControllerBrief,
+    DropBrief,
+    RelayBrief,
+)
 from gridsieve.engine.live.part import Part
 from gridsieve.records.manifest import PublicKeys
 from gridsieve.runtime import outfit, timeline
 from gridsieve.runtime.timeline import Step
 
-Briefing = tuple[str, ControllerBrief | BayBrief, list[Step]]  # with a name, and its faults
+Briefing = tuple[
+    str, ControllerBrief | BayBrief | RelayBrief, list[Step]
+]  # with a name, and its faults
 
 
 class Briefs:
@@ -58,11 +67,12 @@ class Briefs:
         for bay in self._layout.bays_on(self._part.host):
             names = ", ".join(self._part.scenario.islands[number].name for number in bay.islands)
             yield f"the plant of {names}", self._bay(bay), []
+        if relay := self._layout.relays.get(self._part.host):
+            yield "the relay of samples and setpoints", self._relay(relay), []
 
     def _controller(self, seat: Seat) -> ControllerBrief:
         kit = self._kits[seat.island][seat.place]
-        island, bay = self._part.scenario.islands[seat.island], self._layout.bays[seat.bay]
-        bus = island.converters[seat.place].name
+        bay = self._layout.bays[seat.bay]
         neighbors = [self._layout.seats[seat.island][other] for other in kit.neighbors]
         return ControllerBrief(
             kit=kit,
@@ -70,34 +80,52 @@ class Briefs:
             island=seat.island,
             phase=bay.phase,
             core=self._homes[seat.member],
-            lines=sum(bus in (line.start, line.end) for line in island.lines),
-            addresses=[*map(self._address, neighbors), self._address(bay)],
-            cable=self._cable(seat),
+            lines=self._lines(seat),
+            addresses=list(map(self._address, neighbors)),
         )
 
     def _bay(self, bay: Bay) -> BayBrief:
+        seats = self._layout.terminals(bay)
         return BayBrief(
             parts={number: self._islands[number] for number in bay.islands},
             phase=bay.phase,
-            wirings=[
-                Wiring(seat.member, self._address(seat), self._cable(seat))
-                for seat in self._layout.terminals(bay)
+            pages=[seat.member if seat.host == bay.host else -1 for seat in seats],
+            cables=[
+                (self._end(number, trunk.relay), list(map(seats.index, trunk.seats)))
+                for number, trunk in enumerate(self._layout.trunks)
+                if trunk.bay is bay
             ],
             members=self._layout.members[bay.host],
         )
 
-    def _address(self, member: Seat | Bay) -> Address:
+    def _relay(self, relay: Relay) -> RelayBrief:
+        drops = [
+            DropBrief(
+                end=self._end(number, trunk.bay),
+                phase=trunk.bay.phase,
+                names=[self._part.nodes[seat.island][seat.place] for seat in trunk.seats],
+                members=[seat.member for seat in trunk.seats],
+                lines=list(map(self._lines, trunk.seats)),
+            )
+            for number, trunk in enumerate(self._layout.trunks)
+            if trunk.relay == relay
+        ]
+        return RelayBrief(drops, self._layout.members[relay.host], self._part.scenario.rounds)
+
+    def _lines(self, seat: Seat) -> int:
+        island = self._part.scenario.islands[seat.island]
+        bus = island.converters[seat.place].name
+        return sum(bus in (line.start, line.end) for line in island.lines)
+
+    def _address(self, member: Seat | Bay | Relay) -> Address:
         return self._part.addresses[member.host], self._ports[member.host][member.member]
 
-    def _cable(self, seat: Seat) -> CableKeys | None:
-        bay = self._layout.bays[seat.bay]
-        if bay.host == seat.host:
-            return None
-        purpose = f"cable {seat.island} {seat.place}"
-        return CableKeys(
-            self._layout.terminals(bay).index(seat),
-            self._part.key(self._nonce, purpose),
-            self._part.key(self._nonce, f"rehearsal {purpose}"),
+    def _end(self, number: int, far: Bay | Relay) -> CableEnd:
+        return CableEnd(
+            number,
+            self._address(far),
+            self._part.key(self._nonce, f"cable {number}"),
+            self._part.key(self._nonce, f"rehearsal cable {number}"),
         )
 
 

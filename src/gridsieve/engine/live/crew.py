@@ -108,7 +108,7 @@ class Crew:
         return self._panel.column(cell)
 
     def plant_rounds(self) -> int | None:
-        """The rounds that all of this machine's plants have recorded, if it has any."""
+        """The rounds that all of this machine's plants and its relay have done, if it has any."""
         done = self._panel.column(DONE)[self._controllers : len(self._names)]
         return int(min(done)) if done else None
 

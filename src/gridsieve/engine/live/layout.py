@@ -7,12 +7,15 @@ instead of all cores at once. Every host computes the same layout from the scena
 
 import heapq
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import count
+from itertools import cycle
 from typing import NamedTuple
 
 BAY_SIZE = 64  # controllers; an island that is larger has a bay to itself
 SHIFT_SIZE = 8  # the most controllers that wake together on one core
+TRUNK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
+GROUP_SIZE = 8  # machines over which an island is spread, or up to twice as many
 
 
 class Seat(NamedTuple):
@@ -33,25 +36,52 @@ class Bay:
     phase: float = 0.0  # as a part of a round
 
 
+class Relay(NamedTuple):
+    """The member that serves a host's controllers whose plants are elsewhere."""
+
+    host: int
+    member: int
+
+
+class Trunk(NamedTuple):
+    """The controllers whose samples and setpoints share a cable."""
+
+    bay: Bay
+    relay: Relay
+    seats: list[Seat]
+
+
 class Layout:
     def __init__(self, sizes: list[int], hosts: int, spread: bool) -> None:
-        """Lay out islands of these sizes. On each host, the controllers come before the bays."""
+        """Lay out islands of these sizes. A host's members are controllers, bays and a relay."""
         spread = spread and hosts > 1
         # A spread island's controllers would all hold if their plant were lost with host 0.
         self.bays = _bays(sizes, range(1 if spread else 0, hosts))
         self.seats: list[list[Seat]] = [[] for _ in sizes]  # by island and index
         self.members = [0] * hosts  # how many each host has
         self._local: list[list[Seat]] = [[] for _ in range(hosts)]
-        turn = count()
+        groups = _groups(hosts, len(sizes))
+        turns = {host: turn for group in groups for turn in [cycle(group)] for host in group}
         for number, bay in enumerate(self.bays):
             for island in bay.islands:
                 for place in range(sizes[island]):
-                    host = next(turn) % hosts if spread else bay.host
+                    host = next(turns[bay.host]) if spread else bay.host
                     seat = Seat(island, place, number, host, self._join(host))
                     self.seats[island].append(seat)
                     self._local[host].append(seat)
         for number, bay in enumerate(self.bays):
             bay.member, bay.phase = self._join(bay.host), number / len(self.bays)
+        self.relays: dict[int, Relay] = {}  # by host
+        self.trunks = [trunk for bay in self.bays for trunk in self._trunks(bay)]
+
+    def _trunks(self, bay: Bay) -> Iterator[Trunk]:
+        seats = self.terminals(bay)
+        for host in sorted({seat.host for seat in seats} - {bay.host}):
+            if host not in self.relays:
+                self.relays[host] = Relay(host, self._join(host))
+            there = [seat for seat in seats if seat.host == host]
+            for first in range(0, len(there), TRUNK_SIZE):
+                yield Trunk(bay, self.relays[host], there[first : first + TRUNK_SIZE])
 
     def _join(self, host: int) -> int:
         self.members[host] += 1
@@ -81,6 +111,15 @@ def homes(controllers: int, cores: list[int]) -> list[int]:
     """
     shifts = len(cores) * math.ceil(controllers / (len(cores) * SHIFT_SIZE))
     return [cores[member * shifts // controllers % len(cores)] for member in range(controllers)]
+
+
+def _groups(hosts: int, islands: int) -> list[range]:
+    """Machines that talk only to each other, so that a machine's peers do not grow with the run.
+
+    With fewer islands than machines, groups would leave some machines idle.
+    """
+    groups = max(1, hosts // GROUP_SIZE) if islands >= hosts else 1
+    return [range(first, hosts, groups) for first in range(groups)]
 
 
 def _bays(sizes: list[int], hosts: range) -> list[Bay]:

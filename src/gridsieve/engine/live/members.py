@@ -34,9 +34,10 @@ from gridsieve.engine.live.panel import (
     STAGE,
     Panel,
 )
+from gridsieve.engine.live.relay import TICKS, Drop, Relay
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
-from gridsieve.engine.live.wires import Cable, Watch
+from gridsieve.engine.live.wires import Cable, Watch, frame_size
 from gridsieve.plant.grid import Plant
 from gridsieve.records import logs
 from gridsieve.records.spool import Area, PlantLog, Spool, node_logs
@@ -80,15 +81,6 @@ class Birth(NamedTuple):
     areas: list[Area]  # its logs in the spool
 
 
-class CableKeys(NamedTuple):
-    terminal: int
-    real: bytes
-    rehearsal: bytes
-
-    def cable(self, rehearsal: bool) -> Cable:
-        return Cable(self.terminal, self.rehearsal if rehearsal else self.real)
-
-
 class ControllerBrief(NamedTuple):
     kit: Kit
     rehearsal_keys: Keys
@@ -96,8 +88,7 @@ class ControllerBrief(NamedTuple):
     phase: float
     core: int
     lines: int
-    addresses: list[Address]  # the neighbors by slot, then the bay if there is a cable
-    cable: CableKeys | None
+    addresses: list[Address]  # of the neighbors, by slot
 
     def reserve(self, spool: Spool, folder: Path) -> list[Area]:
         return spool.add_node(logs.island_folder(folder, self.island), self.kit.place)
@@ -120,23 +111,19 @@ class ControllerBrief(NamedTuple):
             subject_name = kit.scenario.islands[0].nodes[subject]
             news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
 
-        def lapsed(start: int, until: int) -> None:
-            news.tell(fittings.news, news.Lapse(kit.name, start, until))
-
-        def pacer(rehearsal: bool) -> Pacer:
-            cable = self.cable.cable(rehearsal) if self.cable else None
-            return Pacer(page, port, self.phase, self.lines, cable, len(kit.neighbors))
+        def pacer() -> Pacer:
+            return Pacer(page, port, self.phase, self.lines)
 
         writer = ThreadWriter(kit, drive, 1.0)
         with suppress(OSError):  # the core has been taken from the run
             os.sched_setaffinity(0, {self.core})  # the writer's thread may still use any
         if birth.first is None:
-            self._rehearse(page, pacer(True), fittings)
+            self._rehearse(page, pacer(), fittings)
         gc.collect()
         commissioned = pickle.dumps((kit.site, kit.keys))
         heap.adopt()  # only now, so that it holds nothing but what the rounds use
         site, keys = pickle.loads(commissioned)
-        real = pacer(False)
+        real = pacer()
         incarnation = secrets.randbits(62)
         node = Node(
             kit._replace(site=site, keys=keys), incarnation, writer, rounds, notes, announce
@@ -145,12 +132,12 @@ class ControllerBrief(NamedTuple):
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
-        real.run(node, Watch(lapsed), birth.first or 0, kit.scenario.rounds)
+        real.run(node, _watch(fittings, [kit.name]), birth.first or 0, kit.scenario.rounds)
 
     def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
         for take in _takes(page, 0, fittings):
             node = self._understudy(take)
-            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, Watch(lambda *_: None)))
+            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, _watch(fittings, [])))
 
     def _limber_up(self) -> None:
         """Take the page faults of a start, with a controller that hears and sends nothing."""
@@ -167,18 +154,21 @@ class ControllerBrief(NamedTuple):
         return Node(kit, take + 1, writer, logs.RoundLog(REHEARSED_ROUNDS), logs.Notes(len))
 
 
-class Wiring(NamedTuple):
-    """How a bay reaches one controller."""
+class CableEnd(NamedTuple):
+    number: int
+    far: Address
+    key: bytes
+    rehearsal_key: bytes
 
-    member: int
-    address: Address
-    cable: CableKeys | None
+    def cable(self, rehearsal: bool) -> Cable:
+        return Cable(self.number, self.rehearsal_key if rehearsal else self.key)
 
 
 class BayBrief(NamedTuple):
     parts: dict[int, Scenario]  # by island number
     phase: float
-    wirings: list[Wiring]  # by terminal number
+    pages: list[int]  # by terminal number: its controller's member number here, or -1
+    cables: list[tuple[CableEnd, list[int]]]  # each with its terminals
     members: int  # on this host
 
     def reserve(self, spool: Spool, folder: Path) -> list[Area]:
@@ -189,7 +179,7 @@ class BayBrief(NamedTuple):
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
         panel = Panel(fittings.panel, 0, self.members)
-        port = Port(birth.socket, [wiring.address for wiring in self.wirings])
+        port = Port(birth.socket, [end.far for end, _ in self.cables])
         folders = [logs.island_folder(birth.folder, number) for number in self.parts]
         plant_logs = [PlantLog(fittings.spool, area) for area in birth.areas]
         parts = list(self.parts.values())
@@ -197,10 +187,13 @@ class BayBrief(NamedTuple):
         def bay(plants: list[Plant], rehearsal: bool) -> Bay:
             outlets = [(plant, index) for plant in plants for index in range(len(plant.setpoints))]
             terminals = [
-                Terminal(plant, index, member, keys.cable(rehearsal) if keys else None)
-                for (plant, index), (member, _, keys) in zip(outlets, self.wirings, strict=True)
+                Terminal(*outlet, page) for outlet, page in zip(outlets, self.pages, strict=True)
             ]
-            return Bay(panel, birth.member, port, self.phase, plants, terminals)
+            cables = [
+                (end.cable(rehearsal), [terminals[number] for number in numbers])
+                for end, numbers in self.cables
+            ]
+            return Bay(panel, birth.member, port, self.phase, plants, terminals, cables)
 
         plants = [Plant(part, part.islands[0]) for part in parts]
         first = 0
@@ -213,6 +206,57 @@ class BayBrief(NamedTuple):
         panel.set(birth.member, STAGE, SET)
         _wait(fittings.start_gate)
         bay(plants, False).run(plant_logs, first, parts[0].rounds)
+
+
+class DropBrief(NamedTuple):
+    """A cable's end at a relay, and the controllers there."""
+
+    end: CableEnd
+    phase: float
+    names: list[str]
+    members: list[int]
+    lines: list[int]
+
+    def drop(self, fittings: Fittings, rehearsal: bool) -> Drop:
+        watch = _watch(fittings, [] if rehearsal else self.names)
+        sizes = list(map(frame_size, self.lines))
+        return Drop(self.end.cable(rehearsal), watch, self.phase, self.members, sizes)
+
+
+class RelayBrief(NamedTuple):
+    drops: list[DropBrief]
+    members: int  # on this host
+    rounds: int
+    phase: float = 0.0
+
+    def reserve(self, spool: Spool, folder: Path) -> list[Area]:
+        return []
+
+    def live(self, birth: Birth, fittings: Fittings) -> None:
+        panel = Panel(fittings.panel, 0, self.members)
+        port = Port(birth.socket, [brief.end.far for brief in self.drops])
+
+        def relay(rehearsal: bool) -> Relay:
+            drops = [brief.drop(fittings, rehearsal) for brief in self.drops]
+            return Relay(panel, birth.member, port, drops)
+
+        if birth.first is None:
+            understudy = relay(True)
+            for take in _takes(panel, birth.member, fittings):
+                _rehearse(panel, birth.member, 1 - 1 / TICKS, take, understudy.run)
+        panel.set(birth.member, STAGE, SET)
+        _wait(fittings.start_gate)
+        relay(False).run(birth.first or 0, self.rounds)
+
+
+def _watch(fittings: Fittings, names: list[str]) -> Watch:
+    """For the wires of these controllers."""
+
+    def report(start: int, until: int) -> None:
+        for name in names:
+            news.tell(fittings.news, news.Lapse(name, start, until))
+
+    return Watch(report)
 
 
 def _calm(part: Scenario) -> Scenario:

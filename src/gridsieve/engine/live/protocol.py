@@ -17,7 +17,7 @@ from nacl.secret import SecretBox
 
 from gridsieve.engine.live.part import Terms
 
-GREETING = b"gridsieve hosts 1\n"
+GREETING = b"gridsieve hosts 2\n"
 LONGEST = 32 << 20
 _NONCE = 32
 _LENGTH = struct.Struct("!I")

@@ -17,14 +17,13 @@ from gridsieve.control.sample import Sample
 from gridsieve.engine.live import heap, wires
 from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, Panel
 from gridsieve.engine.live.udp import Port
-from gridsieve.engine.live.wires import Cable, Watch
+from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
 from gridsieve.plant.grid import Plant
 from gridsieve.records.spool import PlantLog
 from gridsieve.runtime.node import Node
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
-_COMMAND_SIZE: Final = 16
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 # Bound once, so that compiled callers look nothing up.
 _now: Final = time.monotonic
@@ -33,22 +32,18 @@ _warm: Final = heap.warm
 
 @final
 class Pacer:
-    """Runs one controller. Its cable, if it has one, is the port's last address."""
+    """Runs one controller."""
 
-    def __init__(
-        self, page: Panel, port: Port, phase: float, lines: int, cable: Cable | None, slots: int
-    ) -> None:
+    def __init__(self, page: Panel, port: Port, phase: float, lines: int) -> None:
         self._page = page
         self._memory = page.memory
         self._receive = port.receive
         self._send = port.send
         self._phase = phase
         self._lines: i64 = lines
-        self._cable = cable
-        self._cable_slot = slots
         self._size: i64 = wires.frame_size(lines)
         self._head = slice(0, FRAMES + 2 * self._size)
-        self._command = slice(0, _COMMAND_SIZE)
+        self._command = slice(0, COMMAND_SIZE)
 
     def run(self, node: Node, watch: Watch, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
@@ -62,8 +57,6 @@ class Pacer:
         while round < end:
             inbox = self._receive(origin + float(round) * period)
             _warm()
-            if self._cable is not None:
-                inbox = self._take_samples(self._cable, inbox)
             head: bytes = memory[self._head]
             origin = read_f64_le(head, 8 * EPOCH) + lag
             latest = i64((_now() - origin) / period)
@@ -73,16 +66,11 @@ class Pacer:
                 round, inbox = latest, inbox[-_BACKLOG:]
             sample = self._newest(head, round, sample)
 
-            outgoing = node.step(round, sample, inbox)
-            command = wires.command(node.setpoint, round)
-            if self._cable is not None:
-                outgoing = [*outgoing, (self._cable_slot, self._cable.seal(command))]
-            self._send(outgoing)
-            memory[self._command] = command
+            self._send(node.step(round, sample, inbox))
+            memory[self._command] = wires.command(node.setpoint, round)
             due = origin + float(round) * period
             node.finish(round, max(0.0, _now() - due) * 1000.0)
-            sampled: i64 = -1 if sample is None else sample.round
-            watch.see(round, sampled if self._cable is None else self._cable.sound(sampled))
+            watch.see(round, -1 if sample is None else sample.round)
             if node.isolating:
                 node.confirm(round, max(0.0, due + period - _now()))
             round += 1
@@ -101,29 +89,15 @@ class Pacer:
             start = 2 * FRAMES + self._size - start
         return last
 
-    def _take_samples(self, cable: Cable, inbox: list[bytes]) -> list[bytes]:
-        """Put the cable's frames into the page, and return the other datagrams."""
-        others: list[bytes] = []
-        for datagram in inbox:
-            frame = cable.open(datagram, self._size) if wires.terminal_of(datagram) >= 0 else None
-            if frame is None:
-                others.append(datagram)
-            elif wires.round_of(frame, 0) > cable.newest:
-                cable.newest = wires.round_of(frame, 0)
-                start = FRAMES + (cable.newest & 1) * self._size
-                self._memory[start : start + self._size] = frame
-        return others
-
 
 @final
 class Terminal:
     """A converter's end of its wires: a page of this machine, or a cable to another."""
 
-    def __init__(self, plant: Plant, index: int, member: int, cable: Cable | None) -> None:
+    def __init__(self, plant: Plant, index: int, member: int) -> None:
         self.plant = plant
         self.index: i64 = index
-        self.member: i64 = member
-        self.cable = cable
+        self.member: i64 = member  # -1: the controller is on another machine
         self.commands: list[bytes] = []  # from the cable, by rising round
 
     def follow(self, command: bytes, round: i64) -> bool:
@@ -139,7 +113,7 @@ class Terminal:
 
 @final
 class Bay:
-    """Steps some islands' plants. A terminal's number is also the index of its address."""
+    """Steps some islands' plants. A cable's place in the list is also the index of its address."""
 
     def __init__(
         self,
@@ -149,6 +123,7 @@ class Bay:
         phase: float,
         plants: list[Plant],
         terminals: list[Terminal],
+        cables: list[tuple[Cable, list[Terminal]]],
     ) -> None:
         self._panel = panel
         self._member = member
@@ -156,6 +131,8 @@ class Bay:
         self._phase = phase - PLANT_LEAD
         self._plants = plants
         self._terminals = terminals
+        self._cables = cables
+        self._places = {int(cable.number): place for place, (cable, _) in enumerate(cables)}
 
     def run(self, logs: list[PlantLog], first: i64, end: i64) -> int:
         """Step through the rounds from ``first`` up to ``end``, and return their number."""
@@ -175,35 +152,34 @@ class Bay:
 
     def _take_commands(self, datagrams: list[bytes]) -> None:
         for datagram in datagrams:
-            number = wires.terminal_of(datagram)
-            if 0 <= number < len(self._terminals):
-                terminal = self._terminals[number]
-                cable = terminal.cable
-                command = None if cable is None else cable.open(datagram, _COMMAND_SIZE)
-                if cable is None or command is None:
-                    continue
-                if wires.round_of(command, 8) > cable.newest:
-                    cable.newest = wires.round_of(command, 8)
-                    terminal.commands.append(command)
+            place = self._places.get(wires.cable_of(datagram))
+            if place is None:
+                continue
+            cable, terminals = self._cables[place]
+            commands = cable.open(datagram, COMMAND_SIZE * len(terminals))
+            if commands is not None:
+                for at, terminal in enumerate(terminals):
+                    terminal.commands.append(commands[at * COMMAND_SIZE : (at + 1) * COMMAND_SIZE])
 
     def _obey(self, round: i64) -> None:
         """A late plant finds commands from rounds that it has yet to reach. Those must wait."""
         memory = self._panel.memory
         for terminal in self._terminals:
-            if terminal.cable is None:
+            if terminal.member >= 0:
                 start = terminal.member * PAGE
-                terminal.follow(memory[start : start + _COMMAND_SIZE], round)
+                terminal.follow(memory[start : start + COMMAND_SIZE], round)
             while terminal.commands and terminal.follow(terminal.commands[0], round):
                 terminal.commands.pop(0)
 
     def _give_samples(self, round: i64) -> None:
         memory = self._panel.memory
         outgoing: list[tuple[int, bytes]] = []
-        for number, terminal in enumerate(self._terminals):
-            frame = wires.frame(terminal.plant, terminal.index, round)
-            if terminal.cable is None:
+        for place, (cable, terminals) in enumerate(self._cables):
+            frames = [wires.frame(terminal.plant, terminal.index, round) for terminal in terminals]
+            outgoing.append((place, cable.seal(round, b"".join(frames))))
+        self._port.send(outgoing)
+        for terminal in self._terminals:
+            if terminal.member >= 0:
+                frame = wires.frame(terminal.plant, terminal.index, round)
                 start = terminal.member * PAGE + FRAMES + (round & 1) * len(frame)
                 memory[start : start + len(frame)] = frame
-            else:
-                outgoing.append((number, terminal.cable.seal(frame)))
-        self._port.send(outgoing)

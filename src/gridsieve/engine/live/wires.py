@@ -1,8 +1,8 @@
 """What passes between a converter and its controller: samples one way, setpoints the other.
 
-On one machine they pass through the controller's page. Between machines they pass through a
-``Cable``. Either way the controller finds its last two samples in its page, even rounds first,
-so that a late controller can still read the sample of the round that it is running.
+They pass through the controller's page, and between machines through a ``Cable`` as well. The
+page holds the last two samples, even rounds first, so that a late controller can still read the
+sample of the round that it is running.
 """
 
 from __future__ import annotations
@@ -16,12 +16,10 @@ from librt.strings import (
     BytesWriter,
     read_f64_le,
     read_i64_le,
-    read_u32_le,
     write_f64_le,
     write_i64_le,
-    write_u32_le,
 )
-from mypy_extensions import i64, u32
+from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER, TIMELY
 from gridsieve.control.sample import Sample
@@ -30,8 +28,8 @@ if TYPE_CHECKING:
     from gridsieve.plant.grid import Plant
 
 _FIELDS: Final = 6  # round + 1, four readings, and after the line currents the sum of all these
-_MARK: Final = 0xCAB1E0FF
-_HEADER: Final = 16  # the mark, the terminal's number, and the sender's ``newest``
+COMMAND_SIZE: Final = 16
+_HEADER: Final = 24  # the cable's number, the round, and the sender's ``newest``
 _TAG: Final = 12
 _RETELL: Final = 25  # rounds between two reports of a lapse that goes on
 
@@ -90,47 +88,45 @@ def command(setpoint: float, round: i64) -> bytes:
     return out.getvalue()
 
 
-def terminal_of(datagram: bytes) -> i64:
-    """The terminal that a cable's datagram names; -1 for any other datagram."""
-    if len(datagram) < _HEADER + _TAG or read_u32_le(datagram, 0) != _MARK:
-        return -1
-    return i64(read_u32_le(datagram, 4))
+def cable_of(datagram: bytes) -> i64:
+    """The number of the cable that a datagram names; -1 if it is too short to name one."""
+    return read_i64_le(datagram, 0) if len(datagram) >= _HEADER + _TAG else -1
 
 
 @final
 class Cable:
-    """One end of a converter's wires over UDP. Its key is known to the two ends alone.
+    """One end of some converters' wires over UDP. Its key is known to the two ends alone.
 
     A command is shorter than any frame, so neither can be sent back as the other.
     """
 
-    def __init__(self, terminal: i64, key: bytes) -> None:
-        self._terminal = terminal
+    def __init__(self, number: i64, key: bytes) -> None:
+        self.number = number
         self._keyed = blake2s(key=key, digest_size=_TAG)
-        self.newest: i64 = -1  # the latest round received; its owner refuses any that is not later
-        self._echo: i64 = -1  # the other end's ``newest``, as last heard
+        self.newest: i64 = -1  # the latest round received
+        self._echo: i64 = -1  # the other end's ``newest``, as of then
 
-    def sound(self, sampled: i64) -> i64:
-        """A controller's latest round of working wires: that of its sample, if commands arrive."""
-        return sampled if sampled - self._echo <= TIMELY else self._echo
+    def sound(self) -> i64:
+        """The latest round in which the cable is known to have worked both ways."""
+        return self.newest if self.newest - self._echo <= TIMELY else self._echo
 
-    def seal(self, payload: bytes) -> bytes:
+    def seal(self, round: i64, payload: bytes) -> bytes:
         out = BytesWriter()
-        write_u32_le(out, _MARK)
-        write_u32_le(out, u32(self._terminal))
+        write_i64_le(out, self.number)
+        write_i64_le(out, round)
         write_i64_le(out, self.newest)
         out.write(payload)
         body = out.getvalue()
         return body + self._tag(body)
 
     def open(self, datagram: bytes, size: i64) -> bytes | None:
-        """The payload, if it has this size and comes from the other end."""
-        if len(datagram) != _HEADER + size + _TAG:
+        """The payload, if it has this size, comes from the other end and is the newest."""
+        if len(datagram) != _HEADER + size + _TAG or read_i64_le(datagram, 8) <= self.newest:
             return None
         body = datagram[:-_TAG]
         if not compare_digest(self._tag(body), datagram[-_TAG:]):
             return None
-        self._echo = max(self._echo, read_i64_le(body, 8))
+        self.newest, self._echo = read_i64_le(body, 8), read_i64_le(body, 16)
         return body[_HEADER:]
 
     def _tag(self, body: bytes) -> bytes:
