@@ -46,7 +46,7 @@ class Child(NamedTuple):
     brief: tuple[int, int]  # size and offset in the file of briefs
     phase: float
     steps: list[Step]  # its crashes and pauses
-    vital: bool  # a bay, without which the run is pointless
+    vital: bool  # a bay or a relay, without which the run is pointless
     areas: list[Area]  # its logs in the spool
 
 
