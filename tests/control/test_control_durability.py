@@ -94,10 +94,18 @@ def test_a_write_that_was_slow_to_fail_is_made_again_at_once():
     a.disk.delay, a.disk.full = 50, True
     while a.write is None:
         rig.run(1)
-    committed = a.controller.committed
-    rig.run(50)
-    a.disk.full = False
-    assert rig.run(51)["a"].controller.committed != committed
+    started = a.write.round
+    assert rig.run(51)["a"].write.round <= started + 51
+
+
+def test_on_a_full_disk_the_setpoint_goes_back_to_the_committed_one():
+    step = {"at": 70, "do": "load", "nodes": "ab", "scale": 1.6}
+    rig = Rig(events=[step]).settle()
+    a = rig["a"]
+    a.disk.full = True
+    assert rig.run(30)["a"].controller.setpoint != a.disk.setpoint
+    assert rig.run(70)["a"].controller.setpoint == a.disk.setpoint
+    assert a.status == "ok"
 
 
 @pytest.mark.parametrize("lost", ["empty", "old", "damaged", "slow and empty"])

@@ -86,7 +86,8 @@ class Stealth(Disguised):
 
     def plan(self, truth: Message) -> None:
         if self.event.every == 1:
-            self.level += self.pace * (1.0 - self.level)
+            # The first lie is out of sequence, and so must not be a jump as well.
+            self.level += (self.pace if self.level else _CREEP) * (1.0 - self.level)
         else:
             self.level = 1.0 if self.patient else self.pace  # each lie starts from the truth
         delay = _STALL * (self.accomplices.index(self.site.index) + 1)
@@ -105,7 +106,7 @@ class Stealth(Disguised):
         heard = neighbor.audible(self.round) and not neighbor.message.flags & JOINING
         # At full strength the lie is measured from the receiver's estimates, as the screen is.
         anchor = neighbor.message if heard else truth
-        level = self.level
+        level = rehearsal.trembling(self.level, self.round)
         if self.bursts and self.round - self.upset_at < _BURST_ROUNDS:
             level *= _BURST
         voltage = truth.est_voltage + self.level * (anchor.est_voltage - truth.est_voltage)

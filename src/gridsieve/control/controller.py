@@ -98,6 +98,8 @@ class Controller:
         self.census.begin()
         for datagram in datagrams:
             links.receive(datagram)
+        for neighbor in own.neighbors:
+            neighbor.trail.close(round)
         links.review(round)
         if links.screens:
             self.census.advance(round, self.sample.round)
@@ -207,9 +209,12 @@ class Controller:
             self.holding = False
             own.pinned = own.setpoint != self.ledger.committed
             return
-        frozen = own.blind or self.ledger.overdue(round)
+        overdue = self.ledger.overdue(round)
+        frozen = own.blind or overdue
         if self.holding:
             own.held_at = round
+        # On a failing disk it falls back now, or any later hold would jolt the island.
+        if self.holding or (overdue and self.ledger.failing and not own.blind):
             if not isnan(self.ledger.committed):
                 own.setpoint = self.ledger.committed
         elif not frozen:

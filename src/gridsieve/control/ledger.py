@@ -67,6 +67,7 @@ class Ledger:
         self.queue: list[Notice] = []
         self.writing: Write | None = None
         self.in_flight: list[Notice] = []
+        self.failing = False  # the last write failed
         self.outdated = False  # the disk may hold a setpoint other than ``committed``
         for signed in stored:
             try:
@@ -124,6 +125,7 @@ class Ledger:
         if write is None:
             raise RuntimeError("no write is out")
         self.writing, self.in_flight = None, []
+        self.failing = not ok
         if not ok:
             self.queue = notices + self.queue
             self.outdated = True

@@ -75,14 +75,17 @@ class Links:
                 self.accuse(neighbor, proof.MALFORMED, [body[: LARGEST_BODY + 1]])
             return
         message = packet.message
-        if self._answerable(neighbor, message.round):
+        answerable = self._answerable(neighbor, message.round)
+        if answerable:
             self._screen(neighbor, packet)
         if message.round > self.own.round + MOST_AHEAD:
             return
+        if answerable:
+            neighbor.trail.add(message, self.own.round, self.own.round - message.round <= TIMELY)
         if message.round > neighbor.message.round:
             self._adopt(neighbor, packet)
-        elif message.round < neighbor.message.round and not message.flags:
-            neighbor.overtaken = message
+        elif message.round == neighbor.message.round and answerable:
+            neighbor.hears_us |= packet.echo == self.census.incarnation
         if message.incarnation == neighbor.message.incarnation and packet.receipts:
             self.census.accept_receipts(neighbor.slot, packet)
         if neighbor.hears_us and not neighbor.accused():

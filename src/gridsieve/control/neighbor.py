@@ -22,6 +22,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.message import JOINING, OLDEST_QUOTE, SENSOR_FAULT, Message
+from gridsieve.control.trail import Trail
 
 TRUSTED: Final = "trusted"
 STALE: Final = "stale"
@@ -71,7 +72,7 @@ class Neighbor:
         self.key = key
         self.message = Message(index, 0, 0, NEVER)  # its newest
         self.previous = self.message  # the one before that
-        self.overtaken = self.message  # the last that came after a newer one; never used
+        self.trail = Trail()  # of all that came lately, overtaken ones too
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False

@@ -32,7 +32,6 @@ _COMPOSURE: Final = 8
 _JUMP: Final = 0.01
 _TARGET_LASTS: Final = 20  # rounds without steering
 
-_APART: Final = Finding(SUSPECT, "its estimates stay far from this node's")
 _REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
 
 
@@ -64,18 +63,13 @@ class Screened(Policy):
         return True
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        doubt = self._doubts[neighbor.slot]
-        doubt.weigh(own, neighbor)
-        if doubt.raised:
-            return _APART
-        if own.tally is not None and own.tally.refutes(neighbor.index, self.site.index):
+        doubt = self._doubts[neighbor.slot].weigh(own, neighbor)
+        if doubt is None and own.tally and own.tally.refutes(neighbor.index, self.site.index):
             return _REFUTED
-        return None
+        return doubt
 
     def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        doubt = self._doubts[neighbor.slot]
-        doubt.weigh(own, neighbor)
-        return _APART if doubt.raised else neighbor.doubt
+        return self._doubts[neighbor.slot].weigh(own, neighbor) or neighbor.doubt
 
     def prepare(self, own: Own, message: Message) -> None:
         self._inputs.fill(own, message)

@@ -8,6 +8,7 @@ from mypy_extensions import i64
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.physics import at_limit, obeys_converter
 from gridsieve.control.ranks import clip
+from gridsieve.control.residual import Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Grid
 
@@ -61,29 +62,35 @@ class SelfCheck:
         self._bias = 0.0
         self._bias_limit = gain + _BIAS_SIGMAS * sqrt(self._variance / 2.0)
         self._most = 3.0 * self._bias_limit
+        self._residual = Residual(grid, sqrt(self._variance / 2.0))
 
     def passes(self, sample: Sample) -> bool:
         """Take a new sample. False from a fault until some time after it."""
         grid = self.grid
         if sample.round - self._round > _LINGER:
             self._bias = self._jitter = 0.0  # the sensor may have been mended meanwhile
+            self._residual.forget()
         self._round = sample.round
         repeated = (sample.voltage == self._voltage and grid.accuracy.voltage_noise > _FAINT) or (
             sample.share == self._share and grid.accuracy.current_noise > _FAINT
         )
         self._repeats = self._repeats + 1 if repeated else 0
         self._voltage, self._share = sample.voltage, sample.share
+        changed = False
         if not at_limit(grid.accuracy, sample.share):
             excess = sample.voltage + grid.droop * sample.share - sample.reference
             self._bias += _BIAS_WEIGHT * (clip(excess, -self._most, self._most) - self._bias)
             step, self._excess = excess - self._excess, excess
             surprise = min(step * step / self._variance, _JITTER_CAP)
             self._jitter += _JITTER_WEIGHT * (surprise - self._jitter)
+            changed = self._residual.changed(sample, excess)
         else:
+            self._residual.forget()
             self._jitter -= _JITTER_WEIGHT * self._jitter
             self._bias -= _BIAS_WEIGHT * self._bias
         if (
-            self._repeats >= _STUCK_AFTER
+            changed
+            or self._repeats >= _STUCK_AFTER
             or abs(self._bias) > self._bias_limit
             or self._jitter > _JITTER_LIMIT
             or not obeys_converter(grid, sample.voltage, sample.share, sample.reference)
