@@ -12,7 +12,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ranks import clip
-from gridsieve.control.tally import OLDEST_TALLY
+from gridsieve.control.tally import OLDEST_TALLY, UNVOUCHED
 from gridsieve.control.windows import HEARTBEAT
 
 _DELAY: Final = 36  # rounds from an epoch, by which its census is usually counted everywhere
@@ -21,12 +21,13 @@ _SPAN: Final = OLDEST_TALLY - HEARTBEAT - _DELAY  # so the average outlasts no f
 
 @final
 class Figure:
-    def __init__(self, epoch: i64, mean: float, low: float, high: float) -> None:
+    def __init__(self, epoch: i64, mean: float, low: float, high: float, ripe: i64) -> None:
         self.epoch = epoch
         self.value = clip(mean, low, high)
         self.displaced = abs(mean - self.value)  # by the fence, which liars can move
         self.low = low
         self.high = high
+        self.ripe = ripe  # the round from which its fence vouches
 
 
 @final
@@ -40,10 +41,10 @@ class Anchor:
         self._figures: list[Figure] = []  # those vouched for, oldest first
         self._still_until: i64 = -1
 
-    def adopt(self, figure: Figure, vouched: bool) -> None:
+    def adopt(self, figure: Figure) -> None:
         self._latest = figure.value
         self._still_until = -1
-        if vouched:
+        if figure.ripe != UNVOUCHED:
             self._figures.append(figure)
 
     def advance(self, round: i64) -> None:
@@ -54,13 +55,17 @@ class Anchor:
             del figures[0]
         self.low, self.high = inf, -inf
         mean = figures[0].value if figures else self._latest
+        change = figures[0].epoch + OLDEST_TALLY if figures else round
         before, part, furthest = mean, 1.0, self._furthest
         for figure in figures:
-            self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
+            if figure.ripe <= round:
+                self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
+            else:
+                change = min(change, figure.ripe - 1)
             part = clip(float(round - figure.epoch - _DELAY) / float(_SPAN), 0.0, 1.0)
             mean += part * (figure.value - before)
             before = figure.value
             furthest = max(furthest, self._furthest + figure.displaced)
         self.value = clip(mean, self._latest - furthest, self._latest + furthest)
-        if figures and part == 1.0:
-            self._still_until = figures[0].epoch + OLDEST_TALLY
+        if part == 1.0:
+            self._still_until = change

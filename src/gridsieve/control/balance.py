@@ -37,6 +37,9 @@ _FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
 _GROSS_ERROR: Final = 0.009  # of the mean voltage; mended at once even at rest ...
 _RESTORED: Final = 0.005  # ... until it is under this
+_FADING: Final = 0.6
+_UPSET_REACH: Final = 4.0
+_VOLTAGE_REACH: Final = 1.5
 _HEAVY: Final = 0.9
 _LOOSE: Final = 0.06
 _TRIM: Final = 0.0024  # the most that a voltage step at rest is worth in share
@@ -52,6 +55,7 @@ class Balance:
         self.earlier: Tally | None = None  # of the epoch before the latest
         self.latest: Tally | None = None
         self.bold_until: i64 = 0
+        self.upset = 0.0  # the size of the disturbance, in share
         self.restoring = True  # the mean voltage, at full gain
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
@@ -70,7 +74,8 @@ class Balance:
         grid = self.site.grid
         bold = self._bold(tally)
         reach = _BOLD_REACH * _width(tally) if bold else 0.0
-        furthest = _BOLD_FURTHEST if bold else max(_FURTHEST, 2.0 * tally.scatter)
+        furthest = min(_UPSET_REACH * self.upset, _BOLD_FURTHEST) if bold else 2.0 * tally.scatter
+        furthest = max(furthest, _FURTHEST)
         low = max(tally.bulk_low - reach, tally.low_share - furthest)
         high = min(tally.bulk_high + reach, tally.high_share + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
@@ -82,20 +87,17 @@ class Balance:
                 mean_sum += self.mean[node]
                 mean_weighted += self.mean[node] * share
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
-        if tally.majority:
-            error = 1.0 - tally.voltage
-            if tally.complete or bold:
-                least = _RESTORED if self.restoring else _GROSS_ERROR
-                self.restoring = bold or abs(error) >= least
-            if not (bold or (self.restoring and tally.complete)):
-                error = clip(error, -_TRIM * grid.droop, _TRIM * grid.droop)
-            # Absent nodes are taken to stay put, but some may be making the same step.
-            absent = self._absent(tally)
-            restored = goal + error / mean_sum * (1.0 - absent) / (1.0 - absent / 2.0)
-            most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
-            goal = clip(restored, min(goal, -most), max(goal, most))
-        else:
-            self.restoring = True
+        error = tally.voltage_error()
+        gross = tally.complete and abs(error) >= _GROSS_ERROR
+        self.restoring = gross or (self.restoring and abs(error) >= _RESTORED)
+        if not self.restoring:
+            most = grid.droop * (_TRIM + (_VOLTAGE_REACH * self.upset if bold else 0.0))
+            error = clip(error, -most, most)
+        # Absent nodes are taken to stay put, but some may be making the same step.
+        absent = self._absent(tally)
+        restored = goal + error / mean_sum * (1.0 - absent) / (1.0 - absent / 2.0)
+        most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
+        goal = clip(restored, min(goal, -most), max(goal, most))
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
         fenced = clip(mine.share, low, high)
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
@@ -108,9 +110,14 @@ class Balance:
         """
         gap = tally.share - mine.share
         spare = _HEAVY - max(abs(tally.share), abs(mine.share))
+        if not self._bold(tally) and abs(tally.voltage_error()) >= _GROSS_ERROR:
+            return tally.voltage_error() / 2.0  # the others cannot restore it alone
         if abs(gap) <= max(_LOOSE, spare / 3.0):
             return 0.0
-        return max(1.0 - self._absent(tally), 0.3) * self.impedance * gap
+        others = 1.0 - self._absent(tally)
+        if tally.readings[self.site.index] is not None:
+            others -= self.site.grid.ratings[self.site.index] / self.rating
+        return max(others, 0.2) * self.impedance * gap
 
     def _absent(self, tally: Tally) -> float:
         """The part of the island's rating that has no reading in the tally."""
@@ -123,17 +130,23 @@ class Balance:
     def _bold(self, tally: Tally) -> bool:
         if self.latest is not None and self.latest.epoch != tally.epoch:
             self.earlier = self.latest
+            self.upset *= _FADING
         self.latest = tally
         grid, earlier = self.site.grid, self.earlier
-        disturbed = True
+        disturbed, upset = True, 1.0
         if earlier is not None:
-            usual = _width(earlier)
             least = _DISTURBANCE + grid.accuracy.current_noise
-            width = _width(tally)
+            spread, usual = 2.0 * tally.scatter, 2.0 * earlier.scatter
             moved = abs(tally.share - earlier.share)
-            disturbed = moved > least + usual or width > 2.0 * least + 4.0 * usual
-            if earlier.epoch <= self.bold_until and least / 2.0 < width < _CONVERGING * usual:
+            merged = 4 * tally.count > 5 * earlier.count and _width(tally) > 2.0 * least
+            disturbed = merged or moved > least + usual or spread > 2.0 * least + 4.0 * usual
+            upset = max(moved, _width(tally) if merged else spread)
+            if earlier.epoch <= self.bold_until and (
+                least / 2.0 < _width(tally) < _CONVERGING * _width(earlier)
+                or least / 2.0 < spread < _CONVERGING * usual
+            ):
                 self.bold_until = max(self.bold_until, tally.epoch)
+        self.upset = max(self.upset, upset)
         if disturbed:
             self.bold_until = tally.epoch + _BOLD_CENSUSES * epoch_spacing(grid.size)
         return tally.epoch <= self.bold_until

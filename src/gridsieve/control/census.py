@@ -70,7 +70,7 @@ class Census:
         ballot.receipt_due[slot] = True
         ballot.delivered(slot, reading.origin)
         held = ballot.readings[reading.origin]
-        if reading.origin == self.site.index or not self.checks_left:
+        if not self.checks_left or (held is None and reading.origin == self.site.index):
             return True
         if held is not None and (held.signed == reading.signed or ballot.disputed(reading.origin)):
             return True
@@ -163,7 +163,7 @@ class Census:
             return True
         if tally is None:
             return False
-        if tally.majority and abs(1.0 - tally.voltage) > self.voltage_step / 2.0:
+        if abs(tally.voltage_error()) > self.voltage_step / 2.0:
             return True
         off = mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step
         return off and not now.pinned
@@ -197,7 +197,8 @@ class Census:
         shared = [other for other in self.ballots if other.tallied > 1 and other.readings[me]]
         if len(shared) > 1 or ballot.acknowledged(me):
             self.cut_out = not any(other.acknowledged(me) for other in shared)
+        self.cut_out = self.cut_out or self.roll.is_struck(me, ballot.epoch)
         self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
         self.tally = tally
-        counted = tally.readings[self.site.index] is not None
+        counted = ballot.readings[me] is not None
         self.mine = self.windows.find(ballot.epoch) if counted else None

@@ -60,10 +60,10 @@ class Inputs:
             message.input_share += _damped(news, self._band)
 
     def _adopt(self, tally: Tally) -> None:
-        voltage = Figure(tally.epoch, tally.voltage, tally.low_voltage, tally.high_voltage)
-        self.voltage.adopt(voltage, tally.credible)
-        share = Figure(tally.epoch, tally.share, tally.low_share, tally.high_share)
-        self.share.adopt(share, tally.credible)
+        low, high = tally.low_voltage, tally.high_voltage
+        self.voltage.adopt(Figure(tally.epoch, tally.voltage, low, high, tally.voltage_from))
+        low, high = tally.low_share, tally.high_share
+        self.share.adopt(Figure(tally.epoch, tally.share, low, high, tally.share_from))
 
     def _bound(self, own: Own, message: Message) -> None:
         voltages = vec[float](capacity=len(message.quoted))
@@ -76,7 +76,7 @@ class Inputs:
         message.low_voltage, message.high_voltage = widen(low, high, voltages, self.f)
         low, high = min(message.share, self.share.low), max(message.share, self.share.high)
         tally, counted = own.tally, own.counted
-        if counted is not None and tally is not None and tally.count > 1 and not tally.credible:
+        if counted is not None and tally is not None and tally.share_from > own.round:
             # A last resort against noise: its own sensor may have been off, unnoticed, back then.
             low, high = min(low, counted.low_share), max(high, counted.high_share)
         message.low_share, message.high_share = widen(low, high, shares, self.f)

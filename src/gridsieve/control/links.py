@@ -223,7 +223,8 @@ class Links:
                     Change(round, neighbor.index, holds.verdict, holds.reason, synced)
                 )
                 tally = self.own.tally
-                if neighbor.usable and (tally is None or tally.readings[neighbor.index] is None):
+                counted = tally is not None and tally.readings[neighbor.index] is not None
+                if (neighbor.usable and not counted) or (counted and not neighbor.linked) or (counted and neighbor.accused()):
                     self.census.wanted = True
             if neighbor.usable:
                 self.usable += 1

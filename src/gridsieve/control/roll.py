@@ -5,6 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
+from gridsieve.control.credence import Credence
 from gridsieve.control.neighbor import NEVER, Neighbor
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
@@ -14,9 +15,7 @@ _ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
-_DRIFT: Final = 0.03  # per unit of voltage
-_SHARE_DRIFT: Final = 0.12
-_MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
+MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
 
 
 @final
@@ -32,11 +31,11 @@ class Roll:
         self.struck: dict[int, int] = {}  # the last epoch for which each node signed twins
         self.majority_at: i64 = NEVER  # the last epoch with a majority's census
         self.fresh = True
-        self.below = self.above = 1.5 * _DRIFT  # how far the buses reach from this one
+        self.credence = Credence(site.index)
 
     def strike(self, ballot: Ballot, origin: i64) -> None:
         """Leave out a node that shows two faces, so that all who hear of it count alike."""
-        if not self._struck(origin, ballot.epoch):
+        if not self.is_struck(origin, ballot.epoch):
             ballot.tallied = min(ballot.tallied, ballot.count - 1)
         self.struck[origin] = max(ballot.epoch, self.struck.get(origin, 0))
 
@@ -66,7 +65,7 @@ class Roll:
             return None
         readings = ballot.readings[:]
         for node in self.struck:
-            if self._struck(node, ballot.epoch):
+            if self.is_struck(node, ballot.epoch):
                 readings[node] = None
         count = ballot.size - readings.count(None)
         if not count or count < len(awaited):
@@ -74,7 +73,7 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
         if tally.majority:
             self.majority_at = tally.epoch
-        tally.credible = tally.credible and self._credible(tally)
+        self.credence.weigh(tally, round)
         ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -90,7 +89,7 @@ class Roll:
 
     def _one_sided(self, ballot: Ballot) -> bool:
         """Whether a neighbor that lately brought a majority's census has not heard of this one."""
-        if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > _MEMBERSHIP:
+        if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > MEMBERSHIP:
             return False
         return any(
             neighbor.usable
@@ -99,38 +98,12 @@ class Roll:
             for neighbor in self.neighbors
         )
 
-    def _struck(self, node: int, epoch: i64) -> bool:
-        return node in self.struck and self.struck[node] >= epoch - _MEMBERSHIP
-
-    def _credible(self, tally: Tally) -> bool:
-        """A census of a minority vouches for less than one of a majority.
-
-        The rest of the island may be cut off. Or it may be hidden by liars who relay nothing,
-        and so outnumber the honest nodes in sight. No node can be sure which. So the fence
-        counts only if it lies near this node's share, and near where the last majority put the
-        buses.
-        """
-        mine = tally.readings[self.site.index]
-        if mine is None:
-            return tally.majority
-        if tally.majority:
-            buses = list(tally.buses.values())
-            for node, reading in enumerate(tally.readings):
-                if reading is not None and tally.supporters[node]:
-                    buses.append(reading.voltage)
-            self.below, self.above = mine.voltage - min(buses), max(buses) - mine.voltage
-            return True
-        return (
-            tally.count > 1
-            and mine.share - _SHARE_DRIFT <= tally.low_share
-            and tally.high_share <= mine.share + _SHARE_DRIFT
-            and mine.voltage - tally.low_voltage <= self.below + _DRIFT
-            and tally.high_voltage - mine.voltage <= self.above + _DRIFT
-        )
+    def is_struck(self, node: int, epoch: i64) -> bool:
+        return node in self.struck and self.struck[node] >= epoch - MEMBERSHIP
 
     def _member(self, node: int, epoch: i64) -> bool:
-        if node == self.site.index or self._struck(node, epoch):
+        if node == self.site.index or self.is_struck(node, epoch):
             return False  # its own reading is in by now, or there is none
         if node in self.missed and self.missed[node] <= epoch - 2 * _GIVE_UP:
             return False  # each census was overtaken by the next before it gave the node up
-        return self.fresh or (node in self.seen and self.seen[node] >= epoch - _MEMBERSHIP)
+        return self.fresh or (node in self.seen and self.seen[node] >= epoch - MEMBERSHIP)

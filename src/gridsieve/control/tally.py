@@ -11,8 +11,10 @@ from gridsieve.control.reading import PINNED, WHOLE, Reading
 from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
+UNVOUCHED: Final = 1 << 60
 
 _FEW: Final = 4
+_BEARABLE: Final = 0.005
 _LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
 _FURTHEST: Final = 0.02  # but no further than this, and they no further outside the fence
 
@@ -73,8 +75,11 @@ class Tally:
             if self.low_voltage <= self.high_voltage and self.low_share <= self.high_share:
                 break
         # With too many readings awaited the fences cross. Without them they are good enough to
-        # steer by, but vouch for nothing. The roll may find the same for other reasons.
+        # steer by, but vouch for nothing. The same can hold for a minority's.
         self.credible = members == len(held) + len(awaited)
+        # The rounds from which the fences may bound an estimate.
+        self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
+        self.share_from: i64 = self.voltage_from
         # The bulk of the shares: wider than the fence where that must allow for many liars.
         outliers = max(len(held) // 4, min(_FEW, (len(held) - 1) // 2))
         self.bulk_low = min(self.low_share, shares[outliers][0])
@@ -95,7 +100,16 @@ class Tally:
                 total += rise
         self.voltage = total / count
         free = [reading for reading in held if not reading.flags & PINNED]
+        self.all_free = len(free) == len(held)
         self.share = self._mean_share(grid, free or held)
+
+    def voltage_error(self) -> float:
+        """What a majority should add to the mean voltage.
+
+        A small error is left if a node is pinned, since mending it would leave that node behind.
+        """
+        error = 1.0 - self.voltage
+        return error if self.majority and (self.all_free or abs(error) > _BEARABLE) else 0.0
 
     def refutes(self, node: i64, witness: i64) -> bool:
         """Whether ``witness`` and another line neighbor contradict a node, and none backs it."""

@@ -1,0 +1,160 @@
+"""Where the setpoint goes: toward a target from the census, and with the neighbors in between.
+
+Every move of one converter is a load step to the others. So a node moves only as fast as its
+evidence is good, and a node whose evidence liars could have made up soon stops.
+"""
+
+from math import isnan, nan
+from typing import Final
+
+from librt.vecs import append, vec
+from mypy_extensions import i64, mypyc_attr
+
+from gridsieve.control.balance import Balance
+from gridsieve.control.message import Message
+from gridsieve.control.neighbor import NEVER
+from gridsieve.control.own import Own
+from gridsieve.control.physics import at_limit
+from gridsieve.control.ranks import clip, widen
+from gridsieve.control.reading import PINNED
+from gridsieve.control.roll import MEMBERSHIP
+from gridsieve.control.sample import CURRENT_LIMIT
+from gridsieve.control.site import Site
+from gridsieve.control.tally import Tally
+from gridsieve.control.windows import epoch_spacing
+
+_PULL: Final = 0.4  # toward the census's target, each round
+_SHARE_GAIN: Final = 0.6  # times the droop
+_VOLTAGE_GAIN: Final = 0.25
+_VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
+_OVERLAP: Final = 24  # rounds between two epochs
+_TARGET_LASTS: Final = 20  # rounds without steering
+_COMPOSURE: Final = 8  # rounds after a hold, before it moves again
+
+# A minority's census is followed for a time after a jump of the own share, or a new member ...
+_STIRRED: Final = 150  # rounds
+_JUMP: Final = 0.01
+_NARROW: Final = 0.01  # ... and after that only if its fence leaves this little open
+_SEVERAL: Final = 5
+_WARY: Final = 0.006  # share per round, toward a census that is not credible
+
+_OVERLOADED: Final = 0.97  # a node with a broken sensor backs off if either sensor says this
+_MOST_BACKED_OFF: Final = 0.3
+
+
+def _toward(error: float, sensed: float) -> float:
+    """An error, as far as this node's own reading bears it out."""
+    return clip(error, min(0.0, sensed), max(0.0, sensed))
+
+
+@mypyc_attr(allow_interpreted_subclasses=True)
+class Steering:
+    def __init__(self, site: Site) -> None:
+        self.grid = site.grid
+        self.balance = Balance(site)
+        self.target = nan
+        self._tally: Tally | None = None  # that the target comes from
+        self._steered: i64 = -1
+        self._share = self._reference = 0.0  # as last sensed
+        self._stirred_at: i64 = NEVER
+        self._majority_at: i64 = NEVER
+        self._free_at = vec[i64]([NEVER] * site.grid.size)  # each node's last epoch not pinned
+        self._offset = 0.0  # of the target from the island's mean setpoint
+        self._backed_off = 0.0
+
+    def setpoint(self, own: Own, message: Message, anchor: float) -> float:
+        """``anchor`` is what the voltage estimate would be if nothing had happened since."""
+        resuming = own.round - own.held_at <= _COMPOSURE
+        if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
+            self.target = own.setpoint
+        self._steered = own.round
+        self._watch(own, message)
+        if resuming:
+            self._tally = None
+            return own.setpoint
+        tally, counted = own.tally, own.counted
+        if tally is not None and tally is not self._tally:
+            if self._followable(own, tally):
+                self._retarget(own, tally, message)
+            self._tally = tally
+        setpoint = own.setpoint + _PULL * (self.target - own.setpoint)
+        if own.sensor_fault or own.cut_out:
+            return setpoint
+        error = self.share_error(own, message)
+        if counted is not None:
+            error = _toward(error, counted.share - message.share)
+        setpoint += _SHARE_GAIN * self.grid.droop * error
+        if tally is not None and tally.majority and counted is not None:
+            sag = counted.voltage - message.voltage
+            error = _toward(_toward(anchor - message.est_voltage, sag), sag + 1.0 - tally.voltage)
+            setpoint += _VOLTAGE_GAIN * (error - clip(error, -_VOLTAGE_BAND, _VOLTAGE_BAND))
+        return setpoint
+
+    def share_error(self, own: Own, message: Message) -> float:
+        """How far the neighbors' estimates lie above this node's of the same rounds."""
+        gaps = vec[float](capacity=len(message.quoted))
+        for i in range(len(message.quoted)):
+            said = own.said(message.round - message.quoted_ages[i])[1]
+            gaps = append(gaps, message.quoted_shares[i] - said)
+        low, high = widen(0.0, 0.0, gaps, self.grid.f)
+        total = 0.0
+        for i in range(len(gaps)):
+            total += clip(gaps[i], low, high) / float(max(message.quoted_ages[i], 1))
+        return total / float(len(gaps) + 1)
+
+    def _watch(self, own: Own, message: Message) -> None:
+        """Note a jump of the share that this node's own setpoint did not cause."""
+        jump = abs(message.share - self._share)
+        caused = abs(message.reference - self._reference) / self.grid.droop
+        if jump > _JUMP + 5.0 * caused + 8.0 * self.grid.accuracy.current_noise:
+            self._stirred_at = own.round
+        self._share, self._reference = message.share, message.reference
+
+    def _followable(self, own: Own, tally: Tally) -> bool:
+        for node, reading in enumerate(tally.readings):
+            if reading is not None and not reading.flags & PINNED:
+                if tally.epoch - self._free_at[node] > MEMBERSHIP:
+                    self._stirred_at = own.round
+                self._free_at[node] = tally.epoch
+        if tally.majority:
+            self._majority_at = tally.epoch
+            return True
+        if not tally.credible and tally.epoch - self._majority_at <= _OVERLAP:
+            return False
+        narrow = tally.high_share - tally.low_share <= _NARROW
+        stirred = own.round - self._stirred_at <= _STIRRED
+        return stirred or (narrow and (tally.credible or tally.count >= _SEVERAL))
+
+    def _retarget(self, own: Own, tally: Tally, message: Message) -> None:
+        grid, counted = self.grid, own.counted
+        level = 1.0 + grid.droop * tally.share
+        if counted is None or counted.reading is None:
+            if own.sensor_fault:  # blind, it keeps its place among the others
+                self._back_off(message)
+                self.target = level + self._offset - grid.droop * self._backed_off
+            return
+        reference = counted.reference
+        if at_limit(grid.accuracy, counted.share):
+            reference = counted.voltage + grid.droop * counted.share
+        if own.cut_out:
+            step = self.balance.pursuit(tally, counted.reading)
+            target = reference + step if step else self.target
+        else:
+            target = reference + self.balance.correction(tally, counted.reading)
+            earlier = NEVER if self._tally is None else self._tally.epoch
+            if tally.epoch > self.balance.bold_until and tally.epoch - earlier <= _OVERLAP:
+                # This census was sampled before the last took effect. Left apart, odd and even
+                # ones can settle on two levels, and setpoints would flip between them.
+                target = (self.target + target) / 2.0
+        if not (tally.majority or tally.credible):
+            most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
+            target = clip(target, self.target - most, self.target + most)
+        self.target = target
+        self._offset, self._backed_off = target - level, 0.0
+
+    def _back_off(self, message: Message) -> None:
+        """Either sensor may be the broken one. It must not be overloaded when that is mended."""
+        for share in (message.share, (message.reference - message.voltage) / self.grid.droop):
+            if abs(share) <= CURRENT_LIMIT:
+                self._backed_off += 0.5 * (share - clip(share, -_OVERLOADED, _OVERLOADED))
+        self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
