@@ -41,6 +41,7 @@ _FADING: Final = 0.6
 _UPSET_REACH: Final = 4.0
 _VOLTAGE_REACH: Final = 1.5
 _HEAVY: Final = 0.9
+_CREEP: Final = 0.005
 _LOOSE: Final = 0.06
 _TRIM: Final = 0.0024  # the most that a voltage step at rest is worth in share
 
@@ -76,8 +77,8 @@ class Balance:
         reach = _BOLD_REACH * _width(tally) if bold else 0.0
         furthest = min(_UPSET_REACH * self.upset, _BOLD_FURTHEST) if bold else 2.0 * tally.scatter
         furthest = max(furthest, _FURTHEST)
-        low = max(tally.bulk_low - reach, tally.low_share - furthest)
-        high = min(tally.bulk_high + reach, tally.high_share + furthest)
+        low = max(tally.bulk_low - reach, tally.core_low - furthest)
+        high = min(tally.bulk_high + reach, tally.core_high + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
         for node, reading in enumerate(tally.readings):
             if reading is not None and moving[node]:
@@ -110,10 +111,14 @@ class Balance:
         """
         gap = tally.share - mine.share
         spare = _HEAVY - max(abs(tally.share), abs(mine.share))
-        if not self._bold(tally) and abs(tally.voltage_error()) >= _GROSS_ERROR:
+        bold = self._bold(tally)
+        if not bold and abs(tally.voltage_error()) >= _GROSS_ERROR:
             return tally.voltage_error() / 2.0  # the others cannot restore it alone
-        if abs(gap) <= max(_LOOSE, spare / 3.0):
+        loose = max(_LOOSE, spare / 3.0)
+        if abs(gap) <= loose:
             return 0.0
+        if not bold:
+            gap -= clip(gap, _CREEP - loose, loose - _CREEP)
         others = 1.0 - self._absent(tally)
         if tally.readings[self.site.index] is not None:
             others -= self.site.grid.ratings[self.site.index] / self.rating
@@ -145,7 +150,7 @@ class Balance:
                 least / 2.0 < _width(tally) < _CONVERGING * _width(earlier)
                 or least / 2.0 < spread < _CONVERGING * usual
             ):
-                self.bold_until = max(self.bold_until, tally.epoch)
+                self.bold_until = max(self.bold_until, tally.epoch + 2 * epoch_spacing(grid.size))
         self.upset = max(self.upset, upset)
         if disturbed:
             self.bold_until = tally.epoch + _BOLD_CENSUSES * epoch_spacing(grid.size)

@@ -123,7 +123,8 @@ class Links:
             self.census.start_over(neighbor.slot)
         neighbor.adopt(message, self.own.round)
         neighbor.shuns_us = packet.echo == REGARDLESS
-        neighbor.hears_us = packet.echo == self.census.incarnation or neighbor.shuns_us
+        neighbor.greeted = neighbor.greeted or packet.echo == self.census.incarnation
+        neighbor.hears_us = neighbor.shuns_us or (neighbor.greeted and packet.echo != 0)
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
         neighbor.judged_at = self.own.round

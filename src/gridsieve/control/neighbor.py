@@ -11,7 +11,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     it does not hear this node                 stale      it does
     it is catching up                          stale      it has
     the policy doubts its values               suspect    the policy is content
-    it fell silent on a link that loses most   stale      6 of 8 messages arrive
+    it fell silent on a link that loses most   stale      12 of 16 messages arrive
     none of these                              trusted
 
 Timing appears only in the rows that say ``stale``.
@@ -33,10 +33,10 @@ HIJACKED: Final = "hijacked"
 TIMELY: Final = 10  # the oldest message, in rounds, that counts as heard
 NEVER: Final = -1_000_000
 
-_RECENT: Final = 8  # messages by which a link is judged
+_RECENT: Final = 16  # messages by which a link is judged
 _ALL_ARRIVED: Final = (1 << _RECENT) - 1
-_FEW: Final = 4
-_MOST: Final = 6
+_FEW: Final = 9
+_MOST: Final = 12
 
 
 def _ones(bits: i64) -> i64:
@@ -76,6 +76,7 @@ class Neighbor:
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False
+        self.greeted = False  # it has heard this node since it started
         self.shuns_us = False  # it says that it has isolated this node
         self.isolation: Finding | None = None
         self.syncing = False

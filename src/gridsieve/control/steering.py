@@ -33,7 +33,8 @@ _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 
 # A minority's census is followed for a time after a jump of the own share, or a new member ...
 _STIRRED: Final = 150  # rounds
-_JUMP: Final = 0.01
+_STIRRED_WARY: Final = 100  # ... or this, if it is not credible
+_JUMP: Final = 0.02
 _NARROW: Final = 0.01  # ... and after that only if its fence leaves this little open
 _SEVERAL: Final = 5
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
@@ -122,7 +123,7 @@ class Steering:
         if not tally.credible and tally.epoch - self._majority_at <= _OVERLAP:
             return False
         narrow = tally.high_share - tally.low_share <= _NARROW
-        stirred = own.round - self._stirred_at <= _STIRRED
+        stirred = own.round - self._stirred_at <= (_STIRRED if tally.credible else _STIRRED_WARY)
         return stirred or (narrow and (tally.credible or tally.count >= _SEVERAL))
 
     def _retarget(self, own: Own, tally: Tally, message: Message) -> None:
@@ -148,7 +149,8 @@ class Steering:
                 target = (self.target + target) / 2.0
         if not (tally.majority or tally.credible):
             most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
-            target = clip(target, self.target - most, self.target + most)
+            low = self.target - (most if counted.share > -_OVERLOADED else 0.0)
+            target = clip(target, low, self.target + (most if counted.share < _OVERLOADED else 0.0))
         self.target = target
         self._offset, self._backed_off = target - level, 0.0
 

@@ -80,12 +80,19 @@ class Tally:
         # The rounds from which the fences may bound an estimate.
         self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
         self.share_from: i64 = self.voltage_from
-        # The bulk of the shares: wider than the fence where that must allow for many liars.
-        outliers = max(len(held) // 4, min(_FEW, (len(held) - 1) // 2))
-        self.bulk_low = min(self.low_share, shares[outliers][0])
-        self.bulk_high = max(self.high_share, shares[-1 - outliers][0])
-        median = shares[len(held) // 2][0]
-        self.scatter = sorted([abs(share - median) for share, _ in shares])[(len(held) - 1) // 2]
+        # The shares that can still move: their median, half their spread by a measure that no
+        # minority can inflate, and their bulk, which is wider than the fence of a sparse graph.
+        free = [reading for reading in held if not reading.flags & PINNED]
+        self.all_free = len(free) == len(held)
+        movers = sorted([reading.share for reading in free or held])
+        middle = (len(movers) - 1) // 2
+        self.scatter = sorted([abs(share - movers[middle]) for share in movers])[middle]
+        self.core_low, self.core_high = self.low_share, self.high_share
+        if not self.all_free:
+            self.core_low, self.core_high = movers[middle], movers[-1 - middle]
+        outliers = max(len(movers) // 4, min(_FEW, middle))
+        self.bulk_low = min(self.core_low, movers[outliers])
+        self.bulk_high = max(self.core_high, movers[-1 - outliers])
         self.complete = not awaited
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
@@ -99,8 +106,6 @@ class Tally:
             if node not in self.buses:
                 total += rise
         self.voltage = total / count
-        free = [reading for reading in held if not reading.flags & PINNED]
-        self.all_free = len(free) == len(held)
         self.share = self._mean_share(grid, free or held)
 
     def voltage_error(self) -> float:
