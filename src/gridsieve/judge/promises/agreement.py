@@ -11,7 +11,6 @@ from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.terms import (
     DEGRADED,
     FAULTY,
-    NOTICE,
     OK,
     QUIET,
     STALE,
@@ -161,11 +160,9 @@ class Agreement(Check):
             fresh = self._mates[chunk.stretch] & (chunk.held != STALE)
             late = ~graph.by_observer(np.logical_or, fresh, False)
             # Its own verdicts are not enough: `heard` must show that none of them got through.
-            unheard = self._mates[chunk.stretch] & (chunk.held[:, graph.back] == STALE)
-            shown = (chunk.heard == 0) | graph.by_observer(np.logical_or, unheard, False)
             others = ~self._mates[chunk.stretch] & (chunk.silence < TIMELY)
             deaf = chunk.heard <= graph.by_observer(np.add, others.astype(np.int32), 0)
-            due = (windows.streak(deaf) >= SPIKE_SILENCE) & (windows.count(shown, NOTICE) > 0)
+            due = windows.streak(deaf) >= SPIKE_SILENCE
             waiting = (chunk.status == DEGRADED) & (windows.count(due, SPIKE_RECOVERY) > 0)
             unwell &= ~(late & waiting & (windows.streak(late) <= SPIKE_GRACE))
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
