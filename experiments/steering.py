@@ -8,6 +8,7 @@ from msgspec import structs
 from experiments import rivals
 from gridsieve.control.ranks import clip, widen
 from gridsieve.control.screened import Screened
+from gridsieve.control.steering import Steering
 from gridsieve.scenario.model import Control
 from studies import stealth
 from studies.trials import Plan, judged, table
@@ -31,9 +32,15 @@ class NeighborsAlone(Screened):
         return own.setpoint + 0.025 * (1.0 - message.est_voltage) + share_step
 
 
-class CensusAlone(Screened):
-    def _share_error(self, own, message):
+class Unshared(Steering):
+    def share_error(self, own, message):
         return 0.0
+
+
+class CensusAlone(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.steering = Unshared(site)
 
 
 CONTROLS = {

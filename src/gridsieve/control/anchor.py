@@ -24,7 +24,7 @@ class Figure:
     def __init__(self, epoch: i64, mean: float, low: float, high: float, ripe: i64) -> None:
         self.epoch = epoch
         self.value = clip(mean, low, high)
-        self.displaced = abs(mean - self.value)  # by the fence, which liars can move
+        self.mean = mean
         self.low = low
         self.high = high
         self.ripe = ripe  # the round from which its fence vouches
@@ -42,10 +42,17 @@ class Anchor:
         self._still_until: i64 = -1
 
     def adopt(self, figure: Figure) -> None:
-        self._latest = figure.value
         self._still_until = -1
         if figure.ripe != UNVOUCHED:
+            low, high = figure.low, figure.high
+            for other in self._figures:
+                if other.epoch >= figure.epoch - _SPAN and other.ripe <= figure.epoch:
+                    low, high = min(low, other.low), max(high, other.high)
+            figure.value = clip(figure.mean, low, high)
             self._figures.append(figure)
+        elif self._figures:
+            return
+        self._latest = figure.value
 
     def advance(self, round: i64) -> None:
         if round <= self._still_until:
@@ -65,7 +72,7 @@ class Anchor:
             part = clip(float(round - figure.epoch - _DELAY) / float(_SPAN), 0.0, 1.0)
             mean += part * (figure.value - before)
             before = figure.value
-            furthest = max(furthest, self._furthest + figure.displaced)
+            furthest = max(furthest, self._furthest + abs(figure.mean - figure.value))
         self.value = clip(mean, self._latest - furthest, self._latest + furthest)
         if part == 1.0:
             self._still_until = change

@@ -112,17 +112,22 @@ class Balance:
         gap = tally.share - mine.share
         spare = _HEAVY - max(abs(tally.share), abs(mine.share))
         bold = self._bold(tally)
-        if not bold and abs(tally.voltage_error()) >= _GROSS_ERROR:
+        spent = not tally.all_free or abs(tally.share) > _HEAVY
+        if spent and not bold and abs(tally.voltage_error()) >= _GROSS_ERROR:
             return tally.voltage_error() / 2.0  # the others cannot restore it alone
         loose = max(_LOOSE, spare / 3.0)
         if abs(gap) <= loose:
             return 0.0
         if not bold:
             gap -= clip(gap, _CREEP - loose, loose - _CREEP)
+        return self.following(tally) * self.impedance * gap
+
+    def following(self, tally: Tally) -> float:
+        """The gain for a node outside the tally, since the others take up what it sheds."""
         others = 1.0 - self._absent(tally)
         if tally.readings[self.site.index] is not None:
             others -= self.site.grid.ratings[self.site.index] / self.rating
-        return max(others, 0.2) * self.impedance * gap
+        return max(others, 0.15)
 
     def _absent(self, tally: Tally) -> float:
         """The part of the island's rating that has no reading in the tally."""

@@ -58,7 +58,6 @@ class Controller:
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
         self.announced = False  # that it is joining
         self.joining_since: i64 = -1
-        self.joined_at: i64 = NEVER
         self.linked_since: i64 = -1
         self.self_check = SelfCheck(site.grid)
         self.clamped = False
@@ -175,7 +174,7 @@ class Controller:
         if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
             return False
         own.joined = True
-        self.joined_at = round
+        own.joined_at = round
         own.est_voltage, own.est_share = self.sample.voltage, self.sample.share
         return True
 
@@ -233,7 +232,7 @@ class Controller:
         committed = self.ledger.committed
         if not isnan(committed) and committed != self.own.setpoint:
             return True
-        return round - self.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
+        return round - self.own.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
 
 
 def _make_lawful(message: Message) -> None:

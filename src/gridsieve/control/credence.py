@@ -7,18 +7,21 @@ believes nothing wild, believes at once only what fits the last majority, and wa
 it may with the rest.
 """
 
+from math import inf
 from typing import Final, final
 
 from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.tally import UNVOUCHED, Tally
+from gridsieve.control.windows import HEARTBEAT
 
 _WAIT: Final = 150  # rounds from the first census without a majority
 _MANY: Final = 7  # so many nodes are hardly ever outnumbered
 # The furthest that a fence may lie from this node's own reading ...
 _VOLTAGE_APART: Final = 0.085
 _SHARE_APART: Final = 0.12
+_OPENED_VOLTAGE: Final = 0.015
 _DRIFT: Final = 0.03  # ... and at first, from where the last majority put the buses
 
 
@@ -27,7 +30,30 @@ class Credence:
     def __init__(self, index: i64) -> None:
         self.index = index
         self.minority_since: i64 = NEVER
+        self.passed_over: i64 = NEVER
+        self.voltage_width = self.share_width = inf  # of the last fences
         self.below = self.above = 0.0  # how far the buses reach from this one
+
+    def hesitates(self, tally: Tally) -> bool:
+        """Whether to pass over a census whose fence has opened wide between two equal halves.
+
+        One half may be liars, if an honest node is back in reach and has not been heard yet.
+        The next census has that node.
+        """
+        voltage = tally.high_voltage - tally.low_voltage
+        share = tally.high_share - tally.low_share
+        if tally.epoch == self.passed_over:
+            return tally.count % 2 == 0
+        opened = (
+            voltage > self.voltage_width + _OPENED_VOLTAGE
+            or share > self.share_width + _SHARE_APART
+        )
+        self.voltage_width, self.share_width = voltage, share
+        tied = tally.count % 2 == 0 and tally.count < min(len(tally.readings), 2 * _MANY)
+        if opened and tied and tally.majority and self.passed_over < tally.epoch - HEARTBEAT:
+            self.passed_over = tally.epoch
+            return True
+        return False
 
     def weigh(self, tally: Tally, round: i64) -> None:
         """Take from the tally what it cannot vouch for."""

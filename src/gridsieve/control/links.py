@@ -225,7 +225,8 @@ class Links:
                 )
                 tally = self.own.tally
                 counted = tally is not None and tally.readings[neighbor.index] is not None
-                if (neighbor.usable and not counted) or (counted and not neighbor.linked) or (counted and neighbor.accused()):
+                gone = not neighbor.linked or neighbor.accused()
+                if gone if counted else neighbor.usable:
                     self.census.wanted = True
             if neighbor.usable:
                 self.usable += 1

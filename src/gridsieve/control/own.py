@@ -22,6 +22,7 @@ class Own:
         self.est_share = 0.0
         self.setpoint = nan
         self.joined = True  # False while it catches up, and has no estimates
+        self.joined_at: i64 = NEVER
         self.blind = False  # its newest sample is late
         self.sensor_fault = False
         self.pinned = False  # the converter cannot follow the others just now

@@ -38,6 +38,7 @@ _JUMP: Final = 0.02
 _NARROW: Final = 0.01  # ... and after that only if its fence leaves this little open
 _SEVERAL: Final = 5
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
+_RETURNING: Final = 0.002  # the same, after a time of being cut out
 
 _OVERLOADED: Final = 0.97  # a node with a broken sensor backs off if either sensor says this
 _MOST_BACKED_OFF: Final = 0.3
@@ -59,6 +60,7 @@ class Steering:
         self._share = self._reference = 0.0  # as last sensed
         self._stirred_at: i64 = NEVER
         self._majority_at: i64 = NEVER
+        self._cut_out_at: i64 = NEVER
         self._free_at = vec[i64]([NEVER] * site.grid.size)  # each node's last epoch not pinned
         self._offset = 0.0  # of the target from the island's mean setpoint
         self._backed_off = 0.0
@@ -132,12 +134,14 @@ class Steering:
         if counted is None or counted.reading is None:
             if own.sensor_fault:  # blind, it keeps its place among the others
                 self._back_off(message)
-                self.target = level + self._offset - grid.droop * self._backed_off
+                place = level + self._offset - grid.droop * self._backed_off
+                self.target += self.balance.following(tally) * (place - self.target)
             return
         reference = counted.reference
         if at_limit(grid.accuracy, counted.share):
             reference = counted.voltage + grid.droop * counted.share
         if own.cut_out:
+            self._cut_out_at = own.round
             step = self.balance.pursuit(tally, counted.reading)
             target = reference + step if step else self.target
         else:
@@ -147,6 +151,9 @@ class Steering:
                 # This census was sampled before the last took effect. Left apart, odd and even
                 # ones can settle on two levels, and setpoints would flip between them.
                 target = (self.target + target) / 2.0
+        if not own.cut_out and self._cut_out_at > max(own.round - _STIRRED, own.joined_at):
+            most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
+            target = clip(target, self.target - most, self.target + most)
         if not (tally.majority or tally.credible):
             most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
             low = self.target - (most if counted.share > -_OVERLOADED else 0.0)
