@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
 
 import gridsieve
@@ -22,6 +23,7 @@ from gridsieve.control.message import decode_message
 from gridsieve.engine.progress import Silent
 from gridsieve.engine.virtual import world
 from gridsieve.errors import SimulatorError
+from gridsieve.runtime import outfit
 
 TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
 RUN = """
@@ -104,6 +106,14 @@ def test_an_island_does_not_notice_the_others(tmp_path):
         event.nodes = [node for node in event.nodes if node.startswith("reef-1/")]
     both, one = files(run(whole, tmp_path / "both")), files(run(alone, tmp_path / "one"))
     assert one["rounds.parquet/00000.parquet"] == both["rounds.parquet/00001.parquet"]
+
+
+def test_an_honest_node_starts_without_the_events_of_other_islands():
+    attacked = five(HIJACK)
+    attacked.events[:0] = [replace(attacked.events[0], nodes=[])] * 1000
+    kits = outfit.kits(attacked, b"secret")
+    liars = [kit.name for kit in kits if len(kit.scenario.events) > 1]
+    assert liars == attacked.events[-1].nodes
 
 
 def test_an_island_is_freed_without_the_garbage_collector(tmp_path):

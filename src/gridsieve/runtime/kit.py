@@ -10,7 +10,7 @@ if TYPE_CHECKING:
 
 
 class Kit(NamedTuple):
-    scenario: Scenario  # cut down to this node's island; the events keep their indexes
+    scenario: Scenario  # cut down to this node's island; for a liar, events keep their indexes
     place: int  # the controller's index in its island
     name: str  # in full
     neighbors: list[int]  # indexes, by slot

@@ -39,9 +39,12 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
         for subject in map(names.index, event.nodes)
     )
     sites, keys = commission.sites(part, island), commission.keys(secret, island)
+    # Only malware needs the events' indexes. The rest are spared a walk through the whole fleet's.
+    local = replace(part, events=[event for event in part.events if event.nodes or event.links])
+    hijacked = {node for event in local.events if event.do == "hijack" for node in event.nodes}
     return [
         Kit(
-            scenario=part,
+            scenario=part if names[index] in hijacked else local,
             place=index,
             name=names[index],
             neighbors=neighbors,
