@@ -41,6 +41,7 @@ class Ballot:
         self.due = vec[i64]([_UNSENT] * (slots * self.size))
         self.owed = vec[i64]([0] * slots)  # readings held here that the neighbor may lack
         self.receipt_due = [False] * slots
+        self.returned: Reading | None = None  # this node's own, as a neighbor relayed it
         self.twins: list[Twins] = []
         self.origins = bytearray(bitmap_bytes(site.grid))
         self._mark(site.index)  # nobody need bring a node its own reading

@@ -70,14 +70,21 @@ class Census:
         ballot.receipt_due[slot] = True
         ballot.delivered(slot, reading.origin)
         held = ballot.readings[reading.origin]
-        if not self.checks_left or (held is None and reading.origin == self.site.index):
+        own = reading.origin == self.site.index
+        if own:
+            held = ballot.returned  # two versions must be abroad for the others to strike it
+        if not self.checks_left:
             return True
         if held is not None and (held.signed == reading.signed or ballot.disputed(reading.origin)):
             return True
-        self.checks_left -= 1
-        if not verify_signature(self.keys.public[reading.origin], reading.signed):
-            return False
-        if held is None:
+        mine = ballot.readings[self.site.index]
+        if mine is None or mine.signed != reading.signed:
+            self.checks_left -= 1
+            if not verify_signature(self.keys.public[reading.origin], reading.signed):
+                return False
+        if held is None and own:
+            ballot.returned = reading
+        elif held is None:
             ballot.add(reading, round)
         else:
             self.twins.append((held, reading))

@@ -76,7 +76,12 @@ class Inputs:
         message.low_voltage, message.high_voltage = widen(low, high, voltages, self.f)
         low, high = min(message.share, self.share.low), max(message.share, self.share.high)
         tally, counted = own.tally, own.counted
-        if counted is not None and tally is not None and tally.share_from > own.round:
+        if (
+            counted is not None
+            and tally is not None
+            and tally.count > 1
+            and tally.share_from > own.round
+        ):
             # A last resort against noise: its own sensor may have been off, unnoticed, back then.
             low, high = min(low, counted.low_share), max(high, counted.high_share)
         message.low_share, message.high_share = widen(low, high, shares, self.f)

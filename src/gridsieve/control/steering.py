@@ -38,7 +38,8 @@ _JUMP: Final = 0.02
 _NARROW: Final = 0.01  # ... and after that only if its fence leaves this little open
 _SEVERAL: Final = 5
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
-_RETURNING: Final = 0.002  # the same, after a time of being cut out
+_RETURNING: Final = 0.0002  # the same at rest, after a time of being cut out ...
+_BACK: Final = 0.004  # ... until it is this near the others
 
 _OVERLOADED: Final = 0.97  # a node with a broken sensor backs off if either sensor says this
 _MOST_BACKED_OFF: Final = 0.3
@@ -151,9 +152,11 @@ class Steering:
                 # This census was sampled before the last took effect. Left apart, odd and even
                 # ones can settle on two levels, and setpoints would flip between them.
                 target = (self.target + target) / 2.0
-        if not own.cut_out and self._cut_out_at > max(own.round - _STIRRED, own.joined_at):
-            most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
-            target = clip(target, self.target - most, self.target + most)
+            if abs(counted.share - tally.share) <= _BACK:
+                self._cut_out_at = NEVER
+            if self._cut_out_at > own.joined_at and tally.epoch > self.balance.bold_until:
+                most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
+                target = clip(target, self.target - most, self.target + most)
         if not (tally.majority or tally.credible):
             most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
             low = self.target - (most if counted.share > -_OVERLOADED else 0.0)

@@ -87,9 +87,8 @@ class Tally:
         movers = sorted([reading.share for reading in free or held])
         middle = (len(movers) - 1) // 2
         self.scatter = sorted([abs(share - movers[middle]) for share in movers])[middle]
-        self.core_low, self.core_high = self.low_share, self.high_share
-        if not self.all_free:
-            self.core_low, self.core_high = movers[middle], movers[-1 - middle]
+        self.core_low = min(self.low_share, movers[middle])
+        self.core_high = max(self.high_share, movers[-1 - middle])
         outliers = max(len(movers) // 4, min(_FEW, middle))
         self.bulk_low = min(self.core_low, movers[outliers])
         self.bulk_high = max(self.core_high, movers[-1 - outliers])
