@@ -9,8 +9,11 @@ from setuptools import Extension, setup
 COMPILED = [
     "plant/[!_]*.py",
     "control/[!_]*.py",
+    "runtime/drive.py",
     "runtime/node.py",
+    "runtime/store.py",
     "runtime/weather.py",
+    "runtime/writers.py",
     "records/logs.py",
     "records/spool.py",
     "engine/virtual/world.py",

@@ -14,7 +14,7 @@ from librt.strings import (
     write_i64_le,
 )
 from librt.vecs import append, vec
-from mypy_extensions import i64, u8
+from mypy_extensions import i64, mypyc_attr, u8
 
 from gridsieve.control.fields import Malformed, double
 
@@ -31,6 +31,7 @@ QUOTE_BYTES: Final = 18
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Message:
     def __init__(
         self, sender: i64, incarnation: i64, serial: i64, round: i64, quotes: i64 = 0

@@ -3,7 +3,7 @@
 from typing import Final, final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.fields import Malformed
 from gridsieve.control.message import Message, decode_message
@@ -17,6 +17,7 @@ REGARDLESS: Final = -1  # the echo to an isolated node, which is sent the census
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Receipt:
     """Which readings of one census the sender holds: a bit for each origin."""
 
@@ -30,6 +31,7 @@ def bitmap_bytes(grid: Grid) -> i64:
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Packet:
     def __init__(self, message: Message) -> None:
         self.message = message

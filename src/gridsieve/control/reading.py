@@ -4,7 +4,7 @@ from typing import Final, final
 
 from librt.strings import BytesWriter, read_i64_le, write_f32_le, write_i64_le
 from librt.vecs import append, vec
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.fields import Malformed, single
 from gridsieve.control.seal import SIGNATURE_BYTES, sign
@@ -19,6 +19,7 @@ _HEAD: Final = SIGNATURE_BYTES + 27
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Reading:
     """Parsed from its signed form. Parsing does not check the signature."""
 
@@ -30,7 +31,7 @@ class Reading:
         self.incarnation = read_i64_le(signed, SIGNATURE_BYTES + 11)
         self.voltage = single(signed, SIGNATURE_BYTES + 19)
         self.share = single(signed, SIGNATURE_BYTES + 23)
-        lines = vec[float]()
+        lines = vec[float](capacity=(len(signed) - _HEAD) >> 2)
         for at in range(_HEAD, len(signed), 4):
             lines = append(lines, single(signed, at))
         self.lines = lines

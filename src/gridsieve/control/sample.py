@@ -2,12 +2,13 @@
 
 from typing import Final, final
 
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 CURRENT_LIMIT: Final = 1.5
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Sample:
     """One round's sensor readings and the converter's own state, all per unit.
 

@@ -2,7 +2,7 @@
 
 The row of round ``r`` lies at ``r`` times the row size, so a restart needs no recovery and the
 reader no sorting. A round that was not run is all zeros. A row counts only if its first field
-and its last are both set, and the last is written last.
+and its last are both set.
 
 While a run lasts, the logs of island 3 lie in ``records/00003/``: ``5.rounds`` and ``5.notes``
 for controller 5, and ``plant``.
@@ -14,13 +14,13 @@ from pathlib import Path
 from struct import Struct
 from typing import Any, Final, final
 
-from mypy_extensions import i64
+from librt.strings import BytesWriter, write_f64_le, write_u16_le, write_u32_le
+from mypy_extensions import i64, u16, u32
 
 FOLDER: Final = "records"
 
-# round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1
+# round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, 0, status + 1
 ROW_SIZE: Final = 48
-_pack_row: Final = Struct("<IH5dxB").pack_into
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
 CLAIM_ROUNDS: Final = 3000  # by event and neighbor; more would hold up the end of a long run
 CLAIM_START: Final = 27
@@ -54,13 +54,17 @@ class RoundLog:
         if not self._first <= round < self._end:
             self.clear(round, self._end - self._first)
         offset = (round - self._first) * ROW_SIZE
-        # fmt: off
-        _pack_row(
-            self.rows, offset,
-            round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, status + 1,
-        )
-        # fmt: on
-        self._written(offset)
+        row = BytesWriter()
+        write_u32_le(row, u32(round + 1))
+        write_u16_le(row, u16(heard))
+        write_f64_le(row, est_voltage)
+        write_f64_le(row, est_share)
+        write_f64_le(row, setpoint)
+        write_f64_le(row, committed)
+        write_f64_le(row, late_ms)
+        row.append(0)
+        row.append(status + 1)
+        self._put(offset, row.getvalue())
 
     def clear(self, first: i64, rounds: i64) -> None:
         """Start a blank window."""
@@ -68,8 +72,8 @@ class RoundLog:
         self._first = first
         self._end = first + rounds
 
-    def _written(self, offset: i64) -> None:
-        """For a log that somebody reads meanwhile."""
+    def _put(self, offset: i64, row: bytes) -> None:
+        self.rows[offset : offset + ROW_SIZE] = row
 
 
 def plant_size(controllers: int) -> int:

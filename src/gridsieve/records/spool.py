@@ -40,15 +40,12 @@ class _Sheet:
         self._span: Any = memoryview(mmap.mmap(descriptor, _PAGE, offset=area.offset)).cast("q")
         self._end: i64 = self._span[1]
 
-    def publish(self, start: i64, end: i64) -> None:
-        if self._end == 0:
-            self._span[0] = start
-        self._span[1] = self._end = end
-
     def write(self, start: i64, data: bytes) -> None:
         end = start + len(data)
         self.data[start:end] = data
-        self.publish(start, end)
+        if self._end == 0:
+            self._span[0] = start
+        self._span[1] = self._end = end
 
     def append(self, data: bytes) -> None:
         self.write(self._end, data)
@@ -59,11 +56,10 @@ class _SpooledRoundLog(RoundLog):
     def __init__(self, sheet: _Sheet) -> None:
         super().__init__(0)
         self._sheet = sheet
-        self.rows = sheet.data
         self._end = len(sheet.data) // ROW_SIZE
 
-    def _written(self, offset: i64) -> None:
-        self._sheet.publish(offset, offset + ROW_SIZE)
+    def _put(self, offset: i64, row: bytes) -> None:
+        self._sheet.write(offset, row)
 
 
 def node_logs(descriptor: int, areas: list[Area]) -> tuple[RoundLog, Notes]:

@@ -37,13 +37,15 @@ class Drive:
         """Open the store for a controller that is starting."""
         opened = store.Store(self.file)
         self._has_early = bool(self._early.read())
-        self._mark(opened)
+        with suppress(OSError):  # as in the store itself, a full disk must not prevent a start
+            self._mark(opened)
+            self._early.write(0, b"")  # making a file costs as much as a round
         return opened
 
     def sync(self, opened: store.Store) -> None:
         """Sync the store, and remember that it was synced."""
         opened.sync()
-        self._synced.write(0, opened.sequence.to_bytes(8, "little"))
+        self._mark(opened)
         if not self._has_early:
             self._early.write(0, store.trim(self.file.read()))
             self._has_early = True
@@ -65,8 +67,7 @@ class Drive:
             file.close()
 
     def _mark(self, opened: store.Store) -> None:
-        with suppress(OSError):  # as in the store itself, a full disk must not prevent a start
-            self._synced.write(0, opened.sequence.to_bytes(8, "little"))
+        self._synced.write(0, opened.sequence.to_bytes(8, "little"))
 
 
 def _drop_after(image: bytes, sequence: int) -> bytes:

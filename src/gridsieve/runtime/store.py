@@ -18,26 +18,26 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from struct import Struct
-from typing import NamedTuple
+from typing import Final, NamedTuple
 from zlib import crc32
 
 from gridsieve.errors import InputError
 from gridsieve.runtime.files import File, RealFile
 
-FORMAT = 1
-FILE_NAME = "store"
-PAGE = 4096
-MAX_PAGES = 4096
+FORMAT: Final = 1
+FILE_NAME: Final = "store"
+PAGE: Final = 4096
+MAX_PAGES: Final = 4096
 
-_MAGIC = b"GSVS"
-_CHECKSUM = Struct("<I")
-_HEADER = Struct("<4sHHIHHQq")  # magic, format, length, page, part, parts, sequence, round
-_BODY = _CHECKSUM.size + _HEADER.size
-_ROOM = PAGE - _BODY
-_SETPOINT = Struct("<dI")  # the setpoint, and how many notices the store held with it
-_SLOTS = 2
-_GROWTH = 6  # pages are zeroed ahead of need, so that most syncs have no metadata to write
-_BLANK = bytes(PAGE)
+_MAGIC: Final = b"GSVS"
+_CHECKSUM: Final = Struct("<I")
+_HEADER: Final = Struct("<4sHHIHHQq")  # magic, format, length, page, part, parts, sequence, round
+_BODY: Final = _CHECKSUM.size + _HEADER.size
+_ROOM: Final = PAGE - _BODY
+_SETPOINT: Final = Struct("<dI")  # the setpoint, and how many notices the store held with it
+_SLOTS: Final = 2
+_GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no metadata to write
+_BLANK: Final = bytes(PAGE)
 
 
 class Record(NamedTuple):
@@ -91,8 +91,9 @@ def records(image: bytes) -> Iterator[Record]:
 
 def trim(image: bytes) -> bytes:
     """The same store without the blank pages at its end."""
-    used = -(-len(image.rstrip(b"\0")) // PAGE)
-    return image[: used * PAGE] if len(image) % PAGE == 0 else image
+    while len(image) % PAGE == 0 and image.endswith(_BLANK):
+        image = image[:-PAGE]
+    return image
 
 
 class _Survey:

@@ -26,7 +26,8 @@ class Writer:
         self._drive = drive
         self._store = drive.mount()
         self._round_ms = kit.scenario.round_ms
-        self._faults = [event for event in kit.events() if event.do == "disk"]
+        self._slow = [event for event in kit.events() if event.fault == "slow"]
+        self._full = [event for event in kit.events() if event.fault == "full"]
         self._written = False
         self._due = 0
         self.found = self._store.found
@@ -40,12 +41,15 @@ class Writer:
         return None if round < self._due else self._written and self._sync()
 
     def _delay_ms(self, round: int) -> float:
-        slow = [e.delay_ms for e in self._faults if e.fault == "slow" and e.active(round)]
-        return max(slow, default=0.0)
+        delay_ms = 0.0
+        for event in self._slow:
+            if event.active(round):
+                delay_ms = max(delay_ms, float(event.delay_ms))
+        return delay_ms
 
     def _write(self, round: int, setpoint: float, notices: list[bytes]) -> bool:
         try:
-            if any(event.fault == "full" and event.active(round) for event in self._faults):
+            if any(event.active(round) for event in self._full):
                 raise OSError(errno.ENOSPC, "the disk is full")
             self._store.write(round, setpoint, notices)
         except OSError:
@@ -74,8 +78,10 @@ class ThreadWriter(Writer):
         self._writes.put((round, setpoint, notices))
 
     def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
+        if wait_s <= 0.0 and self._results.empty():
+            return None
         try:
-            return self._results.get(wait_s > 0, wait_s)
+            return self._results.get(True, wait_s)
         except Empty:
             return None
 

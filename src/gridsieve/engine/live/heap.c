@@ -36,7 +36,8 @@ static size_t *grains(void *block) { return (size_t *)block - 1; }
 
 static void *take(size_t size) {
     if (size > LARGEST) return NULL;
-    size_t count = (size + HEADER + GRAIN - 1) / GRAIN;
+    size_t step = size < 256 ? GRAIN : size < 512 ? 128 : 512; /* datagrams come in every size */
+    size_t count = (size + HEADER + step - 1) / step * step / GRAIN;
     void *block = heap->freed[count];
     if (block != NULL) {
         heap->freed[count] = *(void **)block;
@@ -89,7 +90,7 @@ static PyObject *adopt(PyObject *module, PyObject *unused) {
     void *region = mmap(NULL, REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (region == MAP_FAILED) return PyErr_NoMemory();
     madvise(region, REGION, MADV_NOHUGEPAGE); /* most of it is never touched */
-    heap = region;
+    heap = memset(region, 0, MOST_WARMED); /* so that no round takes these page faults */
     heap->used = (sizeof *heap + HEADER + GRAIN - 1) / GRAIN * GRAIN;
 
     PyMemAllocatorDomain domains[] = {PYMEM_DOMAIN_OBJ, PYMEM_DOMAIN_MEM};
@@ -104,7 +105,7 @@ static PyObject *adopt(PyObject *module, PyObject *unused) {
 static PyObject *warm(PyObject *module, PyObject *unused) {
     size_t end = heap == NULL ? 0 : Py_MIN(heap->used, (size_t)MOST_WARMED);
     for (size_t line = 0; line < end; line += CACHE_LINE) {
-        __builtin_prefetch((char *)heap + line, 1, 2);
+        __builtin_prefetch((char *)heap + line, 0, 0); /* for one use: most lines get none */
     }
     Py_RETURN_NONE;
 }

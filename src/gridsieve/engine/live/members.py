@@ -13,6 +13,7 @@ import struct
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from copy import deepcopy
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -21,6 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gridsieve.control.sample import Sample
+from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import heap, news
 from gridsieve.engine.live.panel import (
@@ -94,9 +96,12 @@ class ControllerBrief(NamedTuple):
         return spool.add_node(logs.island_folder(folder, self.island), self.kit.place)
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
-        kit = self.kit
+        pickled_keys = pickle.dumps(self.kit.keys)
+        heap.adopt()  # and move in what the rounds use: a deep copy leaves the many floats out
+        kit = self.kit._replace(site=deepcopy(self.kit.site), keys=pickle.loads(pickled_keys))
         if birth.first is not None:
-            self._limber_up()
+            self._limber_up(kit)
+            self._map_tables()
             _wait(birth.gate)
         page = Panel(fittings.panel, birth.member, 1)
         os.close(fittings.panel)
@@ -111,45 +116,41 @@ class ControllerBrief(NamedTuple):
             subject_name = kit.scenario.islands[0].nodes[subject]
             news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
 
-        def pacer() -> Pacer:
-            return Pacer(page, port, self.phase, self.lines)
-
+        pacer = Pacer(page, port, self.phase, self.lines)
         writer = ThreadWriter(kit, drive, 1.0)
         with suppress(OSError):  # the core has been taken from the run
             os.sched_setaffinity(0, {self.core})  # the writer's thread may still use any
         if birth.first is None:
-            self._rehearse(page, pacer(), fittings)
+            self._rehearse(kit, page, pacer, fittings)
+            self._map_tables()
         gc.collect()
-        commissioned = pickle.dumps((kit.site, kit.keys))
-        heap.adopt()  # only now, so that it holds nothing but what the rounds use
-        site, keys = pickle.loads(commissioned)
-        real = pacer()
-        incarnation = secrets.randbits(62)
-        node = Node(
-            kit._replace(site=site, keys=keys), incarnation, writer, rounds, notes, announce
-        )
+        node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
         page.set(0, STAGE, SET)
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
-        real.run(node, _watch(fittings, [kit.name]), birth.first or 0, kit.scenario.rounds)
+        pacer.run(node, _watch(fittings, [kit.name]), birth.first or 0, kit.scenario.rounds)
+        time.sleep(2 * page.get(0, PERIOD))  # freeing all this would delay the others' last round
 
-    def _rehearse(self, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
+    def _rehearse(self, kit: Kit, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
         for take in _takes(page, 0, fittings):
-            node = self._understudy(take)
+            node = self._understudy(kit, take)
             _rehearse(page, 0, self.phase, take, partial(pacer.run, node, _watch(fittings, [])))
 
-    def _limber_up(self) -> None:
+    def _limber_up(self, kit: Kit) -> None:
         """Take the page faults of a start, with a controller that hears and sends nothing."""
-        node = self._understudy(0)
+        node = self._understudy(kit, 0)
         for round in range(WARM_ROUNDS):
             node.step(round, Sample(round, 1.0, 0.0, 1.0, 1.0, [0.0] * self.lines), [])
             node.finish(round, 0.0)
 
-    def _understudy(self, take: int) -> Node:
-        kit = self.kit._replace(
-            scenario=_calm(self.kit.scenario), keys=self.rehearsal_keys, orders=[]
-        )
+    def _map_tables(self) -> None:
+        """Else the first census would take a page fault for each member of the island."""
+        for key in self.kit.keys.public:
+            verify_signature(key, bytes(SIGNATURE_BYTES))
+
+    def _understudy(self, kit: Kit, take: int) -> Node:
+        kit = kit._replace(scenario=_calm(kit.scenario), keys=self.rehearsal_keys, orders=[])
         writer = Writer(kit, Drive.simulated())
         return Node(kit, take + 1, writer, logs.RoundLog(REHEARSED_ROUNDS), logs.Notes(len))
 
