@@ -148,6 +148,12 @@ def test_a_key_of_small_order_or_in_a_second_spelling_is_no_key():
             assert not accepted(key, handmade(key, 0, written(COMMITMENT), NONCE, bytes([n])))
 
 
+def test_a_key_off_the_curve_is_no_key():
+    for y in range(2, 40):
+        on_curve = pow((y * y - 1) * (D * y * y + 1), (P - 1) // 2, P) == 1
+        assert (curve.tabulate(little(y)) is not None) == on_curve
+
+
 @pytest.mark.parametrize("scalar", [0, 1, 2**128 - 1, 2**252 - 1, 2**252, ORDER - 1])
 def test_numbers_at_the_edges_of_the_tables_and_of_the_division(scalar):
     table = curve.tabulate(written(KEY))

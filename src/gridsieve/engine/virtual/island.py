@@ -18,7 +18,7 @@ from gridsieve.runtime import outfit, store
 from gridsieve.scenario.model import Scenario
 
 _STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop
-_COLLECT_AFTER = 100_000  # new objects; an island of 64 comes to hold about half as many
+_COLLECT_AFTER = 100_000  # new objects, which is more than an island of 64 comes to hold
 
 
 class Watcher(Protocol):
