@@ -83,6 +83,7 @@ A SHA-512 of our own would save less than those 8 in a round, and was not writte
 In an island of 64, tables of its own would cost each controller 4 MiB, and 13 ms or more after every restart. So the
 launcher makes them, while the nursery is still starting, in memory that the controllers map read-only. All islands
 rehearse with the same throwaway keys, which halves the tables. Everything else makes a table when it first meets a key.
+In an uneven fleet of 400, the PSS for each controller went from 5.1 to 5.3 MiB.
 
 The virtual engine checks each signature once for a whole island, and a table costs as much as four of libsodium's
 checks. Thirty fuzz seeds took 0.52 s each before and 0.53 s after, which is within the noise.
