@@ -43,15 +43,18 @@ class Anchor:
 
     def adopt(self, figure: Figure) -> None:
         self._still_until = -1
-        if figure.ripe != UNVOUCHED:
-            low, high = figure.low, figure.high
+        low, high, since = figure.low, figure.high, figure.epoch - _SPAN
+        if figure.ripe == UNVOUCHED:  # it moves the value only inside what others vouch for
+            low, high, since = inf, -inf, 0
             for other in self._figures:
-                if other.epoch >= figure.epoch - _SPAN and other.ripe <= figure.epoch:
-                    low, high = min(low, other.low), max(high, other.high)
+                if other.ripe > figure.epoch:
+                    other.ripe = UNVOUCHED
+        for other in self._figures:
+            if other.epoch >= since and other.ripe <= figure.epoch:
+                low, high = min(low, other.low), max(high, other.high)
+        if low <= high:
             figure.value = clip(figure.mean, low, high)
             self._figures.append(figure)
-        elif self._figures:
-            return
         self._latest = figure.value
 
     def advance(self, round: i64) -> None:

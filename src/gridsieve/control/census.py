@@ -163,7 +163,6 @@ class Census:
                 return False  # a census in full flow; another would only slow it
         if (
             self.wanted
-            or self.roll.credence.passed_over == then.epoch
             or now.pinned != then.pinned
             or abs(now.share - then.share) > self.share_step
             or abs(now.voltage - then.voltage) > self.voltage_step

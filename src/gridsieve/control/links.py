@@ -258,7 +258,8 @@ class Links:
         datagrams = []
         for neighbor in self.neighbors:
             packet.clear()
-            isolated = neighbor.isolation is not None
+            doubted = neighbor.doubt is not None and not neighbor.sound
+            isolated = doubted or neighbor.isolation is not None
             if isolated:
                 packet.echo = REGARDLESS
             elif neighbor.sound and neighbor.audible(message.round):

@@ -71,9 +71,6 @@ class Roll:
         if not count or count < len(awaited):
             return None
         tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
-        if self.credence.hesitates(tally):
-            ballot.tallied = ballot.count
-            return None
         if tally.majority:
             self.majority_at = tally.epoch
         self.credence.weigh(tally, round)

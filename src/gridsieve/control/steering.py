@@ -4,7 +4,7 @@ Every move of one converter is a load step to the others. So a node moves only a
 evidence is good, and a node whose evidence liars could have made up soon stops.
 """
 
-from math import isnan, nan
+from math import inf, isnan, nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -42,6 +42,7 @@ _RETURNING: Final = 0.0002  # the same at rest, after a time of being cut out ..
 _BACK: Final = 0.004  # ... until it is this near the others
 
 _OVERLOADED: Final = 0.97  # a node with a broken sensor backs off if either sensor says this
+_SMOOTHING: Final = 0.05
 _MOST_BACKED_OFF: Final = 0.3
 
 
@@ -65,6 +66,7 @@ class Steering:
         self._free_at = vec[i64]([NEVER] * site.grid.size)  # each node's last epoch not pinned
         self._offset = 0.0  # of the target from the island's mean setpoint
         self._backed_off = 0.0
+        self._by_current = self._by_voltage = 0.0  # its share by each sensor, smoothed
 
     def setpoint(self, own: Own, message: Message, anchor: float) -> float:
         """``anchor`` is what the voltage estimate would be if nothing had happened since."""
@@ -79,7 +81,7 @@ class Steering:
         tally, counted = own.tally, own.counted
         if tally is not None and tally is not self._tally:
             if self._followable(own, tally):
-                self._retarget(own, tally, message)
+                self._retarget(own, tally)
             self._tally = tally
         setpoint = own.setpoint + _PULL * (self.target - own.setpoint)
         if own.sensor_fault or own.cut_out:
@@ -112,6 +114,9 @@ class Steering:
         caused = abs(message.reference - self._reference) / self.grid.droop
         if jump > _JUMP + 5.0 * caused + 8.0 * self.grid.accuracy.current_noise:
             self._stirred_at = own.round
+        implied = (message.reference - message.voltage) / self.grid.droop
+        self._by_current += _SMOOTHING * (message.share - self._by_current)
+        self._by_voltage += _SMOOTHING * (implied - self._by_voltage)
         self._share, self._reference = message.share, message.reference
 
     def _followable(self, own: Own, tally: Tally) -> bool:
@@ -120,21 +125,21 @@ class Steering:
                 if tally.epoch - self._free_at[node] > MEMBERSHIP:
                     self._stirred_at = own.round
                 self._free_at[node] = tally.epoch
-        if tally.majority:
+        if tally.secure or (tally.majority and tally.credible):
             self._majority_at = tally.epoch
             return True
-        if not tally.credible and tally.epoch - self._majority_at <= _OVERLAP:
+        if not (tally.credible or tally.majority) and tally.epoch - self._majority_at <= _OVERLAP:
             return False
         narrow = tally.high_share - tally.low_share <= _NARROW
         stirred = own.round - self._stirred_at <= (_STIRRED if tally.credible else _STIRRED_WARY)
         return stirred or (narrow and (tally.credible or tally.count >= _SEVERAL))
 
-    def _retarget(self, own: Own, tally: Tally, message: Message) -> None:
+    def _retarget(self, own: Own, tally: Tally) -> None:
         grid, counted = self.grid, own.counted
         level = 1.0 + grid.droop * tally.share
         if counted is None or counted.reading is None:
             if own.sensor_fault:  # blind, it keeps its place among the others
-                self._back_off(message)
+                self._back_off()
                 place = level + self._offset - grid.droop * self._backed_off
                 self.target += self.balance.following(tally) * (place - self.target)
             return
@@ -157,16 +162,18 @@ class Steering:
             if self._cut_out_at > own.joined_at and tally.epoch > self.balance.bold_until:
                 most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
                 target = clip(target, self.target - most, self.target + most)
-        if not (tally.majority or tally.credible):
+        if not tally.secure:
             most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
+            if tally.credible:
+                most = inf
             low = self.target - (most if counted.share > -_OVERLOADED else 0.0)
             target = clip(target, low, self.target + (most if counted.share < _OVERLOADED else 0.0))
         self.target = target
         self._offset, self._backed_off = target - level, 0.0
 
-    def _back_off(self, message: Message) -> None:
+    def _back_off(self) -> None:
         """Either sensor may be the broken one. It must not be overloaded when that is mended."""
-        for share in (message.share, (message.reference - message.voltage) / self.grid.droop):
+        for share in (self._by_current, self._by_voltage):
             if abs(share) <= CURRENT_LIMIT:
                 self._backed_off += 0.5 * (share - clip(share, -_OVERLOADED, _OVERLOADED))
         self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)

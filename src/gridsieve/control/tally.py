@@ -12,6 +12,7 @@ from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
 UNVOUCHED: Final = 1 << 60
+MANY: Final = 7  # so many nodes are hardly ever half liars
 
 _FEW: Final = 4
 _BEARABLE: Final = 0.005
@@ -64,6 +65,9 @@ class Tally:
         self.count = len(held)
         # At most one part of a split island has this, so no two fight over the voltage.
         self.majority = 2 * len(held) + int(present[0]) > grid.size
+        # Liars that hide a node from the rest can make up half of a small majority.
+        tied = len(held) % 2 == 0 and len(held) < min(grid.size, MANY)
+        self.secure = self.majority and not tied
         voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
         shares = sorted([(reading.share, int(reading.origin)) for reading in held])
         self.low_voltage = self.high_voltage = self.low_share = self.high_share = 0.0
