@@ -13,10 +13,11 @@ from mypy_extensions import i64
 
 from gridsieve.control.ranks import clip
 from gridsieve.control.tally import OLDEST_TALLY, UNVOUCHED
-from gridsieve.control.windows import HEARTBEAT
 
-_DELAY: Final = 36  # rounds from an epoch, by which its census is usually counted everywhere
-_SPAN: Final = OLDEST_TALLY - HEARTBEAT - _DELAY  # so the average outlasts no fence
+_DELAY: Final = 30  # rounds from an epoch, by which its census is usually counted everywhere
+_SPAN: Final = 40  # rounds averaged
+_FADING: Final = 40  # rounds
+_FADE: Final = 0.1
 
 
 @final
@@ -39,10 +40,8 @@ class Anchor:
         self._furthest = furthest  # from the latest figure
         self._latest = 0.0
         self._figures: list[Figure] = []  # those vouched for, oldest first
-        self._still_until: i64 = -1
 
     def adopt(self, figure: Figure) -> None:
-        self._still_until = -1
         low, high, since = figure.low, figure.high, figure.epoch - _SPAN
         if figure.ripe == UNVOUCHED:  # it moves the value only inside what others vouch for
             low, high, since = inf, -inf, 0
@@ -58,24 +57,22 @@ class Anchor:
         self._latest = figure.value
 
     def advance(self, round: i64) -> None:
-        if round <= self._still_until:
-            return
         figures = self._figures
         while figures and figures[0].epoch + OLDEST_TALLY < round:
             del figures[0]
-        self.low, self.high = inf, -inf
-        mean = figures[0].value if figures else self._latest
-        change = figures[0].epoch + OLDEST_TALLY if figures else round
-        before, part, furthest = mean, 1.0, self._furthest
+        self.low = lowest = inf
+        self.high = highest = -inf
+        mean = before = figures[0].value if figures else self._latest
+        furthest = self._furthest
         for figure in figures:
+            age = round - figure.epoch
+            mean += clip(float(age - _DELAY) / float(_SPAN), 0.0, 1.0) * (figure.value - before)
+            before = figure.value
             if figure.ripe <= round:
                 self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
-            else:
-                change = min(change, figure.ripe - 1)
-            part = clip(float(round - figure.epoch - _DELAY) / float(_SPAN), 0.0, 1.0)
-            mean += part * (figure.value - before)
-            before = figure.value
-            furthest = max(furthest, self._furthest + abs(figure.mean - figure.value))
-        self.value = clip(mean, self._latest - furthest, self._latest + furthest)
-        if part == 1.0:
-            self._still_until = change
+                furthest = max(furthest, self._furthest + abs(figure.mean - figure.value))
+                # The value leaves a fence before that expires, so that no bound has to push it.
+                fading = _FADE * self._furthest * float(max(age + _FADING - OLDEST_TALLY, 0))
+                lowest, highest = min(lowest, figure.low + fading), max(highest, figure.high - fading)
+        mean = clip(mean, self._latest - furthest, self._latest + furthest)
+        self.value = clip(mean, lowest, highest) if lowest <= highest else mean

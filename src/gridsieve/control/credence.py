@@ -12,8 +12,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER
-from gridsieve.control.reading import PINNED
-from gridsieve.control.tally import MANY, UNVOUCHED, Tally
+from gridsieve.control.tally import UNVOUCHED, Tally
 
 _WAIT: Final = 150  # rounds from the first census that is not secure
 # The furthest that a fence may lie from this node's own reading ...
@@ -29,7 +28,7 @@ class Credence:
         self.insecure_since: i64 = NEVER
         self.below = self.above = 0.0  # how far the buses reach from this one
 
-    def weigh(self, tally: Tally, round: i64) -> None:
+    def weigh(self, tally: Tally, round: i64, accompanied: bool) -> None:
         """Take from the tally what it cannot vouch for."""
         mine = tally.readings[self.index]
         if tally.secure:
@@ -50,13 +49,12 @@ class Credence:
             tally.majority = False  # it is no ground for moving the island's voltage either
             return
         apart = max(mine.share - tally.low_share, tally.high_share - mine.share)
-        if mine.flags & PINNED and tally.count > 3:
-            apart = tally.high_share - tally.low_share
-        many = tally.count >= MANY
-        if not backed or (apart > _SHARE_APART and not many):
+        near = tally.many or apart <= _SHARE_APART
+        # Honest shares that stay far apart have a reason: one of them cannot move.
+        if not backed or not (near or (accompanied and not tally.all_free)):
             return
         ripe = self.insecure_since + _WAIT
-        fits = many or (below <= self.below + _DRIFT and above <= self.above + _DRIFT)
+        fits = tally.many or (near and below <= self.below + _DRIFT and above <= self.above + _DRIFT)
         tally.voltage_from = tally.epoch if fits else ripe
-        tally.share_from = tally.epoch if many or tally.majority else ripe
+        tally.share_from = tally.epoch if tally.many or (near and tally.majority) else ripe
         tally.credible = tally.voltage_from <= round

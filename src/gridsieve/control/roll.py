@@ -73,7 +73,7 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
         if tally.majority:
             self.majority_at = tally.epoch
-        self.credence.weigh(tally, round)
+        self.credence.weigh(tally, round, any(each.usable for each in self.neighbors))
         ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -99,7 +99,7 @@ class Roll:
         )
 
     def is_struck(self, node: int, epoch: i64) -> bool:
-        return node in self.struck and self.struck[node] >= epoch - MEMBERSHIP
+        return node in self.struck and self.struck[node] >= epoch - 2 * _GIVE_UP
 
     def _member(self, node: int, epoch: i64) -> bool:
         if node == self.site.index or self.is_struck(node, epoch):

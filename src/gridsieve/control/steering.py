@@ -4,7 +4,7 @@ Every move of one converter is a load step to the others. So a node moves only a
 evidence is good, and a node whose evidence liars could have made up soon stops.
 """
 
-from math import inf, isnan, nan
+from math import isnan, nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -16,8 +16,6 @@ from gridsieve.control.neighbor import NEVER
 from gridsieve.control.own import Own
 from gridsieve.control.physics import at_limit
 from gridsieve.control.ranks import clip, widen
-from gridsieve.control.reading import PINNED
-from gridsieve.control.roll import MEMBERSHIP
 from gridsieve.control.sample import CURRENT_LIMIT
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
@@ -31,12 +29,11 @@ _OVERLAP: Final = 24  # rounds between two epochs
 _TARGET_LASTS: Final = 20  # rounds without steering
 _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 
-# A minority's census is followed for a time after a jump of the own share, or a new member ...
-_STIRRED: Final = 150  # rounds
-_STIRRED_WARY: Final = 100  # ... or this, if it is not credible
-_JUMP: Final = 0.02
-_NARROW: Final = 0.01  # ... and after that only if its fence leaves this little open
-_SEVERAL: Final = 5
+# A census that is not secure is followed only so far from where its nodes last agreed.
+_LEASH: Final = 0.7  # share
+_AGREED: Final = 0.01
+_SLACKENING: Final = 0.04  # for each census in which they agree
+_JUMP: Final = 0.05  # of the own share; a load step, which gives the whole length back
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
 _RETURNING: Final = 0.0002  # the same at rest, after a time of being cut out ...
 _BACK: Final = 0.004  # ... until it is this near the others
@@ -60,10 +57,9 @@ class Steering:
         self._tally: Tally | None = None  # that the target comes from
         self._steered: i64 = -1
         self._share = self._reference = 0.0  # as last sensed
-        self._stirred_at: i64 = NEVER
+        self._strayed = 0.0  # in share, on the word of censuses that are not secure
         self._majority_at: i64 = NEVER
         self._cut_out_at: i64 = NEVER
-        self._free_at = vec[i64]([NEVER] * site.grid.size)  # each node's last epoch not pinned
         self._offset = 0.0  # of the target from the island's mean setpoint
         self._backed_off = 0.0
         self._by_current = self._by_voltage = 0.0  # its share by each sensor, smoothed
@@ -74,13 +70,15 @@ class Steering:
         if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
             self.target = own.setpoint
         self._steered = own.round
-        self._watch(own, message)
+        self._watch(message)
         if resuming:
             self._tally = None
             return own.setpoint
         tally, counted = own.tally, own.counted
         if tally is not None and tally is not self._tally:
-            if self._followable(own, tally):
+            if tally.majority:
+                self._majority_at = tally.epoch
+            if tally.majority or tally.credible or tally.epoch - self._majority_at > _OVERLAP:
                 self._retarget(own, tally)
             self._tally = tally
         setpoint = own.setpoint + _PULL * (self.target - own.setpoint)
@@ -108,31 +106,16 @@ class Steering:
             total += clip(gaps[i], low, high) / float(max(message.quoted_ages[i], 1))
         return total / float(len(gaps) + 1)
 
-    def _watch(self, own: Own, message: Message) -> None:
+    def _watch(self, message: Message) -> None:
         """Note a jump of the share that this node's own setpoint did not cause."""
         jump = abs(message.share - self._share)
         caused = abs(message.reference - self._reference) / self.grid.droop
         if jump > _JUMP + 5.0 * caused + 8.0 * self.grid.accuracy.current_noise:
-            self._stirred_at = own.round
+            self._strayed = 0.0
         implied = (message.reference - message.voltage) / self.grid.droop
         self._by_current += _SMOOTHING * (message.share - self._by_current)
         self._by_voltage += _SMOOTHING * (implied - self._by_voltage)
         self._share, self._reference = message.share, message.reference
-
-    def _followable(self, own: Own, tally: Tally) -> bool:
-        for node, reading in enumerate(tally.readings):
-            if reading is not None and not reading.flags & PINNED:
-                if tally.epoch - self._free_at[node] > MEMBERSHIP:
-                    self._stirred_at = own.round
-                self._free_at[node] = tally.epoch
-        if tally.secure or (tally.majority and tally.credible):
-            self._majority_at = tally.epoch
-            return True
-        if not (tally.credible or tally.majority) and tally.epoch - self._majority_at <= _OVERLAP:
-            return False
-        narrow = tally.high_share - tally.low_share <= _NARROW
-        stirred = own.round - self._stirred_at <= (_STIRRED if tally.credible else _STIRRED_WARY)
-        return stirred or (narrow and (tally.credible or tally.count >= _SEVERAL))
 
     def _retarget(self, own: Own, tally: Tally) -> None:
         grid, counted = self.grid, own.counted
@@ -159,17 +142,24 @@ class Steering:
                 target = (self.target + target) / 2.0
             if abs(counted.share - tally.share) <= _BACK:
                 self._cut_out_at = NEVER
-            if self._cut_out_at > own.joined_at and tally.epoch > self.balance.bold_until:
+            if self._cut_out_at > max(own.joined_at, own.held_at) and tally.epoch > self.balance.bold_until:
                 most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
                 target = clip(target, self.target - most, self.target + most)
-        if not tally.secure:
-            most = _WARY * float(epoch_spacing(grid.size)) * self.balance.impedance
-            if tally.credible:
-                most = inf
-            low = self.target - (most if counted.share > -_OVERLOADED else 0.0)
-            target = clip(target, low, self.target + (most if counted.share < _OVERLOADED else 0.0))
+        target = self._restrain(tally, counted.share, target)
         self.target = target
         self._offset, self._backed_off = target - level, 0.0
+
+    def _restrain(self, tally: Tally, share: float, target: float) -> float:
+        if tally.secure or max(share - tally.low_share, tally.high_share - share) <= _AGREED:
+            self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
+            return target
+        step = (target - self.target) / self.balance.impedance
+        if not tally.credible:
+            most = _WARY * float(epoch_spacing(self.grid.size))
+            step = clip(step, -most if share > -_OVERLOADED else 0.0, most if share < _OVERLOADED else 0.0)
+        step = clip(step, -_LEASH - self._strayed, _LEASH - self._strayed)
+        self._strayed += step
+        return self.target + step * self.balance.impedance
 
     def _back_off(self) -> None:
         """Either sensor may be the broken one. It must not be overloaded when that is mended."""

@@ -12,9 +12,10 @@ from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
 UNVOUCHED: Final = 1 << 60
-MANY: Final = 7  # so many nodes are hardly ever half liars
 
 _FEW: Final = 4
+_MANY: Final = 7  # so many nodes are hardly ever half liars ...
+_TORN: Final = 0.5  # ... unless their halves are this far apart in share
 _BEARABLE: Final = 0.005
 _LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
 _FURTHEST: Final = 0.02  # but no further than this, and they no further outside the fence
@@ -65,9 +66,6 @@ class Tally:
         self.count = len(held)
         # At most one part of a split island has this, so no two fight over the voltage.
         self.majority = 2 * len(held) + int(present[0]) > grid.size
-        # Liars that hide a node from the rest can make up half of a small majority.
-        tied = len(held) % 2 == 0 and len(held) < min(grid.size, MANY)
-        self.secure = self.majority and not tied
         voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
         shares = sorted([(reading.share, int(reading.origin)) for reading in held])
         self.low_voltage = self.high_voltage = self.low_share = self.high_share = 0.0
@@ -81,6 +79,9 @@ class Tally:
         # With too many readings awaited the fences cross. Without them they are good enough to
         # steer by, but vouch for nothing. The same can hold for a minority's.
         self.credible = members == len(held) + len(awaited)
+        # Liars that hide some nodes from the rest can make up half of those that are left.
+        self.many = len(held) >= _MANY and self.high_share - self.low_share < _TORN
+        self.secure = self.majority and (self.many or len(held) % 2 == 1 or all(present))
         # The rounds from which the fences may bound an estimate.
         self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
         self.share_from: i64 = self.voltage_from
@@ -91,11 +92,11 @@ class Tally:
         movers = sorted([reading.share for reading in free or held])
         middle = (len(movers) - 1) // 2
         self.scatter = sorted([abs(share - movers[middle]) for share in movers])[middle]
-        self.core_low = min(self.low_share, movers[middle])
-        self.core_high = max(self.high_share, movers[-1 - middle])
+        self.core_low = self.low_share if self.all_free else movers[middle]
+        self.core_high = self.high_share if self.all_free else movers[-1 - middle]
         outliers = max(len(movers) // 4, min(_FEW, middle))
-        self.bulk_low = min(self.core_low, movers[outliers])
-        self.bulk_high = max(self.core_high, movers[-1 - outliers])
+        self.bulk_low = min(self.low_share, movers[outliers])
+        self.bulk_high = max(self.high_share, movers[-1 - outliers])
         self.complete = not awaited
         # For each bus, the line neighbors that bear out its voltage, and those that do not.
         self.supporters = vec[i64]([0] * grid.size)
