@@ -30,15 +30,19 @@ class Figure:
         self.high = high
         self.ripe = ripe  # the round from which its fence vouches
 
+    def displaced(self) -> float:
+        """By the fence, which liars can move."""
+        return 0.0 if self.ripe == UNVOUCHED else abs(self.mean - self.value)
+
 
 @final
 class Anchor:
-    def __init__(self, furthest: float) -> None:
+    def __init__(self, step: float) -> None:
         self.value = 0.0
         self.low = inf
         self.high = -inf
-        self._furthest = furthest  # from the latest figure
-        self._latest = 0.0
+        self._step = step  # of a change from one census to the next, only this much is averaged
+        self._latest = Figure(0, 0.0, 0.0, 0.0, UNVOUCHED)
         self._figures: list[Figure] = []  # those vouched for, oldest first
 
     def adopt(self, figure: Figure) -> None:
@@ -54,25 +58,28 @@ class Anchor:
         if low <= high:
             figure.value = clip(figure.mean, low, high)
             self._figures.append(figure)
-        self._latest = figure.value
+        self._latest = figure
 
     def advance(self, round: i64) -> None:
         figures = self._figures
         while figures and figures[0].epoch + OLDEST_TALLY < round:
             del figures[0]
-        self.low = lowest = inf
-        self.high = highest = -inf
-        mean = before = figures[0].value if figures else self._latest
-        furthest = self._furthest
+        self.low, self.high = inf, -inf
+        mean = lowest = highest = self._latest.value
+        if self._latest.ripe != UNVOUCHED:
+            lowest = highest = clip(mean, self._latest.low, self._latest.high)
+        before: Figure | None = None
         for figure in figures:
             age = round - figure.epoch
-            mean += clip(float(age - _DELAY) / float(_SPAN), 0.0, 1.0) * (figure.value - before)
-            before = figure.value
+            if before is not None:
+                most = self._step + max(before.displaced(), figure.displaced())
+                pending = 1.0 - clip(float(age - _DELAY) / float(_SPAN), 0.0, 1.0)
+                mean -= pending * clip(figure.value - before.value, -most, most)
+            before = figure
             if figure.ripe <= round:
                 self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
-                furthest = max(furthest, self._furthest + abs(figure.mean - figure.value))
                 # The value leaves a fence before that expires, so that no bound has to push it.
-                fading = _FADE * self._furthest * float(max(age + _FADING - OLDEST_TALLY, 0))
-                lowest, highest = min(lowest, figure.low + fading), max(highest, figure.high - fading)
-        mean = clip(mean, self._latest - furthest, self._latest + furthest)
-        self.value = clip(mean, lowest, highest) if lowest <= highest else mean
+                fading = _FADE * self._step * float(max(age + _FADING - OLDEST_TALLY, 0))
+                lowest = min(lowest, figure.low + fading)
+                highest = max(highest, figure.high - fading)
+        self.value = clip(mean, lowest, highest)

@@ -73,12 +73,14 @@ class Balance:
         if moving != self.moving:
             self._solve(moving)
         grid = self.site.grid
-        bold = self._bold(tally)
+        bold = self.is_bold(tally)
         reach = _BOLD_REACH * _width(tally) if bold else 0.0
         furthest = min(_UPSET_REACH * self.upset, _BOLD_FURTHEST) if bold else 2.0 * tally.scatter
         furthest = max(furthest, _FURTHEST)
-        low = max(tally.bulk_low - reach, tally.core_low - furthest)
-        high = min(tally.bulk_high + reach, tally.core_high + furthest)
+        # With some nodes pinned, liars can be half of the rest.
+        least, most = min(tally.low_share, mine.share), max(tally.high_share, mine.share)
+        low = max(tally.bulk_low - reach, clip(tally.core_low, least, most) - furthest)
+        high = min(tally.bulk_high + reach, clip(tally.core_high, least, most) + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
         for node, reading in enumerate(tally.readings):
             if reading is not None and moving[node]:
@@ -111,7 +113,7 @@ class Balance:
         """
         gap = tally.share - mine.share
         spare = _HEAVY - max(abs(tally.share), abs(mine.share))
-        bold = self._bold(tally)
+        bold = self.is_bold(tally)
         spent = not tally.all_free or abs(tally.share) > _HEAVY
         if spent and not bold and abs(tally.voltage_error()) >= _GROSS_ERROR:
             return tally.voltage_error() / 2.0  # the others cannot restore it alone
@@ -137,7 +139,7 @@ class Balance:
                 rating += self.site.grid.ratings[node]
         return rating / self.rating
 
-    def _bold(self, tally: Tally) -> bool:
+    def is_bold(self, tally: Tally) -> bool:
         if self.latest is not None and self.latest.epoch != tally.epoch:
             self.earlier = self.latest
             self.upset *= _FADING

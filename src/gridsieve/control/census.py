@@ -25,6 +25,7 @@ from gridsieve.control.windows import MEMORY, WIDTH, Window, Windows
 
 _SAMPLE_WAIT: Final = 3  # rounds after an epoch for which its last sample is awaited
 _BLIND_RESENDS: Final = 7  # rounds
+_GOOD_LINK: Final = 0.6  # of its datagrams arrive, so a receipt would have
 _MOVED_SIGMAS: Final = 5.0
 _MOVED_LEAST: Final = 2e-4
 
@@ -202,8 +203,10 @@ class Census:
         # The receipts for this census may still be on their way, but not those for the last.
         me = self.site.index
         shared = [other for other in self.ballots if other.tallied > 1 and other.readings[me]]
-        if len(shared) > 1 or ballot.acknowledged(me):
-            self.cut_out = not any(other.acknowledged(me) for other in shared)
+        if any(other.acknowledged(me) for other in shared):
+            self.cut_out = False
+        elif len(shared) > 1 and any(each.trail.flow > _GOOD_LINK for each in self.roll.neighbors):
+            self.cut_out = True
         self.cut_out = self.cut_out or self.roll.is_struck(me, ballot.epoch)
         self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
         self.tally = tally

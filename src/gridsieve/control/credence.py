@@ -26,27 +26,32 @@ class Credence:
     def __init__(self, index: i64) -> None:
         self.index = index
         self.insecure_since: i64 = NEVER
-        self.below = self.above = 0.0  # how far the buses reach from this one
+        self.below = self.above = _DRIFT  # how far the buses reach from this one
+
+    def cut_off(self, epoch: i64) -> None:
+        """Start the wait, unless it has begun."""
+        if self.insecure_since == NEVER:
+            self.insecure_since = epoch
 
     def weigh(self, tally: Tally, round: i64, accompanied: bool) -> None:
         """Take from the tally what it cannot vouch for."""
         mine = tally.readings[self.index]
+        below = 0.0 if mine is None else mine.voltage - tally.low_voltage
+        above = 0.0 if mine is None else tally.high_voltage - mine.voltage
+        wild = max(below, above) > _VOLTAGE_APART and not tally.certain
+        if wild:
+            tally.majority = tally.secure = False  # no ground for moving the island's voltage
         if tally.secure:
             self.insecure_since = NEVER
             if mine is not None:
                 buses = list(tally.buses.values())
                 self.below, self.above = mine.voltage - min(buses), max(buses) - mine.voltage
             return
-        if self.insecure_since == NEVER:
-            self.insecure_since = tally.epoch
+        self.cut_off(tally.epoch)
         backed = tally.credible
         tally.credible = False
         tally.voltage_from = tally.share_from = UNVOUCHED
-        if mine is None or tally.count == 1:
-            return
-        below, above = mine.voltage - tally.low_voltage, tally.high_voltage - mine.voltage
-        if max(below, above) > _VOLTAGE_APART:
-            tally.majority = False  # it is no ground for moving the island's voltage either
+        if mine is None or tally.count == 1 or wild:
             return
         apart = max(mine.share - tally.low_share, tally.high_share - mine.share)
         near = tally.many or apart <= _SHARE_APART
@@ -54,7 +59,9 @@ class Credence:
         if not backed or not (near or (accompanied and not tally.all_free)):
             return
         ripe = self.insecure_since + _WAIT
-        fits = tally.many or (near and below <= self.below + _DRIFT and above <= self.above + _DRIFT)
+        fits = tally.many or (
+            near and below <= self.below + _DRIFT and above <= self.above + _DRIFT
+        )
         tally.voltage_from = tally.epoch if fits else ripe
         tally.share_from = tally.epoch if tally.many or (near and tally.majority) else ripe
         tally.credible = tally.voltage_from <= round

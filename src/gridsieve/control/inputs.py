@@ -20,8 +20,8 @@ BAND: Final = 0.04  # of share; a difference from the mean up to this, plus the 
 
 _DAMPING: Final = 0.95
 _VOLTAGE_BAND: Final = 0.004
-_VOLTAGE_LAG: Final = 0.005  # the furthest that an estimate trails the latest census
-_SHARE_LAG: Final = 0.03
+_VOLTAGE_STEP: Final = 0.004  # of a change from one census to the next, this much is averaged
+_SHARE_STEP: Final = 0.03
 
 
 def _damped(news: float, band: float) -> float:
@@ -32,8 +32,8 @@ def _damped(news: float, band: float) -> float:
 class Inputs:
     def __init__(self, grid: Grid) -> None:
         self.f = grid.f
-        self.voltage = Anchor(_VOLTAGE_LAG)
-        self.share = Anchor(_SHARE_LAG)
+        self.voltage = Anchor(_VOLTAGE_STEP)
+        self.share = Anchor(_SHARE_STEP)
         self._band = BAND + 4.0 * grid.accuracy.current_noise
         self._tally: Tally | None = None
 

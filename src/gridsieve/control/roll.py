@@ -62,6 +62,7 @@ class Roll:
         if ballot.count < 3 * len(awaited):
             return None
         if self._one_sided(ballot):
+            self.credence.cut_off(ballot.epoch)
             return None
         readings = ballot.readings[:]
         for node in self.struck:
@@ -82,7 +83,8 @@ class Roll:
             if reading is not None:
                 self.seen[node] = tally.epoch
                 self.rise[node] = tally.buses[node] - tally.voltage
-                self.missed.pop(node, None)
+                if not ballot.tallied:  # in time
+                    self.missed.pop(node, None)
             elif node in awaited:
                 self.missed.setdefault(node, tally.epoch)
         return tally

@@ -34,6 +34,7 @@ _LEASH: Final = 0.7  # share
 _AGREED: Final = 0.01
 _SLACKENING: Final = 0.04  # for each census in which they agree
 _JUMP: Final = 0.05  # of the own share; a load step, which gives the whole length back
+_NEWCOMER: Final = 50  # rounds in which its own absence explains any gap
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
 _RETURNING: Final = 0.0002  # the same at rest, after a time of being cut out ...
 _BACK: Final = 0.004  # ... until it is this near the others
@@ -122,7 +123,8 @@ class Steering:
         level = 1.0 + grid.droop * tally.share
         if counted is None or counted.reading is None:
             if own.sensor_fault:  # blind, it keeps its place among the others
-                self._back_off()
+                if self.balance.is_bold(tally):  # else it is the sensor that has moved
+                    self._back_off()
                 place = level + self._offset - grid.droop * self._backed_off
                 self.target += self.balance.following(tally) * (place - self.target)
             return
@@ -142,24 +144,33 @@ class Steering:
                 target = (self.target + target) / 2.0
             if abs(counted.share - tally.share) <= _BACK:
                 self._cut_out_at = NEVER
-            if self._cut_out_at > max(own.joined_at, own.held_at) and tally.epoch > self.balance.bold_until:
+            if (
+                self._cut_out_at > max(own.joined_at, own.held_at)
+                and tally.epoch > self.balance.bold_until
+            ):
                 most = _RETURNING * float(epoch_spacing(grid.size)) * grid.droop
                 target = clip(target, self.target - most, self.target + most)
-        target = self._restrain(tally, counted.share, target)
+        target = self._restrain(own, tally, counted.share, target)
         self.target = target
         self._offset, self._backed_off = target - level, 0.0
 
-    def _restrain(self, tally: Tally, share: float, target: float) -> float:
+    def _restrain(self, own: Own, tally: Tally, share: float, target: float) -> float:
         if tally.secure or max(share - tally.low_share, tally.high_share - share) <= _AGREED:
             self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
             return target
+        if own.round - own.joined_at <= _NEWCOMER:
+            return target
+        if tally.majority:
+            self._strayed -= clip(self._strayed, -_SLACKENING / 4.0, _SLACKENING / 4.0)
         step = (target - self.target) / self.balance.impedance
+        wanted = _toward(step, tally.share - share) if tally.majority else step  # not the voltage
+        allowed = clip(wanted, -_LEASH - self._strayed, _LEASH - self._strayed)
         if not tally.credible:
             most = _WARY * float(epoch_spacing(self.grid.size))
-            step = clip(step, -most if share > -_OVERLOADED else 0.0, most if share < _OVERLOADED else 0.0)
-        step = clip(step, -_LEASH - self._strayed, _LEASH - self._strayed)
-        self._strayed += step
-        return self.target + step * self.balance.impedance
+            low = -most if share > -_OVERLOADED else 0.0
+            allowed = clip(allowed, low, most if share < _OVERLOADED else 0.0)
+        self._strayed += allowed
+        return target - (wanted - allowed) * self.balance.impedance
 
     def _back_off(self) -> None:
         """Either sensor may be the broken one. It must not be overloaded when that is mended."""

@@ -14,7 +14,7 @@ OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range pro
 UNVOUCHED: Final = 1 << 60
 
 _FEW: Final = 4
-_MANY: Final = 7  # so many nodes are hardly ever half liars ...
+_MANY: Final = 9  # so many nodes are hardly ever half liars ...
 _TORN: Final = 0.5  # ... unless their halves are this far apart in share
 _BEARABLE: Final = 0.005
 _LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
@@ -78,10 +78,11 @@ class Tally:
                 break
         # With too many readings awaited the fences cross. Without them they are good enough to
         # steer by, but vouch for nothing. The same can hold for a minority's.
-        self.credible = members == len(held) + len(awaited)
         # Liars that hide some nodes from the rest can make up half of those that are left.
         self.many = len(held) >= _MANY and self.high_share - self.low_share < _TORN
-        self.secure = self.majority and (self.many or len(held) % 2 == 1 or all(present))
+        self.credible = self.many or members == len(held) + len(awaited)
+        self.certain = len(held) > 2 * ((grid.size - 1) // 2)
+        self.secure = self.certain or (self.majority and self.many)
         # The rounds from which the fences may bound an estimate.
         self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
         self.share_from: i64 = self.voltage_from
