@@ -55,6 +55,32 @@ def test_a_fault_that_no_single_sample_shows_is_found_over_time(fault):
     assert (results[0], results[-1]) == (True, False)
 
 
+COARSE = Grid(1, 0.05, Accuracy(0.0005, 0.001, 0.005, 0.01, 0.2), [1.0], [[]], [[]], [0.0], 0)
+
+
+def coarse(share_off, rounds):
+    """The rounds in which the check fails, with a voltage gain error that hides the fault."""
+    random, check = Random(1), SelfCheck(COARSE)
+    samples = [
+        sample(round, 0.5, 0.004 + random.gauss(0.0, 0.0005), share_off(round))
+        for round in range(rounds)
+    ]
+    assert all(obeys_converter(COARSE, one.voltage, one.share, one.reference) for one in samples)
+    return [one.round for one in samples if not check.passes(one)]
+
+
+@pytest.mark.parametrize("mends", [False, True])
+def test_a_step_that_coarse_sensors_hide_is_named_once_for_it_may_be_a_repair(mends):
+    failed = coarse(lambda round: -0.16 * ((round >= 100) != mends), 600)
+    assert 100 <= failed[0] < 120
+    assert failed[-1] < 180
+
+
+def test_a_creep_that_coarse_sensors_hide_is_named_until_it_is_mended():
+    failed = coarse(lambda round: -0.0002 * round * (round < 900), 1300)
+    assert set(range(750, 900)) <= set(failed) <= set(range(1000))
+
+
 def test_sensors_without_noise_may_repeat_themselves():
     exact = Grid(1, 0.05, Accuracy(0.0, 0.0, 0.0, 0.0, 0.0), [1.0], [[]], [[]], [0.0], 0)
     check = SelfCheck(exact)

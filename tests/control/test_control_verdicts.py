@@ -39,7 +39,8 @@ def test_a_silent_or_late_neighbor_is_stale_until_it_is_timely(spoil):
 def test_a_neighbor_that_cannot_hear_is_stale_though_it_is_heard():
     rig = Rig().settle()
     rig.cut("ba")
-    assert rig.run(25).story("b", "a") == "stale"
+    assert rig.run(70).story("b", "a") == ""  # a run of delay spikes may be all that it is
+    assert rig.run(15).story("b", "a") == "stale"
     assert rig["b"].controller.heard == 3
 
 

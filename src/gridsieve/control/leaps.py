@@ -10,7 +10,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.trail import LENGTH, Point, Trail
+from gridsieve.control.trail import LENGTH, NONE, SHARE, VOLTAGE, Trail
 
 _REACH: Final = 7  # rounds from a leap to the messages that flank it
 _UNREST: Final = 3.0  # times the spread of the flanks, by which a lone leap must exceed the gap
@@ -19,75 +19,56 @@ _UNREST: Final = 3.0  # times the spread of the flanks, by which a lone leap mus
 @final
 class Leaps:
     def __init__(self, voltage_gap: float, share_gap: float) -> None:
-        self._voltage = _Series(False, voltage_gap)
-        self._share = _Series(True, share_gap)
+        self._voltage_gap = voltage_gap
+        self._share_gap = share_gap
+        self._stepped_at: i64 = -LENGTH  # the last message that a far step led away from
+        self._last = [(NONE, nan), (NONE, nan)]  # each estimate's last leap, and where it went
 
     def found(self, trail: Trail, newest: i64) -> bool:
         """Whether the messages that came since the last call show a leap."""
-        start = trail.take_news()
-        if start > newest:
+        news = trail.take_news()
+        if news > newest:
             return False
-        for _ in range(2):  # the news may be the outer flank of a leap
-            earlier = trail.beside(start, -1, LENGTH // 2)
-            if earlier is not None:
-                start = earlier.round
+        if 0 < news - self._stepped_at <= 2 * _REACH:
+            news = self._stepped_at  # which may have waited for this flank
         found = False
-        point: Point | None = None
-        for round in range(max(start, newest - LENGTH), newest + 1):
-            after = trail.at(round)
-            if after is not None:
-                if point is not None:
-                    if not _may_follow(point, after):
-                        point.odd = after.odd = True
-                    found |= self._voltage.leapt(trail, point, after)
-                    found |= self._share.leapt(trail, point, after)
-                point = after
+        earlier = trail.beside(news, -1, LENGTH // 2)
+        for later in range(max(news, newest - LENGTH), newest + 1):
+            if trail.holds(later):
+                if earlier != NONE and self._shows(trail, earlier, later):
+                    found = True
+                earlier = later
         return found
 
+    def _shows(self, trail: Trail, round: i64, after: i64) -> bool:
+        if not trail.may_follow(round, after):
+            trail.mark_odd(round)
+            trail.mark_odd(after)
+        voltage = self._leapt(trail, round, after, VOLTAGE, self._voltage_gap)
+        return self._leapt(trail, round, after, SHARE, self._share_gap) or voltage
 
-@final
-class _Series:
-    """One of the two estimates."""
-
-    def __init__(self, share: bool, gap: float) -> None:
-        self._share = share
-        self._gap = gap
-        self._round: i64 = -1  # of the last leap
-        self._value = nan
-
-    def leapt(self, trail: Trail, point: Point, after: Point) -> bool:
-        """Whether the step between these two messages gives a leap away."""
-        share, value = self._share, point.estimate(self._share)
-        if abs(value - after.estimate(share)) <= self._gap:
-            after.odd |= point.odd and not point.joining and value == after.estimate(share)
+    def _leapt(self, trail: Trail, round: i64, after: i64, which: i64, gap: float) -> bool:
+        """Whether the step between two messages gives a leap away, in one of the estimates."""
+        value = trail.estimate(round, which)
+        if abs(value - trail.estimate(after, which)) <= gap:
             return False
-        if point.odd and (after.odd or not point.joining):
+        self._stepped_at = max(self._stepped_at, round)
+        if trail.odd(round) and (trail.odd(after) or not trail.joining(round)):
             return True
-        if point.joining or after.joining or after.round - point.round > _REACH:
+        before = trail.beside(round, -1, _REACH)
+        if before == NONE or trail.joining(before) or trail.joining(round) or trail.joining(after):
             return False
-        first, before = point, trail.beside(point.round, -1, _REACH)
-        while before is not None and before.estimate(share) == value:
-            first, before = before, trail.beside(before.round, -1, _REACH)
-        if before is None or before.joining:
+        flanks = [trail.estimate(before, which), trail.estimate(after, which)]
+        if _beyond(value, flanks) <= gap:
             return False
-        flanks = [before.estimate(share), after.estimate(share)]
-        if _beyond(value, flanks) <= self._gap:
+        if value == self._last[which][1] and round != self._last[which][0]:
+            return True
+        self._last[which] = round, value
+        first, last = trail.beside(before, -1, _REACH), trail.beside(after, 1, _REACH)
+        if first == NONE or last == NONE or after - round > _REACH:
             return False
-        again = first is not point or (value == self._value and point.round != self._round)
-        self._round, self._value = point.round, value
-        for outer in (trail.beside(before.round, -1, _REACH), trail.beside(after.round, 1, _REACH)):
-            if outer is None:
-                return again
-            flanks.append(outer.estimate(share))
-        return again or _beyond(value, flanks) > self._gap + _UNREST * (max(flanks) - min(flanks))
-
-
-def _may_follow(earlier: Point, later: Point) -> bool:
-    """Whether one controller can have sent both, at one message a round, restarted or not."""
-    rounds = later.round - earlier.round
-    if earlier.incarnation == later.incarnation:
-        return 0 < later.serial - earlier.serial <= rounds
-    return later.serial < rounds
+        flanks += [trail.estimate(first, which), trail.estimate(last, which)]
+        return _beyond(value, flanks) > gap + _UNREST * (max(flanks) - min(flanks))
 
 
 def _beyond(value: float, others: list[float]) -> float:

@@ -10,7 +10,7 @@ from gridsieve.control.courier import Courier
 from gridsieve.control.fields import Malformed
 from gridsieve.control.ledger import Ledger
 from gridsieve.control.message import JOINING, MOST_AHEAD, Message, claimed_round
-from gridsieve.control.neighbor import FAULTY, HIJACKED, SUSPECT, TIMELY, Finding, Neighbor
+from gridsieve.control.neighbor import FAULTY, HIJACKED, NEVER, SUSPECT, TIMELY, Finding, Neighbor
 from gridsieve.control.notice import Notice, read_order, sign_notice
 from gridsieve.control.own import Own
 from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, REGARDLESS, Packet, decode_packet
@@ -84,12 +84,10 @@ class Links:
             neighbor.trail.add(message, self.own.round, self.own.round - message.round <= TIMELY)
         if message.round > neighbor.message.round:
             self._adopt(neighbor, packet)
-        elif message.round == neighbor.message.round and answerable:
-            neighbor.hears_us |= packet.echo == self.census.incarnation
         if message.incarnation == neighbor.message.incarnation and packet.receipts:
             self.census.accept_receipts(neighbor.slot, packet)
         if neighbor.hears_us and not neighbor.accused():
-            self._take_relayed(neighbor, packet)
+            self._take_relayed(neighbor, packet, answerable)
 
     def _answerable(self, neighbor: Neighbor, round: i64) -> bool:
         """What a node sent before it was cleaned is not held against it again."""
@@ -106,16 +104,22 @@ class Links:
             self.accuse(neighbor, proof.BROKEN_RULES, [message.encode()])
         elif newest.round >= max(neighbor.cleared_at, 0) and proof.broken_chain(newest, message):
             self.accuse(neighbor, proof.BROKEN_CHAIN, [newest.encode(), message.encode()])
-        elif packet.echo == self.census.incarnation:
-            quote = proof.quote_of(message, self.site.index)
-            round = message.round - message.quoted_ages[quote] if quote >= 0 else -1
-            if self.own.remembers(round) and (
-                neighbor.cleared_at < 0 or round > neighbor.cleared_at + MOST_AHEAD
-            ):
-                voltage, share = self.own.said(round)
-                if proof.misquote(message, quote, voltage, share):
-                    said = proof.SAID.pack(round, voltage, share)
-                    self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
+        elif packet.echo == self.census.incarnation and (
+            said := self._misquoted(neighbor, message)
+        ):
+            self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
+
+    def _misquoted(self, neighbor: Neighbor, message: Message) -> bytes:
+        """What this node said, if the message has it say something else."""
+        quote = proof.quote_of(message, self.site.index)
+        round = message.round - message.quoted_ages[quote] if quote >= 0 else -1
+        if self.own.remembers(round) and (
+            neighbor.cleared_at < 0 or round > neighbor.cleared_at + MOST_AHEAD
+        ):
+            voltage, share = self.own.said(round)
+            if proof.misquote(message, quote, voltage, share):
+                return proof.SAID.pack(round, voltage, share)
+        return b""
 
     def _adopt(self, neighbor: Neighbor, packet: Packet) -> None:
         message = packet.message
@@ -125,6 +129,10 @@ class Links:
         neighbor.shuns_us = packet.echo == REGARDLESS
         neighbor.greeted = neighbor.greeted or packet.echo == self.census.incarnation
         neighbor.hears_us = neighbor.shuns_us or (neighbor.greeted and packet.echo != 0)
+        # Under another echo a false quote is no proof: it may be of this node's earlier life.
+        neighbor.mishears = packet.echo != self.census.incarnation and bool(
+            self._misquoted(neighbor, message)
+        )
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
         neighbor.judged_at = self.own.round
@@ -134,7 +142,7 @@ class Links:
     def _judgeable(self, neighbor: Neighbor) -> bool:
         if neighbor.message.flags or neighbor.accused() or self.own.blind:
             return False
-        return self.screens or (self.own.joined and neighbor.hears_us)
+        return self.screens or (self.own.joined and not neighbor.deaf(self.own.round))
 
     def _heed(self, neighbor: Neighbor, finding: Finding | None) -> None:
         if finding is None or finding.verdict in (SUSPECT, FAULTY):
@@ -144,13 +152,12 @@ class Links:
         else:
             raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
 
-    def _take_relayed(self, neighbor: Neighbor, packet: Packet) -> None:
+    def _take_relayed(self, neighbor: Neighbor, packet: Packet, answerable: bool) -> None:
         round = self.own.round
-        if packet.readings and neighbor.linked and self.screens:
+        if packet.readings and neighbor.linked and answerable:  # else forging would be free
             for reading in packet.readings:
                 if not self.census.accept(neighbor.slot, reading, round):
-                    if self._answerable(neighbor, packet.message.round):
-                        self.accuse(neighbor, proof.FORGED_READING, [reading.signed])
+                    self.accuse(neighbor, proof.FORGED_READING, [reading.signed])
                     break
             while self.census.twins:
                 first, second = self.census.twins.pop()
@@ -205,6 +212,7 @@ class Links:
         neighbor.doubt = None
         if not notice.isolated:
             neighbor.hears_us = False  # its last message was never screened
+            neighbor.heard_us_at = NEVER
 
     def _subject(self, notice: Notice) -> Neighbor:
         return self.neighbors[self.site.neighbors.index(notice.subject)]

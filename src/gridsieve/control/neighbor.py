@@ -8,7 +8,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     an isolation is on disk                    hijacked   the operator reinstates the node
     its newest message is over 17 rounds old   stale      a timely one arrives
     it reports a broken sensor                 faulty     it no longer does
-    it does not hear this node                 stale      it does
+    it has not heard this node for 60 rounds   stale      it does
     it is catching up                          stale      it has
     the policy doubts its values               suspect    the policy is content
     it fell silent on a link that loses most   stale      12 of 16 messages arrive
@@ -32,6 +32,8 @@ HIJACKED: Final = "hijacked"
 
 TIMELY: Final = 10  # the oldest message, in rounds, that counts as heard
 NEVER: Final = -1_000_000
+
+_UNHEARD: Final = 60  # rounds; outlasts a run of delay spikes on the way there
 
 _RECENT: Final = 16  # messages by which a link is judged
 _ALL_ARRIVED: Final = (1 << _RECENT) - 1
@@ -76,6 +78,8 @@ class Neighbor:
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False
+        self.heard_us_at: i64 = NEVER  # in this life of its own
+        self.mishears = False  # its newest message has this node say what it did not
         self.greeted = False  # it has heard this node since it started
         self.shuns_us = False  # it says that it has isolated this node
         self.isolation: Finding | None = None
@@ -97,6 +101,7 @@ class Neighbor:
         self.previous, self.message = self.message, message
         if message.incarnation != self.previous.incarnation:
             self._arrivals, self.sound = _ALL_ARRIVED, True
+            self.heard_us_at = NEVER
             return
         if not self.audible(round) and _ones(self._arrivals) < _FEW:
             self.sound = False
@@ -108,6 +113,9 @@ class Neighbor:
 
     def audible(self, round: i64) -> bool:
         return round - self.timely_at <= OLDEST_QUOTE - TIMELY
+
+    def deaf(self, round: i64) -> bool:
+        return self.mishears or (not self.hears_us and round - self.heard_us_at > _UNHEARD)
 
     def accused(self) -> bool:
         return self.isolation is not None or self.syncing
@@ -121,7 +129,7 @@ class Neighbor:
             return _SILENT
         if self.message.flags & SENSOR_FAULT:
             return _BROKEN
-        if not self.hears_us:
+        if self.deaf(round):
             return _DEAF
         if self.message.flags & JOINING:
             return _JOINING
@@ -132,6 +140,8 @@ class Neighbor:
 
         While this node is ``starting``, silence says nothing yet about a neighbor.
         """
+        if self.hears_us:
+            self.heard_us_at = self.message.round
         found = self.read_off(round)
         self.linked = self.hears_us and self.sound and self.audible(round)
         self.usable = found is _TRUSTED
