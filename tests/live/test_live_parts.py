@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from types import SimpleNamespace
 
@@ -22,6 +23,7 @@ from gridsieve.control import seal
 from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.home import AWAY, Home
 from gridsieve.engine.live.layout import BAY_SIZE, SHIFT_SIZE, Layout, homes
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.rounds import Terminal
@@ -82,6 +84,20 @@ def test_what_a_machine_sends_and_to_how_many_does_not_grow_with_the_run(hosts):
         assert len(set().union(*(span for span in spans if host in span))) <= 9
         assert len(layout.seats_on(host)) <= 1.05 * 16 * 9
         assert sum(host in (trunk.bay.host, trunk.relay.host) for trunk in layout.trunks) < 50
+
+
+def test_a_controller_leaves_its_core_only_while_it_is_late():
+    def masks():
+        home = Home(min(everywhere))
+        for lateness in [0.1, 0.9, *[0.1] * AWAY]:
+            home.note(lateness)
+            yield os.sched_getaffinity(0)
+
+    everywhere = os.sched_getaffinity(0)
+    with ThreadPoolExecutor(1) as thread:
+        seen = thread.submit(list, masks()).result()
+    assert seen == [{min(everywhere)}, *[everywhere] * AWAY, {min(everywhere)}]
+    assert os.sched_getaffinity(0) == everywhere
 
 
 def test_a_brief_holds_no_other_members_keys(tmp_path):

@@ -12,7 +12,6 @@ import select
 import struct
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from copy import deepcopy
 from functools import partial
 from itertools import count
@@ -25,6 +24,7 @@ from gridsieve.control.sample import Sample
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import heap, news
+from gridsieve.engine.live.home import Home
 from gridsieve.engine.live.panel import (
     CALM_COST,
     COST,
@@ -116,10 +116,8 @@ class ControllerBrief(NamedTuple):
             subject_name = kit.scenario.islands[0].nodes[subject]
             news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
 
-        pacer = Pacer(page, port, self.phase, self.lines)
-        writer = ThreadWriter(kit, drive, 1.0)
-        with suppress(OSError):  # the core has been taken from the run
-            os.sched_setaffinity(0, {self.core})  # the writer's thread may still use any
+        writer = ThreadWriter(kit, drive, 1.0)  # first, so that its thread may use any core
+        pacer = Pacer(page, port, Home(self.core), self.phase, self.lines)
         if birth.first is None:
             self._rehearse(kit, page, pacer, fittings)
             self._map_tables()

@@ -15,6 +15,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.sample import Sample
 from gridsieve.engine.live import heap, wires
+from gridsieve.engine.live.home import Home
 from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, Panel
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
@@ -34,7 +35,8 @@ _warm: Final = heap.warm
 class Pacer:
     """Runs one controller."""
 
-    def __init__(self, page: Panel, port: Port, phase: float, lines: int) -> None:
+    def __init__(self, page: Panel, port: Port, home: Home, phase: float, lines: int) -> None:
+        self._home = home
         self._page = page
         self._memory = page.memory
         self._receive = port.receive
@@ -69,7 +71,9 @@ class Pacer:
             self._send(node.step(round, sample, inbox))
             memory[self._command] = wires.command(node.setpoint, round)
             due = origin + float(round) * period
-            node.finish(round, max(0.0, _now() - due) * 1000.0)
+            late = max(0.0, _now() - due)
+            node.finish(round, late * 1000.0)
+            self._home.note(late / period)
             watch.see(round, -1 if sample is None else sample.round)
             if node.isolating:
                 node.confirm(round, max(0.0, due + period - _now()))

@@ -1,0 +1,40 @@
+"""The core on which a controller runs."""
+
+import os
+from contextlib import suppress
+from typing import Final, final
+
+from mypy_extensions import i64
+
+CROWDED: Final = 0.4  # of a round
+AWAY: Final = 3  # rounds; a longer stay costs more than it saves
+
+
+@final
+class Home:
+    """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
+
+    A core that is slower than the rest, or that serves the disk or another program, makes some of
+    its controllers late. Those then run wherever there is room, until they have been on time again.
+    """
+
+    def __init__(self, core: int) -> None:
+        self._core = {core}
+        self._anywhere = os.sched_getaffinity(0)
+        self._away: i64 = 0  # rounds left
+        self._move(self._core)
+
+    def note(self, lateness: float) -> None:
+        """Call this after each round, with the part of a round by which it was late."""
+        if lateness > CROWDED:
+            if not self._away:
+                self._move(self._anywhere)
+            self._away = AWAY
+        elif self._away:
+            self._away -= 1
+            if not self._away:
+                self._move(self._core)
+
+    def _move(self, cores: set[int]) -> None:
+        with suppress(OSError):  # they have been taken from the run
+            os.sched_setaffinity(0, cores)
