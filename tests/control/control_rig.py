@@ -11,7 +11,7 @@ from gridsieve import commission, scenario
 from gridsieve.control.controller import STATUSES, Controller
 from gridsieve.control.notice import Notice
 from gridsieve.control.packet import decode_packet
-from gridsieve.control.reading import sign_reading
+from gridsieve.control.reading import WHOLE, sign_reading
 from gridsieve.control.screened import Screened
 from gridsieve.control.seal import TAG_BYTES, seal, share_verifications
 from gridsieve.plant import Plant
@@ -136,6 +136,13 @@ class Rig:
     def hand(self, order, names):
         for name in names:
             self[name].controller.order(self.round + self[name].lead, order)
+
+    def reading(self, name, epoch, voltage, share, incarnation=0):
+        """A made-up census reading under the node's own key, with no current in its lines."""
+        node = self[name]
+        head = node.site.index, WHOLE, epoch, incarnation
+        lines = [0.0] * len(self.grid.feeders[node.site.index])
+        return sign_reading(node.keys.signing, *head, voltage, share, lines)
 
     def resign(self, reading, signer, **changed):
         """A census reading with some of its fields changed, under the key of ``signer``."""
