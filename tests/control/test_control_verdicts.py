@@ -44,6 +44,15 @@ def test_a_neighbor_that_cannot_hear_is_stale_though_it_is_heard():
     assert rig["b"].controller.heard == 3
 
 
+def test_a_link_that_only_delays_is_not_taken_for_one_that_loses():
+    rig = Rig(2).settle()
+    for delay, rounds in [(20, 8), (0, 4), (20, 20)]:
+        rig.delay("ab", delay)
+        rig.run(rounds)
+    rig.mend()
+    assert rig.run(2).story("b", "a") == "stale trusted"
+
+
 def test_a_steady_delay_of_five_rounds_changes_no_verdict():
     rig = Rig(events=[LOAD_STEP]).settle()
     rig.delay(AROUND_A, 5)

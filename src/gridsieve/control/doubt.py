@@ -95,7 +95,9 @@ class Doubt:
         rounds, level, previous = own.round - self._round, self._level, neighbor.previous
         self._round = own.round
         # Otherwise nothing shows who is off, and leaving each other out would keep it so.
-        comparable = own.joined and neighbor.hears_us and not _unbacked(own.tally)
+        comparable = (
+            own.joined and neighbor.hears_us and neighbor.sound and not _unbacked(own.tally)
+        )
         if rounds > _BREAK or previous.flags or not comparable:
             self._met_at = own.round
         if gap > 1.0 and not self._far:

@@ -84,6 +84,8 @@ class Links:
             neighbor.trail.add(message, self.own.round, self.own.round - message.round <= TIMELY)
         if message.round > neighbor.message.round:
             self._adopt(neighbor, packet)
+        else:
+            neighbor.overtaken(message)
         if message.incarnation == neighbor.message.incarnation and packet.receipts:
             self.census.accept_receipts(neighbor.slot, packet)
         if neighbor.hears_us and not neighbor.accused():
@@ -206,13 +208,13 @@ class Links:
         """Let a notice that is on disk take effect."""
         neighbor = self._subject(notice)
         latest = self.ledger.intended.notices[notice.subject]
+        if neighbor.accused() and not notice.isolated:
+            neighbor.hears_us = False  # its last message was never screened
+            neighbor.heard_us_at = NEVER
         neighbor.isolation = Finding(HIJACKED, notice.reason) if notice.isolated else None
         neighbor.syncing = latest.rank > notice.rank
         neighbor.cleared_at = latest.since
         neighbor.doubt = None
-        if not notice.isolated:
-            neighbor.hears_us = False  # its last message was never screened
-            neighbor.heard_us_at = NEVER
 
     def _subject(self, notice: Notice) -> Neighbor:
         return self.neighbors[self.site.neighbors.index(notice.subject)]

@@ -111,11 +111,18 @@ class Neighbor:
         if not self.sound and _ones(self._arrivals) >= _MOST:
             self.sound = True
 
+    def overtaken(self, message: Message) -> None:
+        """A message that came after a newer one. It is not used, but it is one fewer lost."""
+        if message.round < self.message.round:
+            self._arrivals = (self._arrivals | self._arrivals + 1) & _ALL_ARRIVED
+
     def audible(self, round: i64) -> bool:
         return round - self.timely_at <= OLDEST_QUOTE - TIMELY
 
     def deaf(self, round: i64) -> bool:
-        return self.mishears or (not self.hears_us and round - self.heard_us_at > _UNHEARD)
+        if self.mishears or self.message.round < self.cleared_at:
+            return True
+        return not self.hears_us and round - self.heard_us_at > _UNHEARD
 
     def accused(self) -> bool:
         return self.isolation is not None or self.syncing
