@@ -32,7 +32,7 @@ class Figure:
 
     def displaced(self) -> float:
         """By the fence, which liars can move."""
-        return 0.0 if self.ripe == UNVOUCHED else abs(self.mean - self.value)
+        return abs(self.mean - self.value)
 
 
 @final
@@ -46,28 +46,27 @@ class Anchor:
         self._figures: list[Figure] = []  # those vouched for, oldest first
 
     def adopt(self, figure: Figure) -> None:
-        low, high, since = figure.low, figure.high, figure.epoch - _SPAN
-        if figure.ripe == UNVOUCHED:  # it moves the value only inside what others vouch for
-            low, high, since = inf, -inf, 0
+        if figure.ripe != UNVOUCHED:
+            low, high = figure.low, figure.high
             for other in self._figures:
-                if other.ripe > figure.epoch:
-                    other.ripe = UNVOUCHED
-        for other in self._figures:
-            if other.epoch >= since and other.ripe <= figure.epoch:
-                low, high = min(low, other.low), max(high, other.high)
-        if low <= high:
+                if other.epoch >= figure.epoch - _SPAN and other.ripe <= figure.epoch:
+                    low, high = min(low, other.low), max(high, other.high)
             figure.value = clip(figure.mean, low, high)
             self._figures.append(figure)
         self._latest = figure
+
+    def retract(self, round: i64) -> None:
+        """Drop the figures that do not vouch yet, since their census has turned wild."""
+        self._figures = [figure for figure in self._figures if figure.ripe <= round]
 
     def advance(self, round: i64) -> None:
         figures = self._figures
         while figures and figures[0].epoch + OLDEST_TALLY < round:
             del figures[0]
         self.low, self.high = inf, -inf
-        mean = lowest = highest = self._latest.value
-        if self._latest.ripe != UNVOUCHED:
-            lowest = highest = clip(mean, self._latest.low, self._latest.high)
+        latest = figures[-1] if figures else self._latest
+        mean = latest.value
+        lowest = highest = clip(mean, latest.low, latest.high)
         before: Figure | None = None
         for figure in figures:
             age = round - figure.epoch

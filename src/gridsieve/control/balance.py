@@ -17,11 +17,12 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.control.neighbor import NEVER
 from gridsieve.control.ranks import clip
 from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
-from gridsieve.control.windows import epoch_spacing
+from gridsieve.control.windows import HEARTBEAT, epoch_spacing
 
 # Loads are unknown. Resistive ones stiffen the grid by up to their size, per unit of rating;
 # assuming most of that keeps a correction from overshooting on any mix of loads.
@@ -35,8 +36,7 @@ _BOLD_REACH: Final = 2.0  # widths of the bulk by which a share may then lie out
 _BOLD_FURTHEST: Final = 0.5  # ... but no further than this outside the fence
 _FURTHEST: Final = 0.008  # the same at rest
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
-_GROSS_ERROR: Final = 0.009  # of the mean voltage; mended at once even at rest ...
-_RESTORED: Final = 0.005  # ... until it is under this
+_GROSS_ERROR: Final = 0.007  # of the mean voltage; what lies beyond is mended even at rest
 _FADING: Final = 0.6
 _UPSET_REACH: Final = 4.0
 _VOLTAGE_REACH: Final = 1.5
@@ -56,8 +56,8 @@ class Balance:
         self.earlier: Tally | None = None  # of the epoch before the latest
         self.latest: Tally | None = None
         self.bold_until: i64 = 0
+        self.merged_at: i64 = NEVER
         self.upset = 0.0  # the size of the disturbance, in share
-        self.restoring = True  # the mean voltage, at full gain
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
         # The setpoint that moves this converter's share by one against the others' mean.
@@ -90,12 +90,7 @@ class Balance:
                 mean_sum += self.mean[node]
                 mean_weighted += self.mean[node] * share
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
-        error = tally.voltage_error()
-        gross = tally.complete and abs(error) >= _GROSS_ERROR
-        self.restoring = gross or (self.restoring and abs(error) >= _RESTORED)
-        if not self.restoring:
-            most = grid.droop * (_TRIM + (_VOLTAGE_REACH * self.upset if bold else 0.0))
-            error = clip(error, -most, most)
+        error = self._voltage_step(tally, bold)
         # Absent nodes are taken to stay put, but some may be making the same step.
         absent = self._absent(tally)
         restored = goal + error / mean_sum * (1.0 - absent) / (1.0 - absent / 2.0)
@@ -105,6 +100,18 @@ class Balance:
         fenced = clip(mine.share, low, high)
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
+
+    def _voltage_step(self, tally: Tally, bold: bool) -> float:
+        """A trim, as much as the disturbance explains, and what two censuses find to be gross."""
+        error = tally.voltage_error()
+        before = error if self.earlier is None else self.earlier.voltage_error()
+        agreed = clip(error, min(before, 0.0), max(before, 0.0))
+        sure = tally.complete or abs(error) >= _GROSS_ERROR
+        most = self.site.grid.droop * (
+            _TRIM + (_VOLTAGE_REACH * self.upset if bold and sure else 0.0)
+        )
+        most += max(abs(agreed) - _GROSS_ERROR, 0.0)
+        return clip(error, -most, most)
 
     def pursuit(self, tally: Tally, mine: Reading) -> float:
         """The same for a node that the others have cut out, and so take for one that stays put.
@@ -151,6 +158,9 @@ class Balance:
             spread, usual = 2.0 * tally.scatter, 2.0 * earlier.scatter
             moved = abs(tally.share - earlier.share)
             merged = 4 * tally.count > 5 * earlier.count and _width(tally) > 2.0 * least
+            if merged:  # liars can fake that by coming and going, so it counts only after a rest
+                merged = tally.epoch - self.merged_at > 2 * HEARTBEAT
+                self.merged_at = tally.epoch
             disturbed = merged or moved > least + usual or spread > 2.0 * least + 4.0 * usual
             upset = max(moved, _width(tally) if merged else spread)
             if earlier.epoch <= self.bold_until and (

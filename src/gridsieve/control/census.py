@@ -62,6 +62,9 @@ class Census:
             for ballot in self.ballots:
                 if ballot.epoch == receipt.epoch:
                     ballot.accept_receipt(slot, receipt.origins)
+                    me = self.site.index
+                    if self.cut_out and ballot.acknowledged(me):
+                        self.cut_out = self.roll.is_struck(me, ballot.epoch)
 
     def accept(self, slot: i64, reading: Reading, round: i64) -> bool:
         """Take a relayed reading. False if it is forged, which no honest relay lets through."""

@@ -36,11 +36,6 @@ class Credence:
     def weigh(self, tally: Tally, round: i64, accompanied: bool) -> None:
         """Take from the tally what it cannot vouch for."""
         mine = tally.readings[self.index]
-        below = 0.0 if mine is None else mine.voltage - tally.low_voltage
-        above = 0.0 if mine is None else tally.high_voltage - mine.voltage
-        wild = max(below, above) > _VOLTAGE_APART and not tally.certain
-        if wild:
-            tally.majority = tally.secure = False  # no ground for moving the island's voltage
         if tally.secure:
             self.insecure_since = NEVER
             if mine is not None:
@@ -51,17 +46,19 @@ class Credence:
         backed = tally.credible
         tally.credible = False
         tally.voltage_from = tally.share_from = UNVOUCHED
-        if mine is None or tally.count == 1 or wild:
+        if mine is None or tally.count == 1:
+            return
+        below, above = mine.voltage - tally.low_voltage, tally.high_voltage - mine.voltage
+        if max(below, above) > _VOLTAGE_APART:
+            tally.majority = False  # it is no ground for moving the island's voltage either
             return
         apart = max(mine.share - tally.low_share, tally.high_share - mine.share)
-        near = tally.many or apart <= _SHARE_APART
+        near = apart <= _SHARE_APART
         # Honest shares that stay far apart have a reason: one of them cannot move.
         if not backed or not (near or (accompanied and not tally.all_free)):
             return
         ripe = self.insecure_since + _WAIT
-        fits = tally.many or (
-            near and below <= self.below + _DRIFT and above <= self.above + _DRIFT
-        )
-        tally.voltage_from = tally.epoch if fits else ripe
-        tally.share_from = tally.epoch if tally.many or (near and tally.majority) else ripe
+        fits = tally.many or (below <= self.below + _DRIFT and above <= self.above + _DRIFT)
+        tally.voltage_from = tally.epoch if near and fits else ripe
+        tally.share_from = tally.epoch if near and (tally.many or tally.majority) else ripe
         tally.credible = tally.voltage_from <= round

@@ -14,7 +14,7 @@ from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip, widen
 from gridsieve.control.site import Grid
-from gridsieve.control.tally import Tally
+from gridsieve.control.tally import UNVOUCHED, Tally
 
 BAND: Final = 0.04  # of share; a difference from the mean up to this, plus the noise, is damped
 
@@ -60,6 +60,9 @@ class Inputs:
             message.input_share += _damped(news, self._band)
 
     def _adopt(self, tally: Tally) -> None:
+        if tally.complete and tally.voltage_from == UNVOUCHED:
+            self.voltage.retract(tally.epoch)
+            self.share.retract(tally.epoch)
         low, high = tally.low_voltage, tally.high_voltage
         self.voltage.adopt(Figure(tally.epoch, tally.voltage, low, high, tally.voltage_from))
         low, high = tally.low_share, tally.high_share

@@ -30,6 +30,7 @@ class Roll:
         self.missed: dict[int, int] = {}  # the first epoch of a member's absence
         self.struck: dict[int, int] = {}  # the last epoch for which each node signed twins
         self.majority_at: i64 = NEVER  # the last epoch with a majority's census
+        self.secure: Tally | None = None  # the latest
         self.fresh = True
         self.credence = Credence(site.index)
 
@@ -75,6 +76,11 @@ class Roll:
         if tally.majority:
             self.majority_at = tally.epoch
         self.credence.weigh(tally, round, any(each.usable for each in self.neighbors))
+        if tally.secure:
+            self.secure = tally
+        elif lull < _GIVE_UP and self._poorer(tally):
+            ballot.tallied, ballot.provisional = ballot.count, True
+            return None
         ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -88,6 +94,12 @@ class Roll:
             elif node in awaited:
                 self.missed.setdefault(node, tally.epoch)
         return tally
+
+    def _poorer(self, tally: Tally) -> bool:
+        """Whether it vouches for nothing, and lacks nodes that a secure census had just now."""
+        last = self.secure
+        recent = last is not None and last.epoch >= tally.epoch - MEMBERSHIP
+        return last is not None and recent and tally.count < last.count and not tally.credible
 
     def _one_sided(self, ballot: Ballot) -> bool:
         """Whether a neighbor that lately brought a majority's census has not heard of this one."""

@@ -4,7 +4,7 @@ Every move of one converter is a load step to the others. So a node moves only a
 evidence is good, and a node whose evidence liars could have made up soon stops.
 """
 
-from math import isnan, nan
+from math import inf, isnan, nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -32,11 +32,13 @@ _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 # A census that is not secure is followed only so far from where its nodes last agreed.
 _LEASH: Final = 0.7  # share
 _AGREED: Final = 0.01
+_CLOSING: Final = 0.8
 _SLACKENING: Final = 0.04  # for each census in which they agree
 _JUMP: Final = 0.05  # of the own share; a load step, which gives the whole length back
 _NEWCOMER: Final = 50  # rounds in which its own absence explains any gap
 _WARY: Final = 0.006  # share per round, toward a census that is not credible
 _RETURNING: Final = 0.0002  # the same at rest, after a time of being cut out ...
+_LONG_CUT_OUT: Final = 130  # rounds; lost receipts make an honest node think so for fewer
 _BACK: Final = 0.004  # ... until it is this near the others
 
 _OVERLOADED: Final = 0.97  # a node with a broken sensor backs off if either sensor says this
@@ -61,6 +63,9 @@ class Steering:
         self._strayed = 0.0  # in share, on the word of censuses that are not secure
         self._majority_at: i64 = NEVER
         self._cut_out_at: i64 = NEVER
+        self._counted_at: i64 = 0
+        self._nearest = inf  # that its share has come to the others since they last agreed
+        self._jumped_at: i64 = NEVER
         self._offset = 0.0  # of the target from the island's mean setpoint
         self._backed_off = 0.0
         self._by_current = self._by_voltage = 0.0  # its share by each sensor, smoothed
@@ -71,7 +76,7 @@ class Steering:
         if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
             self.target = own.setpoint
         self._steered = own.round
-        self._watch(message)
+        self._watch(own.round, message)
         if resuming:
             self._tally = None
             return own.setpoint
@@ -107,12 +112,12 @@ class Steering:
             total += clip(gaps[i], low, high) / float(max(message.quoted_ages[i], 1))
         return total / float(len(gaps) + 1)
 
-    def _watch(self, message: Message) -> None:
+    def _watch(self, round: i64, message: Message) -> None:
         """Note a jump of the share that this node's own setpoint did not cause."""
         jump = abs(message.share - self._share)
         caused = abs(message.reference - self._reference) / self.grid.droop
         if jump > _JUMP + 5.0 * caused + 8.0 * self.grid.accuracy.current_noise:
-            self._strayed = 0.0
+            self._strayed, self._nearest, self._jumped_at = 0.0, inf, round
         implied = (message.reference - message.voltage) / self.grid.droop
         self._by_current += _SMOOTHING * (message.share - self._by_current)
         self._by_voltage += _SMOOTHING * (implied - self._by_voltage)
@@ -123,7 +128,8 @@ class Steering:
         level = 1.0 + grid.droop * tally.share
         if counted is None or counted.reading is None:
             if own.sensor_fault:  # blind, it keeps its place among the others
-                if self.balance.is_bold(tally):  # else it is the sensor that has moved
+                lately = own.round - self._counted_at <= _LONG_CUT_OUT
+                if self.balance.is_bold(tally) or lately:  # else it is the sensor that has moved
                     self._back_off()
                 place = level + self._offset - grid.droop * self._backed_off
                 self.target += self.balance.following(tally) * (place - self.target)
@@ -132,13 +138,16 @@ class Steering:
         if at_limit(grid.accuracy, counted.share):
             reference = counted.voltage + grid.droop * counted.share
         if own.cut_out:
-            self._cut_out_at = own.round
+            if own.round - self._counted_at > _LONG_CUT_OUT:
+                self._cut_out_at = own.round
             step = self.balance.pursuit(tally, counted.reading)
             target = reference + step if step else self.target
         else:
+            self._counted_at = own.round
             target = reference + self.balance.correction(tally, counted.reading)
             earlier = NEVER if self._tally is None else self._tally.epoch
-            if tally.epoch > self.balance.bold_until and tally.epoch - earlier <= _OVERLAP:
+            bold = tally.epoch <= self.balance.bold_until
+            if not (bold and tally.majority) and tally.epoch - earlier <= _OVERLAP:
                 # This census was sampled before the last took effect. Left apart, odd and even
                 # ones can settle on two levels, and setpoints would flip between them.
                 target = (self.target + target) / 2.0
@@ -155,17 +164,21 @@ class Steering:
         self._offset, self._backed_off = target - level, 0.0
 
     def _restrain(self, own: Own, tally: Tally, share: float, target: float) -> float:
-        if tally.secure or max(share - tally.low_share, tally.high_share - share) <= _AGREED:
+        gap = max(share - tally.low_share, tally.high_share - share)
+        if tally.secure or gap <= _AGREED:
             self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
+            self._nearest = inf
             return target
         if own.round - own.joined_at <= _NEWCOMER:
             return target
-        if tally.majority:
-            self._strayed -= clip(self._strayed, -_SLACKENING / 4.0, _SLACKENING / 4.0)
+        if gap < _CLOSING * self._nearest:  # honest nodes meet; a liar keeps its distance
+            if self._nearest < inf:
+                self._strayed = 0.0
+            self._nearest = gap
         step = (target - self.target) / self.balance.impedance
         wanted = _toward(step, tally.share - share) if tally.majority else step  # not the voltage
         allowed = clip(wanted, -_LEASH - self._strayed, _LEASH - self._strayed)
-        if not tally.credible:
+        if not tally.credible and own.round - self._jumped_at > _NEWCOMER:
             most = _WARY * float(epoch_spacing(self.grid.size))
             low = -most if share > -_OVERLOADED else 0.0
             allowed = clip(allowed, low, most if share < _OVERLOADED else 0.0)

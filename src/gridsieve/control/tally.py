@@ -14,8 +14,9 @@ OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range pro
 UNVOUCHED: Final = 1 << 60
 
 _FEW: Final = 4
-_MANY: Final = 9  # so many nodes are hardly ever half liars ...
-_TORN: Final = 0.5  # ... unless their halves are this far apart in share
+_MANY: Final = 9  # so many nodes are hardly ever half liars
+_CLOSE_VOLTAGE: Final = 0.015
+_CLOSE_SHARE: Final = 0.04
 _BEARABLE: Final = 0.005
 _LEEWAY: Final = 0.002  # a bus may lie this far, plus their distance, outside the quartiles
 _FURTHEST: Final = 0.02  # but no further than this, and they no further outside the fence
@@ -47,6 +48,16 @@ def fence(grid: Grid, present: list[bool], ranked: list[tuple[float, int]], memb
     raise ValueError("a census needs readings from half of its members")
 
 
+def _fences(
+    grid: Grid, present: list[bool], ranked: list[tuple[float, int]], members: i64
+) -> tuple[float, float]:
+    return fence(grid, present, ranked, members), fence(grid, present, ranked[::-1], members)
+
+
+def _close(voltage: float, share: float) -> bool:
+    return voltage <= _CLOSE_VOLTAGE and share <= _CLOSE_SHARE
+
+
 def _unvouched(reading: Reading | None, grid: Grid) -> bool:
     """For a reading that no line bears out: whether any line could have."""
     return reading is not None and any(feeder.far >= 0 for feeder in grid.feeders[reading.origin])
@@ -68,21 +79,25 @@ class Tally:
         self.majority = 2 * len(held) + int(present[0]) > grid.size
         voltages = sorted([(reading.voltage, int(reading.origin)) for reading in held])
         shares = sorted([(reading.share, int(reading.origin)) for reading in held])
-        self.low_voltage = self.high_voltage = self.low_share = self.high_share = 0.0
-        for members in (len(held) + len(awaited), len(held)):
-            self.low_voltage = fence(grid, present, voltages, members)
-            self.high_voltage = fence(grid, present, voltages[::-1], members)
-            self.low_share = fence(grid, present, shares, members)
-            self.high_share = fence(grid, present, shares[::-1], members)
-            if self.low_voltage <= self.high_voltage and self.low_share <= self.high_share:
-                break
-        # With too many readings awaited the fences cross. Without them they are good enough to
-        # steer by, but vouch for nothing. The same can hold for a minority's.
-        # Liars that hide some nodes from the rest can make up half of those that are left.
-        self.many = len(held) >= _MANY and self.high_share - self.low_share < _TORN
-        self.credible = self.many or members == len(held) + len(awaited)
-        self.certain = len(held) > 2 * ((grid.size - 1) // 2)
-        self.secure = self.certain or (self.majority and self.many)
+        members = len(held) + len(awaited)
+        self.low_voltage, self.high_voltage = _fences(grid, present, voltages, members)
+        self.low_share, self.high_share = _fences(grid, present, shares, members)
+        # With readings awaited the fences can cross. Without those members they are good enough
+        # to steer by, but vouch for nothing unless many nodes leave them little room.
+        voltage_gap = self.low_voltage - self.high_voltage
+        share_gap = self.low_share - self.high_share
+        self.many = len(held) >= _MANY
+        self.credible = voltage_gap <= 0.0 and share_gap <= 0.0
+        if not self.credible:
+            self.low_voltage, self.high_voltage = _fences(grid, present, voltages, len(held))
+            self.low_share, self.high_share = _fences(grid, present, shares, len(held))
+            self.credible = self.many and _close(voltage_gap, share_gap)
+        # Liars that hide some nodes can be half of those that are left. Secure means that even
+        # the largest minority of the whole island would leave these fences about where they are.
+        liars = (grid.size - 1) // 2
+        self.secure = self.majority and _close(
+            voltages[liars][0] - voltages[-1 - liars][0], shares[liars][0] - shares[-1 - liars][0]
+        )
         # The rounds from which the fences may bound an estimate.
         self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
         self.share_from: i64 = self.voltage_from
@@ -182,7 +197,7 @@ class Tally:
         total = 0.0
         rating = 0.0
         for reading in readings:
-            share = clip(reading.share, self.low_share, self.high_share)
+            share = clip(reading.share, self.core_low, self.core_high)
             total += grid.ratings[reading.origin] * share
             rating += grid.ratings[reading.origin]
         return clip(total / rating, self.low_share, self.high_share)
