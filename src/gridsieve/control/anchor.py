@@ -25,14 +25,10 @@ class Figure:
     def __init__(self, epoch: i64, mean: float, low: float, high: float, ripe: i64) -> None:
         self.epoch = epoch
         self.value = clip(mean, low, high)
-        self.mean = mean
+        self.displaced = abs(mean - self.value)  # by the fence, which liars can move
         self.low = low
         self.high = high
         self.ripe = ripe  # the round from which its fence vouches
-
-    def displaced(self) -> float:
-        """By the fence, which liars can move."""
-        return abs(self.mean - self.value)
 
 
 @final
@@ -43,21 +39,22 @@ class Anchor:
         self.high = -inf
         self._step = step  # of a change from one census to the next, only this much is averaged
         self._latest = Figure(0, 0.0, 0.0, 0.0, UNVOUCHED)
+        self._early = False  # the last figure still awaited readings
         self._figures: list[Figure] = []  # those vouched for, oldest first
 
-    def adopt(self, figure: Figure) -> None:
+    def adopt(self, figure: Figure, complete: bool) -> None:
         if figure.ripe != UNVOUCHED:
-            low, high = figure.low, figure.high
-            for other in self._figures:
-                if other.epoch >= figure.epoch - _SPAN and other.ripe <= figure.epoch:
-                    low, high = min(low, other.low), max(high, other.high)
-            figure.value = clip(figure.mean, low, high)
+            # Early counts differ from node to node, so each stands only until the next count.
+            if self._figures and (self._early or self._figures[-1].epoch == figure.epoch):
+                self._figures.pop()
+            self._early = not complete
             self._figures.append(figure)
         self._latest = figure
 
     def retract(self, round: i64) -> None:
         """Drop the figures that do not vouch yet, since their census has turned wild."""
         self._figures = [figure for figure in self._figures if figure.ripe <= round]
+        self._early = False
 
     def advance(self, round: i64) -> None:
         figures = self._figures
@@ -65,13 +62,12 @@ class Anchor:
             del figures[0]
         self.low, self.high = inf, -inf
         latest = figures[-1] if figures else self._latest
-        mean = latest.value
-        lowest = highest = clip(mean, latest.low, latest.high)
+        mean = lowest = highest = latest.value
         before: Figure | None = None
         for figure in figures:
             age = round - figure.epoch
             if before is not None:
-                most = self._step + max(before.displaced(), figure.displaced())
+                most = self._step + max(before.displaced, figure.displaced)
                 pending = 1.0 - clip(float(age - _DELAY) / float(_SPAN), 0.0, 1.0)
                 mean -= pending * clip(figure.value - before.value, -most, most)
             before = figure

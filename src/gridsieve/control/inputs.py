@@ -64,9 +64,13 @@ class Inputs:
             self.voltage.retract(tally.epoch)
             self.share.retract(tally.epoch)
         low, high = tally.low_voltage, tally.high_voltage
-        self.voltage.adopt(Figure(tally.epoch, tally.voltage, low, high, tally.voltage_from))
+        self.voltage.adopt(
+            Figure(tally.epoch, tally.voltage, low, high, tally.voltage_from), tally.complete
+        )
         low, high = tally.low_share, tally.high_share
-        self.share.adopt(Figure(tally.epoch, tally.share, low, high, tally.share_from))
+        self.share.adopt(
+            Figure(tally.epoch, tally.share, low, high, tally.share_from), tally.complete
+        )
 
     def _bound(self, own: Own, message: Message) -> None:
         voltages = vec[float](capacity=len(message.quoted))

@@ -26,6 +26,7 @@ _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
 _OVERLAP: Final = 24  # rounds between two epochs
+_FAR: Final = 0.02
 _TARGET_LASTS: Final = 20  # rounds without steering
 _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 
@@ -147,7 +148,8 @@ class Steering:
             target = reference + self.balance.correction(tally, counted.reading)
             earlier = NEVER if self._tally is None else self._tally.epoch
             bold = tally.epoch <= self.balance.bold_until
-            if not (bold and tally.majority) and tally.epoch - earlier <= _OVERLAP:
+            level_off = tally.majority or abs(counted.share - tally.share) > _FAR
+            if not (bold and level_off) and tally.epoch - earlier <= _OVERLAP:
                 # This census was sampled before the last took effect. Left apart, odd and even
                 # ones can settle on two levels, and setpoints would flip between them.
                 target = (self.target + target) / 2.0

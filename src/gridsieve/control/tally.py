@@ -15,6 +15,7 @@ UNVOUCHED: Final = 1 << 60
 
 _FEW: Final = 4
 _MANY: Final = 9  # so many nodes are hardly ever half liars
+_CROWD: Final = 24  # ... and so many are taken never to be
 _CLOSE_VOLTAGE: Final = 0.015
 _CLOSE_SHARE: Final = 0.04
 _BEARABLE: Final = 0.005
@@ -95,8 +96,12 @@ class Tally:
         # Liars that hide some nodes can be half of those that are left. Secure means that even
         # the largest minority of the whole island would leave these fences about where they are.
         liars = (grid.size - 1) // 2
-        self.secure = self.majority and _close(
-            voltages[liars][0] - voltages[-1 - liars][0], shares[liars][0] - shares[-1 - liars][0]
+        self.secure = self.majority and (
+            len(held) >= _CROWD
+            or _close(
+                voltages[liars][0] - voltages[-1 - liars][0],
+                shares[liars][0] - shares[-1 - liars][0],
+            )
         )
         # The rounds from which the fences may bound an estimate.
         self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
