@@ -75,3 +75,16 @@ def test_a_fault_that_was_told_accounts_for_a_lapse_while_it_lasts(run, until, l
     verdict = run.judge(outside=path)
     assert (verdict.lapses, verdict.promises["agreement"]) == (listed, status)
     assert verdict.promises["range"] == "held"
+
+
+@pytest.mark.parametrize(
+    ("fault", "until", "status"),
+    [("power_loss", 951, "held"), ("power_loss", 950, "broken"), ("pause", 951, "inconclusive")],
+)
+def test_a_plant_that_lost_power_is_away_until_it_gives_samples_again(run, fault, until, status):
+    spoil(run)
+    lapses = [{"node": "isle/4", "round": 700, "until": until}]
+    run.manifest(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
+    path = run.path.parent / "faults.toml"
+    path.write_text(f"[[fault]]\ndo = '{fault}'\nhosts = ['a']\nat = 700\nuntil = 780")
+    assert run.judge(outside=path).status == status

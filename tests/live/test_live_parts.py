@@ -22,8 +22,8 @@ from gridsieve import scenario as scenarios
 from gridsieve.control import seal
 from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
 from gridsieve.engine.live.briefs import Briefs
-from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.home import AWAY, Home
+from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.layout import BAY_SIZE, SHIFT_SIZE, Layout, homes
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.rounds import Terminal

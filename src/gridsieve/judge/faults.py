@@ -128,7 +128,11 @@ class Faults:
             case "pause" | "power_loss":
                 add("down", inside)
                 if has_plant:
-                    add("blind", np.ones_like(inside))
+                    back = placed.plants_back
+                    self.effects.append(
+                        Effect("blind", start, back, np.ones_like(inside), sure=False)
+                    )
+                    self._marks.add(back)
                     self.plant_down.append((start, until))
                 if fault.do == "power_loss":
                     self._add_power_loss(inside, start, until)

@@ -32,8 +32,8 @@ class Lapses:
         self._unprovoked: list[Lapse] = []  # not even the aftermath of such a fault
         for number, host in hosts:
             for lapse in _distinct(host.lapses):
-                island = lapse.node.partition("/")[0]
-                told = [_span(one) for one in outside if _cuts(one, lapse.node, island)]
+                island = lapse.island
+                told = [_span(one, island) for one in outside if _cuts(one, lapse.node, island)]
                 for part in _without(lapse, told):
                     self._by_pair[frozenset({number, plants.get(island, number)})].append(part)
                     self._by_island[island].append(part)
@@ -81,8 +81,8 @@ def _cuts(placed: Placed, node: str, island: str) -> bool:
     return controller != plant if placed.fault.do == "partition" else controller or plant
 
 
-def _span(placed: Placed) -> Span:
-    return placed.start, placed.until
+def _span(placed: Placed, island: str) -> Span:
+    return placed.start, placed.plants_back if island in placed.plants else placed.until
 
 
 def _without(lapse: Lapse, told: list[Span]) -> list[Lapse]:

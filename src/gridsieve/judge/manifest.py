@@ -24,6 +24,10 @@ class Lapse(msgspec.Struct):
     round: int
     until: int
 
+    @property
+    def island(self) -> str:
+        return self.node.partition("/")[0]
+
 
 class Host(msgspec.Struct):
     name: str

@@ -30,6 +30,7 @@ class Placed(NamedTuple):
     sides: list[frozenset[str]]  # the nodes of each host that it names, or each node alone
     plants: frozenset[str]  # the islands whose plant is on one of those hosts
     words: str
+    plants_back: int  # `until`; after a power loss, when they gave samples again if that is later
 
 
 def read(path: Path) -> list[OutsideFault]:
@@ -75,14 +76,23 @@ def _place(fault: OutsideFault, scenario: Scenario, manifest: Manifest) -> Place
         raise InputError(f"{key}: the fault lies outside the run, at round {start}")
     unknown_delay = math.inf if fault.do == "disk" else 0.0
     who = ", ".join([host.name for host in hosts] or fault.nodes)
+    end = scenario.rounds + 2 * slack if until is None else until + slack
+    plants = frozenset(island for host in hosts for island in host.islands)
+    outages = [
+        lapse.until
+        for host in (manifest.hosts if fault.do == "power_loss" else [])
+        for lapse in host.lapses
+        if lapse.island in plants and start - slack <= lapse.round < end
+    ]
     return Placed(
         fault=fault,
         start=start - slack,
-        until=scenario.rounds + 2 * slack if until is None else until + slack,
+        until=end,
         slack=slack,
         delay=unknown_delay if fault.delay_ms is None else fault.delay_ms / 1000 / round_s,
         sides=[frozenset(host.nodes) for host in hosts] or [frozenset([n]) for n in fault.nodes],
-        plants=frozenset(island for host in hosts for island in host.islands),
+        plants=plants,
+        plants_back=max([end, *outages]),
         words=f"{fault.do} of {who} from round {max(start, 0)} "
         + ("to the end" if until is None else f"until {until}"),
     )

@@ -7,9 +7,9 @@ from contextlib import ExitStack, suppress
 from itertools import count
 from pathlib import Path
 from threading import Event, Thread
+from typing import TYPE_CHECKING
 
 from gridsieve.engine.live import limits, news, pace
-from gridsieve.engine.live.archive import Archive
 from gridsieve.engine.live.board import Board
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.clock import boot_id
@@ -25,6 +25,9 @@ from gridsieve.engine.live.remote import Remotes
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Scenario
+
+if TYPE_CHECKING:
+    from gridsieve.engine.live.archive import Archive
 
 TICK_S = 0.1
 STALL_S = 0.5
@@ -49,6 +52,13 @@ def run(
     Ctrl-C and a ``SimulatorError`` end the run early, and are raised once the folder is readable.
     """
     Launcher(Part(scenario, out, hosts or Hosts(["127.0.0.1"]), slowdown), progress).run()
+
+
+def _archive(part: Part) -> "Archive":
+    # Only host 0 needs PyArrow and pandas, which would keep a rejoining guest away for longer.
+    from gridsieve.engine.live.archive import Archive
+
+    return Archive(part)
 
 
 class Launcher:
@@ -104,7 +114,7 @@ class Launcher:
         crew = self._crew = Crew(part, briefs, sockets, self._absence() if rejoining else None)
         exits.callback(crew.close)
         if part.host == 0:
-            self._archive = Archive(part)
+            self._archive = _archive(part)
             self._archive.manifest.save(part.out)
             briefs.public_keys().save(part.out)
         if terms is None:
@@ -220,7 +230,7 @@ class Launcher:
         if self._part.hosts.is_guest:
             shutil.rmtree(self._part.folder, ignore_errors=True)
         elif self._archive is not None or not isinstance(error, InputError):
-            archive = self._archive or Archive(self._part)
+            archive = self._archive or _archive(self._part)
             archive.close(0, interrupted, [] if interrupted else [str(error)])
 
     def _watch(self, crew: Crew, terms: Terms) -> int:

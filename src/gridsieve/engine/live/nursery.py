@@ -121,9 +121,12 @@ class Nursery:
             os.waitpid(pid, 0)
 
     def _agenda(self) -> deque[tuple[int, Step]]:
-        """The steps to come. A host that rejoins first starts those who should be running now."""
+        """The steps to come. A host that rejoins first starts those who should be running now.
+
+        Its bays and relay go ahead: the plants have rounds to catch up, and all others need them.
+        """
         agenda: list[tuple[int, Step]] = []
-        for member, child in self._children.items():
+        for member, child in sorted(self._children.items(), key=lambda item: not item[1].vital):
             steps = child.steps
             if self._orders.absence is not None:
                 now = max(0, self._panel.round(member, child.phase))
