@@ -39,6 +39,7 @@ class _Sheet:
         self.data: Any = mmap.mmap(descriptor, area.size, offset=area.offset + _PAGE)
         self._span: Any = memoryview(mmap.mmap(descriptor, _PAGE, offset=area.offset)).cast("q")
         self._end: i64 = self._span[1]
+        self.data.read(1)  # a fleet's first rounds are its busiest, so fault the first page in now
 
     def write(self, start: i64, data: bytes) -> None:
         end = start + len(data)

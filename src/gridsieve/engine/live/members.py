@@ -123,6 +123,7 @@ class ControllerBrief(NamedTuple):
             self._map_tables()
         gc.collect()
         node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
+        gc.freeze()
         page.set(0, STAGE, SET)
         _wait(fittings.start_gate)
         writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
