@@ -106,11 +106,11 @@ class Balance:
         error = tally.voltage_error()
         before = error if self.earlier is None else self.earlier.voltage_error()
         agreed = clip(error, min(before, 0.0), max(before, 0.0))
-        sure = tally.complete or abs(error) >= _GROSS_ERROR
-        most = self.site.grid.droop * (
-            _TRIM + (_VOLTAGE_REACH * self.upset if bold and sure else 0.0)
-        )
-        most += max(abs(agreed) - _GROSS_ERROR, 0.0)
+        droop = self.site.grid.droop
+        explained = _VOLTAGE_REACH * droop * self.upset if bold else 0.0
+        if not tally.complete and abs(error) < _GROSS_ERROR:  # the awaited may yet cancel it
+            explained = min(explained, abs(agreed))
+        most = _TRIM * droop + explained + max(abs(agreed) - _GROSS_ERROR, 0.0)
         return clip(error, -most, most)
 
     def pursuit(self, tally: Tally, mine: Reading) -> float:

@@ -167,9 +167,7 @@ class Links:
                 if (
                     origin is not None
                     and self._answerable(origin, first.epoch)
-                    and (
-                        origin.cleared_at < 0 or origin is neighbor
-                    )  # else it may be old malware's
+                    and origin.cleared_at < 0  # else its old malware may have signed ahead
                     and proof.two_readings(first, second)
                 ):
                     self.accuse(origin, proof.TWO_READINGS, [first.signed, second.signed])

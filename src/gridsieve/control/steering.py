@@ -130,7 +130,7 @@ class Steering:
         if counted is None or counted.reading is None:
             if own.sensor_fault:  # blind, it keeps its place among the others
                 lately = own.round - self._counted_at <= _LONG_CUT_OUT
-                if self.balance.is_bold(tally) or lately:  # else it is the sensor that has moved
+                if self.balance.is_bold(tally) or lately or self._backed_off:
                     self._back_off()
                 place = level + self._offset - grid.droop * self._backed_off
                 self.target += self.balance.following(tally) * (place - self.target)

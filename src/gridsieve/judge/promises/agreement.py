@@ -161,6 +161,7 @@ class Agreement(Check):
             late = ~graph.by_observer(np.logical_or, fresh, False)
             # Its own verdicts are not enough: `heard` must show that none of them got through.
             others = ~self._mates[chunk.stretch] & (chunk.silence < TIMELY)
+            others &= chunk.held != STALE
             deaf = chunk.heard <= graph.by_observer(np.add, others.astype(np.int32), 0)
             due = windows.streak(deaf) >= SPIKE_SILENCE
             waiting = (chunk.status == DEGRADED) & (windows.count(due, SPIKE_RECOVERY) > 0)
