@@ -16,7 +16,7 @@ def follow(censuses, rounds):
     anchor, course = Anchor(LAG), []
     for round in range(rounds):
         for epoch, mean, low, high, ripe in censuses.get(round, []):
-            anchor.adopt(Figure(epoch, mean, low, high, ripe))
+            anchor.adopt(Figure(epoch, mean, low, high, ripe), True)
         anchor.advance(round)
         course.append((anchor.value, anchor.low, anchor.high))
     return course
@@ -72,3 +72,14 @@ def test_a_mean_outside_its_fence_is_not_followed_there():
 def test_a_figure_that_nothing_vouches_for_stays_inside_the_last_fence():
     course = follow({0: [(0, 0.5, 0.4, 0.6, 0)], 20: [(12, 5.0, 5.0, 5.0, UNVOUCHED)]}, 150)
     assert all(low <= value <= high == 0.6 for value, low, high in course)
+
+
+def test_an_early_count_leaves_no_trace_once_the_next_is_in():
+    hasty, patient = Anchor(LAG), Anchor(LAG)
+    for anchor in (hasty, patient):
+        anchor.adopt(Figure(0, 0.5, 0.5, 0.5, 0), True)
+        if anchor is hasty:
+            anchor.adopt(Figure(12, 0.52, 0.52, 0.52, 12), False)
+        anchor.adopt(Figure(24, 0.51, 0.51, 0.51, 24), True)
+        anchor.advance(60)
+    assert (hasty.value, hasty.high) == (patient.value, patient.high)

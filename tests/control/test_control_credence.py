@@ -18,11 +18,11 @@ class Witness:
         self.credence = Credence(0)
         self.count(0, 9)
 
-    def count(self, epoch, nodes, voltage=1.0, share=0.5):
-        """A census of so many nodes. All but a, which reads 1.0 and 0.5, read these values."""
+    def count(self, epoch, nodes, voltage=1.0, share=0.5, others=8):
+        """A census of so many nodes. The ``others`` after a read this, and the rest as a does."""
         readings = [None] * 9
         for origin in range(nodes):
-            values = (voltage, share) if origin else (1.0, 0.5)
+            values = (voltage, share) if 0 < origin <= others else (1.0, 0.5)
             readings[origin] = self.rig.reading(NAMES[origin], epoch, *values)
         tally = Tally(self.rig.grid, epoch, readings, {})
         self.credence.weigh(tally, epoch + 5, True)
@@ -58,7 +58,7 @@ def test_a_census_that_may_be_half_liars_never_vouches_for_anything_wild(nodes, 
     """Four of nine may lie. From five on it is a majority of the island all the same."""
     witness = Witness()
     for epoch in range(START, 600, 96):
-        tally = witness.count(epoch, nodes, **wild)
+        tally = witness.count(epoch, nodes, others=4, **wild)
         assert tally.voltage_from == tally.share_from == UNVOUCHED
 
 
@@ -78,7 +78,7 @@ def stays_in_range(rig, name, rounds):
 
 
 @pytest.mark.parametrize(("voltage", "share"), [(3.0, 5.0), (1.0, 1.4), (1.0, -1.4)])
-@pytest.mark.parametrize("size", [5])
+@pytest.mark.parametrize("size", [5, 11])
 def test_liars_that_make_up_a_majority_with_their_victims_take_none_out_of_range(
     size, voltage, share
 ):
@@ -126,3 +126,21 @@ def test_a_liar_that_keeps_its_reading_back_does_not_prolong_its_neighbors_wait(
     rig.lie("dc", lambda packet: packet.readings.clear())
     rig.run(QUIET)
     assert all(rig[name].controller.own.tally.share_from <= rig.round for name in "abc")
+
+
+@pytest.mark.parametrize("delay", [3, 5])
+def test_an_early_count_does_not_believe_five_liars_of_nine(delay):
+    """Of twelve nodes, e to i lie. The readings of j, k and l come after the first count."""
+    slow = "aj jk kl"
+    rig = Rig(12, f"ab bc cd ad de ef eg eh ei {slow}")
+    rig.delay(f"{slow} {slow[::-1]}", delay)
+
+    def edit(packet):
+        packet.readings[:] = [
+            rig.resign(reading, NAMES[reading.origin], share=1.4)
+            for reading in packet.readings
+            if NAMES[reading.origin] in "efghi"
+        ]
+
+    rig.run(200).lie("ed", edit)
+    assert stays_in_range(rig, "d", 300)
