@@ -131,6 +131,12 @@ def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, free, la
     assert pace.least_slowdown(rehearsal, meter, cores, 10, 3000) == slowdown
 
 
+def test_a_short_run_cannot_afford_to_miss_its_first_rounds():
+    meter = SimpleNamespace(cores=range(2), seconds=1.0, idle_seconds=1.0)
+    rehearsal = pace.Rehearsal(1.0, 0.017, 0.008, [0.001])
+    assert [pace.least_slowdown(rehearsal, meter, 2, 10, n) for n in (120, 1000)] == [1.2, 1]
+
+
 @pytest.mark.parametrize(
     ("files", "cores"),
     [

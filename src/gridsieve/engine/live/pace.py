@@ -10,8 +10,8 @@ import psutil
 
 # The most of the cores that a calm round and a round of the first census may take. Real time is
 # worth a tight fit, and in a long run even some rounds missed at its start. A slowed run is not.
-_REAL_CALM, _REAL_START, _LONG_START = 0.6, 0.9, 1.15
-_SLOWED_CALM, _SLOWED_START = 0.5, 0.75
+_CALM, _REAL_CALM = 0.5, 0.6
+_START, _LONG_START = 0.75, 1.15
 _LONG_ROUNDS = 1000
 _CROWDED_SHARE = 0.5  # of the cores, in the hands of other programs
 _WAIT_MARGIN = 2.0
@@ -56,9 +56,9 @@ def least_slowdown(
     waits = 0.0
     if free < (1 - _CROWDED_SHARE) * len(meter.cores):
         waits = _WAIT_MARGIN * statistics.median(rehearsal.late) / (round_ms / 1000)
-    start_share = _LONG_START if rounds >= _LONG_ROUNDS else _REAL_START
+    start_share = _LONG_START if rounds >= _LONG_ROUNDS else _START
     if calm <= _REAL_CALM and start <= start_share and waits <= 1:
         return 1.0
-    needed = max(calm / _SLOWED_CALM, start / _SLOWED_START, waits)
+    needed = max(calm / _CALM, start / _START, waits)
     digits = 1 - math.floor(math.log10(needed))
     return round(math.ceil(needed * 10.0**digits - 1e-9) / 10.0**digits, digits)
