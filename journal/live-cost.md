@@ -52,5 +52,45 @@ are in the kernel, and in pages of the interpreter that a changed reference coun
 
 A fork takes about 3 ms, and the child 8 ms more for its 1,000 page faults. One parent took 1.8 s to start
 640 controllers, and would have needed 30 rounds to restart 100. With a nursery for every 32 members, the
-whole start of 640 fell from 3.5 s to 2.6 s. Forking a replacement ahead of its `until` would hide the rest,
-but the restart would then be staged, so it is not done.
+whole start of 640 fell from 3.5 s to 2.6 s.
+
+## A second look
+
+The page tables' accessed bits showed that a calm round touches about 280 pages: 120 of code, 35 of its own heap,
+and the rest scattered over the interpreter and its modules. The guess was that TLB misses were the cost.
+
+Whole runs differ too much to show a few percent, so these options were dealt to the controllers of one run, or
+switched in all of them every 70 ms. Figures are µs of the controller's own thread. *Busy* is 128 controllers on 5
+cores of a Zen 5 machine that other programs filled. *Quiet* is 1,000 on 32 cores of a Zen 3.
+
+| prefetch on waking | busy, even | busy, uneven | quiet, even | quiet, uneven |
+|---|---|---|---|---|
+| none | 143 | 195 | 105 | 117 |
+| the whole heap | 142 | 174 | 106 | 120 |
+| only blocks allocated or freed in the last two rounds, and the lasting ones | 138 | 178 | 106 | 120 |
+| one line of each page | 141 | 180 | 107 | 120 |
+| **the whole heap, as not to be kept** (`prefetchnta`) | 137 | 167 | 109 | 123 |
+
+The last costs up to 5% where there is time to spare, and saves up to 14% where there is none. These did nothing, or
+harm, and their code was not kept:
+
+| option | with | without |
+|---|---|---|
+| the code of the interpreter and the compiled package in huge pages (four runs) | 174, 105, 80, 85 | 172, 103, 79, 89 |
+| the heap in a huge page | 127 | 130 |
+| the page tables of that code fetched ahead | 135 | 130 |
+| everything that the heap points to fetched ahead | 161 | 161 |
+| no garbage collector | 129 | 130 |
+
+So the guess was wrong. The first row also shows what does matter: the same run took 172 µs and then 79, as the
+other programs on the machine stopped.
+
+What was kept, from profiles of single rounds:
+
+| change | before | after |
+|---|---|---|
+| the store compiled: Python's part of a commit | 265 µs | 115 |
+| its files made before round 0: the whole first commit | 1,300 µs | 640 |
+| signature tables and the heap mapped before round 0: page faults in each of rounds 8 to 40 | 18 to 24 µs | 5 |
+
+What is left of a calm round is about half system calls and waking, which the floor pays too.

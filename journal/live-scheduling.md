@@ -1,21 +1,41 @@
 # Where and when controllers run
 
-## Pinning lost
+## Pinning lost, and then won
 
-Pinning made empty processes a fifth cheaper (87 µs against 108), so it was built first. Real controllers
-are not even: a census triples an island's work for some rounds, and a pinned controller cannot use the
-idle core beside it. 320 controllers on 8 cores, 1,200 rounds, two runs on a virtual machine with noisy
-neighbors. The first 150 rounds are left out of the last two columns.
+Pinning made empty processes a fifth cheaper (87 µs against 108), so it was built first (commit `3960e72`).
+It lost: 320 controllers on 8 cores skipped 0.47 to 0.92% of their rounds pinned, and 0.02% free, at the
+same cost. A census tripled an island's work, and a pinned controller cannot use the idle core beside it.
 
-| option | µs a round | rounds skipped | p99 late, ms |
+Two things changed. A signature check became three times cheaper. And a count of late rows by round showed
+peaks at rounds 48, 96 and 192: controllers that start together also committed together. A commit took 600 µs,
+so 1,000 of them took two rounds of every core. Each now has a calendar of its own.
+
+These runs had 1,000 controllers on a 32-core virtual machine with other tenants. They were 400 or 600 rounds
+long, so the start and a common load step weigh far more than in the benchmark.
+
+| option | fleet | µs a round | rounds missed |
 |---|---|---|---|
-| pinned in shifts of 8 | 163, 144 | 0.92%, 0.47% | 6.6, 5.5 |
-| pinned, but free for a while after being late (`experiments/live_pinning.py`) | 162, 159 | 0.41%, 0.33% | 4.9, 4.6 |
-| pinned to four cores | 171, 159 | 0.16%, 0.04% | 4.9, 3.8 |
-| **not pinned** | 161, 165 | 0.02%, 0.02% | 3.1, 3.1 |
+| not pinned, before both changes (two runs) | even | 219, 245 | 3.9%, 9.2% |
+| pinned, the same (two runs) | even | 172, 173 | 3.0%, 2.1% |
+| not pinned, after both | uneven | 236 | 4.1% |
+| pinned, after both | uneven | 208 | 2.2% |
 
-Leaving a core once late does little, because by then the round is lost. Bays of 16 and of 128 controllers
-differed from 64 by less than the noise.
+Counted by core, the one that takes the disk's interrupts then had a fifth to a half of all misses. So a late
+controller may leave its core. Six runs of each option in turn, uneven fleet, medians:
+
+| leaves when late by | until on time for | µs a round | rounds missed | the worst run |
+|---|---|---|---|---|
+| never (commit `3357a01`) | | 175 | 1.2% | 9.1% |
+| 0.6 of a round | 16 rounds | 175 | 0.76% | 25% |
+| 0.4 | 16 | 184 | 1.05% | 9.5% |
+| 0.25 | 8 | 182 | 0.60% | 8.0% |
+| **0.4** | **3** | 173 | 0.64% | 2.7% |
+
+The worst runs fell where the host kept the machine's cores waiting, so this shows a halving and no finer order.
+
+What did not help: shifts of 16 on a core (p99 of 6.3 ms against 4.0), groups of four cores (dearer), time slices
+from 0.1 to 20 ms, `SCHED_BATCH`, and pinning the sync thread. `nice` for that thread seemed to halve the misses,
+but a promise broke in its one run, for a cause that was not recorded.
 
 ## Two ways to ride out a burst that were dropped
 
@@ -45,10 +65,21 @@ also takes their page faults out of round 0. It took four tries to read the resu
 4. The first run on a freshly booted virtual machine chose 4.2 and 6.2 for 1,000 controllers, where later
    runs chose 1.3 to 1.5. A rehearsal that speaks against real time is now repeated. And 640 controllers on
    2 cores missed 3% to 5% of their first 150 rounds at the tightest fit, so a run that is slowed anyway
-   now leaves a quarter of the cores spare.
+   now leaves a quarter of the cores spare. So does a short run in real time, since one of 120 rounds missed 4.4%.
 
 ## A late plant must not see the future
 
 The plant first took each controller's newest setpoint. One that lagged then followed a setpoint before the
 round that commanded it, and `verify` rightly found that a joining node had moved its converter, in five
 large runs of six. Commands now carry their round, and wait for the plant to reach it.
+
+## A restart is forked ahead
+
+With 100 controllers restarting in one round, the slowest ran its first round after 29 rounds in an even fleet
+and 89 in an uneven one, and was `ok` 2 to 7 rounds later. So nearly all of it was the fork and its page faults,
+on cores that were busy. That is the simulator's boot time, and says nothing about the controller.
+
+Forking at the kill would have put 100 forks into the height of the storm. The replacement is forked one to two
+seconds before it is due, each at its own time. It runs a throwaway controller for 12 rounds, and touches
+neither the store nor the socket until its round. The first runs after that gave 6 and 11 rounds, and `ok`
+after 10 and 15. A node that restarts again within those seconds gets a plain fork.
