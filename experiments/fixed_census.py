@@ -23,7 +23,7 @@ from unittest.mock import patch  # noqa: E402
 import numpy as np  # noqa: E402
 
 from experiments import rivals  # noqa: E402
-from gridsieve.control import balance, census, windows  # noqa: E402
+from gridsieve.control import census, follower, leash, upset, windows  # noqa: E402
 from studies.trials import Plan, judged, table  # noqa: E402
 
 WATCH = 600
@@ -43,7 +43,7 @@ def trial(job):
     with ExitStack() as patches:
         patches.enter_context(patch.object(census, "sign_reading", counted))
         if period:
-            for module in (windows, balance):
+            for module in (windows, upset, leash, follower):
                 patches.enter_context(patch.object(module, "epoch_spacing", lambda size: period))
             patches.enter_context(patch.object(census.Census, "_worth_opening", lambda *_: True))
         verdict = judged(rivals.stepped(island, seed, {}, WATCH))

@@ -12,13 +12,14 @@ from librt.vecs import vec
 from nacl.bindings import crypto_shorthash_siphash24
 
 from gridsieve.control.balance import Balance
+from gridsieve.control.fence import fence
 from gridsieve.control.physics import obeys_converter
 from gridsieve.control.ranks import widen
 from gridsieve.control.reading import PINNED, sign_reading
 from gridsieve.control.screened import backed_mean
 from gridsieve.control.seal import TAG_BYTES, seal, unseal
 from gridsieve.control.site import Accuracy, Grid
-from gridsieve.control.tally import Tally, fence
+from gridsieve.control.tally import Tally
 
 VALUES = st.integers(-4, 4).map(float) | st.floats(-1000, 1000)  # with many ties
 ACCURACY = Accuracy(0.0005, 0.001, 0.001, 0.005, 0.2)

@@ -16,8 +16,8 @@ from gridsieve.control.tally import OLDEST_TALLY, UNVOUCHED
 
 _DELAY: Final = 30  # rounds from an epoch, by which its census is usually counted everywhere
 _SPAN: Final = 40  # rounds averaged
-_FADING: Final = 40  # rounds
-_FADE: Final = 0.1
+_FADING: Final = 40  # the last rounds of a fence, in which it closes in ...
+_FADE: Final = 0.1  # ... by this part of a step in each
 
 
 @final

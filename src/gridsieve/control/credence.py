@@ -39,7 +39,7 @@ class Credence:
         if tally.secure:
             self.insecure_since = NEVER
             if mine is not None:
-                buses = list(tally.buses.values())
+                buses = list(tally.buses.voltages.values())
                 self.below, self.above = mine.voltage - min(buses), max(buses) - mine.voltage
             return
         self.cut_off(tally.epoch)

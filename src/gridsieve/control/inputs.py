@@ -1,8 +1,9 @@
 """What a node puts into its two estimates, and the bounds that they must stay in.
 
-The bounds span the node's own readings, what more than ``f`` neighbors read, and the recent
-fences of the census. Each end was sensed lately by some healthy node, so the range promise
-holds whatever the screen has or has not caught.
+An input is the census's figure, plus what the node's own sensors have seen since. The bounds span
+its own readings, what more than ``f`` neighbors read, and the recent fences of the census. Each
+end was sensed lately by some healthy node, so the range promise holds whatever the screen has or
+has not caught.
 """
 
 from typing import Final, final
@@ -12,14 +13,15 @@ from librt.vecs import append, vec
 from gridsieve.control.anchor import Anchor, Figure
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
-from gridsieve.control.ranks import clip, widen
+from gridsieve.control.ranks import clip, toward, widen
 from gridsieve.control.site import Grid
 from gridsieve.control.tally import UNVOUCHED, Tally
 
-BAND: Final = 0.04  # of share; a difference from the mean up to this, plus the noise, is damped
-
-_DAMPING: Final = 0.95
+# News up to these sizes is damped, since small moves of a quiet grid would part the estimates.
+BAND: Final = 0.04  # of share, plus the noise
 _VOLTAGE_BAND: Final = 0.004
+_DAMPING: Final = 0.95
+
 _VOLTAGE_STEP: Final = 0.004  # of a change from one census to the next, this much is averaged
 _SHARE_STEP: Final = 0.03
 
@@ -55,8 +57,7 @@ class Inputs:
         message.input_voltage += _damped(message.voltage - counted.voltage, _VOLTAGE_BAND)
         if tally.count > 1 and not own.pinned:
             # Its difference from the mean is news only as far as it arose since the census.
-            since = message.share - counted.share
-            news = clip(message.share - tally.share, min(since, 0.0), max(since, 0.0))
+            news = toward(message.share - tally.share, message.share - counted.share)
             message.input_share += _damped(news, self._band)
 
     def _adopt(self, tally: Tally) -> None:

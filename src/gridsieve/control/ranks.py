@@ -8,6 +8,11 @@ def clip(value: float, low: float, high: float) -> float:
     return low if value < low else high if value > high else value
 
 
+def toward(value: float, limit: float) -> float:
+    """As much of a value as lies between zero and the limit."""
+    return clip(value, min(0.0, limit), max(0.0, limit))
+
+
 def widen(low: float, high: float, values: vec[float], f: i64) -> tuple[float, float]:
     """Stretch an interval as far as more than ``f`` of the values reach beyond it.
 

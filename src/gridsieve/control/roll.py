@@ -15,7 +15,9 @@ _ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
 _MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
-MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
+_MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
+_ABSENCE: Final = 48  # rounds of censuses, after which a member is no longer awaited
+_STRIKE: Final = 48  # rounds for which a node that signed twins is left out
 
 
 @final
@@ -88,7 +90,7 @@ class Roll:
         for node, reading in enumerate(tally.readings):
             if reading is not None:
                 self.seen[node] = tally.epoch
-                self.rise[node] = tally.buses[node] - tally.voltage
+                self.rise[node] = tally.buses.voltages[node] - tally.voltage
                 if not ballot.tallied:  # in time
                     self.missed.pop(node, None)
             elif node in awaited:
@@ -98,12 +100,13 @@ class Roll:
     def _poorer(self, tally: Tally) -> bool:
         """Whether it vouches for nothing, and lacks nodes that a secure census had just now."""
         last = self.secure
-        recent = last is not None and last.epoch >= tally.epoch - MEMBERSHIP
-        return last is not None and recent and tally.count < last.count and not tally.credible
+        if last is None or tally.credible:
+            return False
+        return tally.count < last.count and last.epoch >= tally.epoch - _MEMBERSHIP
 
     def _one_sided(self, ballot: Ballot) -> bool:
         """Whether a neighbor that lately brought a majority's census has not heard of this one."""
-        if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > MEMBERSHIP:
+        if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > _MEMBERSHIP:
             return False
         return any(
             neighbor.usable
@@ -113,11 +116,11 @@ class Roll:
         )
 
     def is_struck(self, node: int, epoch: i64) -> bool:
-        return node in self.struck and self.struck[node] >= epoch - 2 * _GIVE_UP
+        return node in self.struck and self.struck[node] >= epoch - _STRIKE
 
     def _member(self, node: int, epoch: i64) -> bool:
         if node == self.site.index or self.is_struck(node, epoch):
             return False  # its own reading is in by now, or there is none
-        if node in self.missed and self.missed[node] <= epoch - 2 * _GIVE_UP:
+        if node in self.missed and self.missed[node] <= epoch - _ABSENCE:
             return False  # each census was overtaken by the next before it gave the node up
-        return self.fresh or (node in self.seen and self.seen[node] >= epoch - MEMBERSHIP)
+        return self.fresh or (node in self.seen and self.seen[node] >= epoch - _MEMBERSHIP)
