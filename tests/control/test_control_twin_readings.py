@@ -89,6 +89,21 @@ def test_no_replay_of_honest_readings_strikes_or_cuts_out_their_origins():
             assert not rig[name].controller.own.cut_out
 
 
+@pytest.mark.parametrize("early", [1, 4])
+@pytest.mark.parametrize(
+    ("link", "shares"), [("ed", [0.1, 0.2]), ("ea", [0.1, 0.2]), ("ed", [0.1])]
+)
+def test_readings_that_old_malware_signed_ahead_do_not_isolate_a_cleaned_node(link, shares, early):
+    """Its accomplice e has kept them. The other twin may be a's true reading."""
+    rig = Rig(5).settle()
+    rig.hand(rig.order("a"), "abcde")
+    epoch = rig["a"].controller.census.windows.latest_epoch(rig.round + 50)
+    rig.run(epoch - early - rig.round)
+    incarnation = rig["a"].controller.incarnation
+    slip(rig, link, [rig.reading("a", epoch, 1.0, share, incarnation) for share in shares])
+    assert rig.run(30).isolations() == set()
+
+
 def test_forgeries_dated_before_a_reinstatement_do_not_use_up_the_signature_checks():
     rig = Rig().settle()
     rig.hand(rig.order("a"), "bcd")
