@@ -5,7 +5,7 @@ from control_rig import SETTLED, Rig
 
 from gridsieve.attacks.disguise import _pinch
 from gridsieve.control.leaps import Leaps
-from gridsieve.control.message import JOINING, Message
+from gridsieve.control.message import JOINING, Message, decode_message
 from gridsieve.control.trail import Trail
 
 EXACT = dict.fromkeys(("voltage_noise", "current_noise", "voltage_error", "current_error"), 0.0)
@@ -88,6 +88,22 @@ def test_a_false_quote_under_another_echo_is_not_used_and_proves_nothing():
     rig.lie("ab", lie)
     assert rig.run(8).story("b", "a") == ""
     assert rig.run(8).story("b", "a") == "stale"
+
+
+def test_a_whole_replay_from_while_a_node_was_away_is_proved_once_it_reaches_its_return():
+    rig, tape, age = Rig().settle(), {}, 60
+    rig.cut("ab ba")
+
+    def replay(packet):
+        now = packet.message
+        tape[now.round] = now.encode()
+        old = packet.message = decode_message(tape.get(now.round - age, tape[now.round]))
+        old.serial, old.round, old.sensed_at = now.serial, now.round, now.sensed_at
+
+    rig.run(20).lie("ab", replay)
+    rig.run(80).delays.clear()
+    assert rig.run(age).story("b", "a") == "stale trusted"
+    assert rig.run(10).isolations() == {("b", "a", "misquoted this node")}
 
 
 def leaps_in(shares, order=None, edit=lambda message: None):
