@@ -12,6 +12,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER
+from gridsieve.control.reading import PINNED
 from gridsieve.control.tally import UNVOUCHED, Tally
 
 _WAIT: Final = 150  # rounds from the first census that is not secure
@@ -52,9 +53,10 @@ class Credence:
         if max(below, above) > _VOLTAGE_APART:
             tally.majority = False  # it is no ground for moving the island's voltage either
             return
-        apart = max(mine.share - tally.low_share, tally.high_share - mine.share)
-        near = apart <= _SHARE_APART
+        apart = max(mine.share - tally.core_low, tally.core_high - mine.share)
         # Honest shares that stay far apart have a reason: one of them cannot move.
+        left_behind = accompanied and tally.majority and mine.flags & PINNED != 0
+        near = left_behind or apart <= _SHARE_APART
         if not backed or not (near or (accompanied and not tally.all_free)):
             return
         ripe = self.insecure_since + _WAIT

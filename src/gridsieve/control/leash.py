@@ -25,7 +25,7 @@ _AGREED: Final = 0.01
 _SLACKENING: Final = 0.04  # given back for each census in which the nodes agree
 _CLOSING: Final = 0.8  # a gap that shrinks to this part gives all of it back ...
 _JUMP: Final = 0.05  # ... and so does a load step of this size
-_WARY: Final = 0.006  # per round, toward a census that is not credible ...
+_WARY: Final = 0.006  # per round, toward a census that is not credible; twice while closing ...
 _EXPLAINED: Final = 50  # ... but for so many rounds a load step or its own absence explains a gap
 
 
@@ -36,6 +36,7 @@ class Leash:
         self._impedance = impedance
         self._strayed = 0.0
         self._nearest = inf  # that its share has come to the others' since they last agreed
+        self._closed_at: i64 = NEVER
         self._jumped_at: i64 = NEVER
         self._share = self._reference = 0.0  # as last sensed
 
@@ -58,13 +59,14 @@ class Leash:
             return target
         if gap < _CLOSING * self._nearest:
             if self._nearest < inf:
-                self._strayed = 0.0
+                self._strayed, self._closed_at = 0.0, own.round
             self._nearest = gap
         step = (target - last) / self._impedance
         wanted = toward(step, tally.share - share) if tally.majority else step  # not the voltage
         allowed = clip(wanted, -_LENGTH - self._strayed, _LENGTH - self._strayed)
         if not tally.credible and own.round - self._jumped_at > _EXPLAINED:
             most = _WARY * float(epoch_spacing(self._grid.size))
+            most *= 2.0 if own.round - self._closed_at <= _EXPLAINED else 1.0
             low = -most if share > -OVERLOADED else 0.0
             allowed = clip(allowed, low, most if share < OVERLOADED else 0.0)
         self._strayed += allowed
