@@ -56,7 +56,7 @@ def test_a_sample_missing_from_a_window_does_not_change_the_mean_voltage():
         for third in (whole.readings[2], rig.resign(whole.readings[2], "c", flags=0))
     ]
     assert tallies[0].voltage == tallies[1].voltage
-    assert tallies[1].buses.keys() == set(range(4))
+    assert tallies[1].buses.voltages.keys() == set(range(4))
 
 
 def test_a_window_with_a_sample_missing_contradicts_nobody():

@@ -18,10 +18,12 @@ from gridsieve.control.tally import Tally
 from gridsieve.control.windows import epoch_spacing
 
 OVERLOADED: Final = 0.97
+_SEVERAL: Final = 5  # nodes
 
 # All in share.
 _LENGTH: Final = 0.7
 _AGREED: Final = 0.01
+_NARROW: Final = 0.04  # a fence
 _SLACKENING: Final = 0.04  # given back for each census in which the nodes agree
 _CLOSING: Final = 0.8  # a gap that shrinks to this part gives all of it back ...
 _JUMP: Final = 0.05  # ... and so does a load step of this size
@@ -61,6 +63,8 @@ class Leash:
             if self._nearest < inf:
                 self._strayed, self._closed_at = 0.0, own.round
             self._nearest = gap
+        if tally.count >= _SEVERAL and tally.high_share - tally.low_share <= _NARROW:
+            self._strayed = 0.0  # it is likelier that this node is off than that all those lie
         step = (target - last) / self._impedance
         wanted = toward(step, tally.share - share) if tally.majority else step  # not the voltage
         allowed = clip(wanted, -_LENGTH - self._strayed, _LENGTH - self._strayed)
