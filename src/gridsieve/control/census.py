@@ -64,7 +64,7 @@ class Census:
                     ballot.accept_receipt(slot, receipt.origins)
                     me = self.site.index
                     if self.cut_out and ballot.acknowledged(me):
-                        self.cut_out = self.roll.is_struck(me, ballot.epoch)
+                        self.cut_out = self.tally is not None and self.tally.readings[me] is None
 
     def accept(self, slot: i64, reading: Reading, round: i64) -> bool:
         """Take a relayed reading. False if it is forged, which no honest relay lets through."""
