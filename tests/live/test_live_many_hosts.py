@@ -75,6 +75,7 @@ def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
         controllers = command.controllers()
         assert sorted(controllers) == [f"isle-0/{place}" for place in places]
         for process in controllers.values():
+            assert set(process.cpu_affinity()) == os.sched_getaffinity(0)  # not pinned
             assert [own.laddr.ip for own in process.net_connections("all")] == [address]
 
 

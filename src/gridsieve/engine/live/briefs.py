@@ -79,7 +79,8 @@ class Briefs:
             rehearsal_keys=self._rehearsal_keys[seat.island][seat.place],
             island=seat.island,
             phase=bay.phase,
-            core=self._homes[seat.member],
+            # Traffic between machines takes cores in bursts, which the pinned must wait out.
+            core=None if self._layout.relays else self._homes[seat.member],
             lines=self._lines(seat),
             addresses=list(map(self._address, neighbors)),
         )

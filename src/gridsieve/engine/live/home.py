@@ -18,9 +18,9 @@ class Home:
     its controllers late. Those then run wherever there is room, until they have been on time again.
     """
 
-    def __init__(self, core: int) -> None:
-        self._core = {core}
+    def __init__(self, core: int | None) -> None:
         self._anywhere = os.sched_getaffinity(0)
+        self._core = self._anywhere if core is None else {core}
         self._away: i64 = 0  # rounds left
         self._move(self._core)
 

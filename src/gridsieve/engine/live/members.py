@@ -88,7 +88,7 @@ class ControllerBrief(NamedTuple):
     rehearsal_keys: Keys
     island: int
     phase: float
-    core: int
+    core: int | None
     lines: int
     addresses: list[Address]  # of the neighbors, by slot
 
