@@ -52,6 +52,15 @@ def test_a_struck_node_is_counted_again_once_it_shows_one_face():
     assert not rig["a"].controller.own.cut_out
 
 
+def test_a_struck_node_acts_as_cut_out_while_its_census_lacks_it():
+    """Else it would solve for a balance that has no place for it, and might divide by zero."""
+    rig = Rig(5, CHAIN).run(200)
+    slip(rig, "ba", twins(rig, next_census(rig)))
+    own = rig["a"].controller.own
+    absent = [own.cut_out for _ in rig.each(220) if "a" not in counted(rig, "a")]
+    assert absent and all(absent)
+
+
 def test_twins_are_passed_on_for_a_short_time_however_often_they_come():
     rig = Rig(5, CHAIN).run(200)
     pair = twins(rig, next_census(rig))
