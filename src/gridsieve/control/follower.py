@@ -66,7 +66,8 @@ class Follower:
 
     def pursuit(self, own: Own, tally: Tally, share: float) -> float:
         """How far its setpoint should move while it is cut out."""
-        if own.round - self._counted_at > _LATELY:
+        lasting = own.round - self._counted_at > _LATELY
+        if lasting:
             self._cut_out_at = own.round
         bold = self._balance.upset.weigh(tally)
         spent = not tally.all_free or abs(tally.share) > _HEAVY
@@ -74,6 +75,8 @@ class Follower:
             return tally.voltage_error() / 2.0  # the others cannot restore it alone
         gap = tally.share - share
         loose = max(_LOOSE, (_HEAVY - max(abs(tally.share), abs(share))) / 3.0)
+        if bold and not lasting:
+            loose = 0.0  # it may soon be counted again, and should have no gap to close then
         if abs(gap) <= loose:
             return 0.0
         if not bold:
