@@ -54,8 +54,12 @@ A piece that hears only a minority cannot tell a partition from liars who relay 
 The middle row was the worst of both. The case is impossible, so the last row favors the common one and the
 verdict names the other.
 
-## Left open
+## Twins
 
 Two signed readings under two incarnations prove nothing, since a restart looks the same. Halves of an
 island can then hold different fences for good. At f = 2 on sparse graphs, where the fence is a median, that
-can keep voltage estimates over 0.005 apart. Passing both readings on would end it.
+can keep voltage estimates over 0.005 apart. Now both readings are passed on, and every node leaves their origin
+out. That is remembered for 48 rounds. At 110, a node that had missed the twins while joining counted differently
+from its neighbors until past round 200.
+
+thin-census.md replaces the rule for a minority's fence above.
