@@ -94,8 +94,10 @@ def test_a_write_that_was_slow_to_fail_is_made_again_at_once():
     a.disk.delay, a.disk.full = 50, True
     while a.write is None:
         rig.run(1)
-    started = a.write.round
-    assert rig.run(51)["a"].write.round <= started + 51
+    started, committed = a.write.round, a.controller.committed
+    assert started < rig.run(51)["a"].write.round <= started + 51
+    a.disk.full = False  # the second write has the old setpoint, and the one after it a new one
+    assert rig.run(150)["a"].controller.committed != committed
 
 
 def test_on_a_full_disk_the_setpoint_goes_back_to_the_committed_one():

@@ -131,7 +131,7 @@ def test_the_balance_is_the_solution_of_the_grids_equations(size, seed, some_pin
             [Balance(one).correction(tally, tally.readings[one.index]) for one in sites]
         )
 
-    rise = 2**-7  # more than is left standing beside a pinned node
+    rise = 2**-7 if some_pinned else 2**-8  # a small error is left standing beside a pinned node
     lift = corrections(1 - rise, [0.5] * size, set()).mean()
     stiffness = (lift / rise - 1) / grid.droop
     assert 0 <= stiffness <= 1
