@@ -17,7 +17,9 @@ from gridsieve.control.ranks import clip, toward, widen
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
-_PULL: Final = 0.4  # toward the census's target, each round
+_PULL: Final = 0.4  # toward the census's target, each round ...
+_GENTLE_PULL: Final = 0.12  # ... and for the last part, so that trims in different rounds overlap
+_SMALL: Final = 0.005  # that part, in share
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
@@ -57,7 +59,9 @@ class Steering:
             if tally.majority or tally.credible or tally.epoch - self._majority_at > _OVERLAP:
                 self._retarget(own, tally)
             self._tally = tally
-        setpoint = own.setpoint + _PULL * (self.target - own.setpoint)
+        way = self.target - own.setpoint
+        small = clip(way, -_SMALL * self.grid.droop, _SMALL * self.grid.droop)
+        setpoint = own.setpoint + _PULL * (way - small) + _GENTLE_PULL * small
         if own.sensor_fault or own.cut_out:
             return setpoint
         # The estimates' errors count only as far as this node's own readings bear them out.
