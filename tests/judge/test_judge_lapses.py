@@ -88,3 +88,14 @@ def test_a_plant_that_lost_power_is_away_until_it_gives_samples_again(run, fault
     path = run.path.parent / "faults.toml"
     path.write_text(f"[[fault]]\ndo = '{fault}'\nhosts = ['a']\nat = 700\nuntil = 780")
     assert run.judge(outside=path).status == status
+
+
+def test_a_plant_that_never_comes_back_is_not_excused_for_good(run):
+    spoil(run)
+    lapses = [{"node": "isle/4", "round": 700, "until": 1300}]
+    run.manifest(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
+    path = run.path.parent / "faults.toml"
+    path.write_text("[[fault]]\ndo = 'power_loss'\nhosts = ['a']\nat = 700\nuntil = 780")
+    verdict = run.judge(outside=path)
+    assert verdict.lapses == ["between a and b from round 780 until 1300, for isle/4"]
+    assert verdict.status == "inconclusive"

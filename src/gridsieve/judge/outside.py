@@ -8,6 +8,7 @@ import msgspec
 
 from gridsieve.errors import InputError
 from gridsieve.judge.manifest import Host, Manifest
+from gridsieve.judge.terms import QUIET
 from gridsieve.judge.verdict import OutsideFault
 from gridsieve.scenario.model import Scenario
 
@@ -83,6 +84,7 @@ def _place(fault: OutsideFault, scenario: Scenario, manifest: Manifest) -> Place
         for host in (manifest.hosts if fault.do == "power_loss" else [])
         for lapse in host.lapses
         if lapse.island in plants and start - slack <= lapse.round < end
+        if lapse.until + QUIET < scenario.rounds  # else nothing shows that they came back
     ]
     return Placed(
         fault=fault,
