@@ -54,10 +54,14 @@ removed one kind of failure and brought another, and only the fresh sets showed 
 - **A "restoring" state for the voltage.** Nodes entered it at different times. One node then pushed the voltage alone,
   and sat 0.14 of share from the rest. The step is now a function of the last two censuses only.
 - **Backing off whenever a broken sensor shows an overload.** A drifting sensor crosses any limit sooner or later, in a
-  quiet island: four new failures for one mended. It backs off only just after the fault or a disturbance.
+  quiet island: four new failures for one mended. It backs off only just after the fault or a disturbance. Even so, a
+  sensor that had drifted for 750 rounds made two of Tarnvale's islands settle in 111 and 123. A sensor that has strayed
+  in a calm grid is now ignored.
+- **Forgetting the joining.** A framer kept its three neighbors joining for 120 rounds. They were in the census as free to
+  move, so the others waited for them, and the voltage sagged to 0.99. The old gross-error rule had hidden that.
 
 ## What is left
 
 Most remaining failures have stealth colluders in a split island, where the true mean is still moving at round 200, or
 liars that hand connected nodes different readings just before a count. Counting each census once, at a fixed age,
-would end the second kind. It would also cost a third of the settling speed, by my estimate, and was not built.
+would end the second kind, which also broke `agreement` by 0.0001 in 2 of 144 runs with colluders on a ladder. It would also cost a third of the settling speed, by my estimate, and was not built.

@@ -76,3 +76,11 @@ def test_a_node_with_a_broken_sensor_backs_off_from_overload(sensor, scale, most
     rig = Rig(5, events=[broken, load(200, "a", scale)]).run(450)
     assert rig["a"].status == "sensor_fault"
     assert 0.9 < rig.plant.share[0] < most
+
+
+def test_a_sensor_that_has_drifted_off_is_no_ground_for_backing_off():
+    """By the load step its voltage sensor implies an overload, and the converter has none."""
+    drift = {"at": 100, "do": "sensor", "nodes": "a", "sensor": "voltage", "fault": "drift"}
+    rig = Rig(5, events=[drift | {"size": -0.00005}, load(800, "bc", 1.2)]).run(950)
+    assert rig["a"].status == "sensor_fault"
+    assert abs(rig.plant.share[0] - rig.plant.share[1]) < 0.1

@@ -111,6 +111,7 @@ class Controller:
         message.flags = SENSOR_FAULT if own.sensor_fault else 0
         if not own.joined and not self._join(round):
             message.flags |= JOINING
+            own.pinned = round - self.joining_since > _AWAIT_ALL  # so that nobody counts on it
         else:
             self._estimate(message)
             self._drive(message)

@@ -29,6 +29,7 @@ _RETURNING: Final = 0.0002  # share per round at rest, once it is counted again 
 _BACK: Final = 0.004  # ... until it is this near the others
 
 _SMOOTHING: Final = 0.05
+_SANE: Final = 0.3
 _MOST_BACKED_OFF: Final = 0.3  # of share, on the word of a sensor that may be the broken one
 
 
@@ -42,6 +43,7 @@ class Follower:
         self._offset = 0.0  # of its target from the island's mean setpoint
         self._backed_off = 0.0
         self._by_current = self._by_voltage = 0.0  # its share by each sensor, smoothed
+        self._sane = [True, True]  # neither has yet strayed from the others' share in a calm grid
 
     def watch(self, message: Message) -> None:
         implied = (message.reference - message.voltage) / self._grid.droop
@@ -51,16 +53,20 @@ class Follower:
     def mark(self, tally: Tally, target: float) -> None:
         """Remember its place among the others, for when a sensor breaks."""
         self._offset, self._backed_off = target - self._level(tally), 0.0
+        self._sane[0] = self._sane[1] = True
 
     def blind(self, own: Own, tally: Tally, last: float) -> float:
         """The target with a broken sensor: its old place, unless that overloads it."""
         bold = self._balance.upset.weigh(tally)
         # An overload that appears in a calm grid is the drift of the broken sensor.
         if bold or own.round - self._counted_at <= _LATELY or self._backed_off:
-            for share in (self._by_current, self._by_voltage):
-                if abs(share) <= CURRENT_LIMIT:
+            for share, sane in zip((self._by_current, self._by_voltage), self._sane, strict=True):
+                if sane and abs(share) <= CURRENT_LIMIT:
                     self._backed_off += 0.5 * (share - clip(share, -OVERLOADED, OVERLOADED))
             self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
+        else:
+            self._sane[0] = self._sane[0] and abs(self._by_current - tally.share) <= _SANE
+            self._sane[1] = self._sane[1] and abs(self._by_voltage - tally.share) <= _SANE
         place = self._level(tally) + self._offset - self._grid.droop * self._backed_off
         return last + self._gain(tally) * (place - last)
 
