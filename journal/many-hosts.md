@@ -12,8 +12,7 @@ avoids having a recovery protocol at all. One machine is the case of one host, o
   host 0 fills blanks and never overwrites. Stores do not move until the end.
 - **Clocks only move forward,** to any later time heard. Following host 0 would drag the fleet along when host
   0 is the one that was frozen, and a wall clock can be set.
-- **Samples go straight to the controller's socket.** A relay on each host would need half the datagrams, but
-  it is one more process whose lateness every controller inherits. This was reasoned, not measured.
+- **Samples and setpoints go through a relay** on each host. [Why](#two-runs-that-broke-promises).
 - **No plant runs on host 0** under `--spread`, or losing it would make controllers elsewhere hold.
 
 **The secret.** Anything derived from the scenario or the host list is no secret, so some setup is
@@ -34,3 +33,55 @@ and the stepped clock and the slow disk cost single rounds at most.
 It found one error, in the controller: a node back from being cut off from its plant reported `ok` for a round
 while its only neighbors were still joining. It also showed that a power loss took 2.2 s of host 0's own rows,
 so logs are now synced every second and not every two.
+
+## Two runs that broke promises
+
+1,000 uneven controllers on 8 machines under outside faults broke agreement in 6 of 40 islands, and 4,000 on 27
+machines broke four promises. There were three causes.
+
+**One lost sample moved the mean voltage.** In an island of 4, true shares were 0.052 apart. The first guess was
+that delay between controller and plant made the steering oscillate. It does not: a virtual run with samples and
+setpoints both 2 rounds late stayed at 0.004. Adding 5% loss to the wires and 10 ms to the links gave 0.056. A census window that lacked one
+of its 8 samples had its line currents ignored, so the isolated liar's bus was in one census's mean and not in the
+next. That step of 0.005 passed for a disturbance, and the correction caused the next. Short windows now rebuild a
+bus, though they still accuse nobody, and the same run gives 0.005.
+
+**The network stalled, and the judge blamed the controllers.** The other five islands had their plants on one machine,
+and the verdicts showed its tunnel to one other machine silent twice within about a second. Every row was there, so
+nothing told the judge. The options were:
+
+- Infer it from `joining`. That would let a faulty controller excuse itself.
+- Probe each pair of machines. That covers pairs with no plant between them too, but needs more traffic, and misses a late plant.
+- Have the engine record what the wires delivered. Chosen. A lapse only ever turns a failure into `inconclusive`.
+
+Calling every run with a lapse inconclusive was too blunt. Most last under 25 rounds, and a run that meets every
+clause in spite of one has shown no less.
+
+**The tunnels ran out of CPU.** The first guess was host 0, which takes in 35 MB of records a second. But the failures
+lay on a few other machines. A machine's tunnel process never got beyond about one core, and reached that at about 90,000
+datagrams a second. Two of a controller's six datagrams a round were for its plant.
+
+4,000 even controllers on 23 machines, which is a harder load than 27, one run of each:
+
+| design | datagrams a second from one machine | tunnel's share of a core | lapses between pairs | verdict |
+|---|---|---|---|---|
+| a cable for each controller, islands over all machines (`06bfffc`) | 79,000 to 105,000 | 0.79 to 1.01 | 1,074 | broken |
+| a relay on each machine, islands inside a group (`9836717`) | 63,000 to 84,000 | 0.61 to 0.90 | 41 | agreement inconclusive |
+
+The second commit also has other changes, and the relay and the groups were not measured apart. The relay alone, on 8
+machines, took CPU from 211 to 200 µs (uneven) and from 185 to 167 (even), and missed no more rounds. It had been
+ruled out at first, unmeasured, as one more process whose lateness every controller inherits. It does nothing but copy.
+
+Pinning controllers to cores, which wins on one machine, loses here. On 8 machines it saved 9% of the CPU but missed
+0.19% of rounds against 0.06% (even), and 0.34% against 0.09% (uneven). So spread controllers are not pinned.
+
+**A rejoin was too slow for its own test.** After a power loss, a host's plants gave samples again 5.9 s after its command,
+and the run was inconclusive. Most of that was a trial install without bytecode, importing pandas, which a guest never
+uses. Guests no longer import it and start their plants first, and the host was back after 1.2 s in place of 4.7. The judge was
+wrong too: it took each node's return from its rows, but expected the plants back when the command was typed.
+The six runs in the manual hold under the old rule too.
+
+**What is left.** A single pair of machines still falls silent now and then, for up to 1.6 s, while both talk to all the
+others. It happened with two machines under a light load too, and TCP's counters of timeouts did not follow it. Sending a
+stalled cable's datagrams by way of a third machine should ride that out. It was not built. Nor does anything make up for one
+bad machine: the rehearsal measures its cores and not its network, and every machine gets an equal share.
