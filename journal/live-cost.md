@@ -79,7 +79,7 @@ harm, and their code was not kept:
 | the code of the interpreter and the compiled package in huge pages (four runs) | 174, 105, 80, 85 | 172, 103, 79, 89 |
 | the heap in a huge page | 127 | 130 |
 | the page tables of that code fetched ahead | 135 | 130 |
-| everything that the heap points to fetched ahead | 161 | 161 |
+| everything that the heap points to fetched ahead (three runs) | 161, 174, 149 | 161, 160, 149 |
 | no garbage collector | 129 | 130 |
 
 So the guess was wrong. The first row also shows what does matter: the same run took 172 µs and then 79, as the

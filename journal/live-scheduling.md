@@ -77,7 +77,8 @@ large runs of six. Commands now carry their round, and wait for the plant to rea
 
 With 100 controllers restarting in one round, the slowest ran its first round after 29 rounds in an even fleet
 and 89 in an uneven one, and was `ok` 2 to 7 rounds later. So nearly all of it was the fork and its page faults,
-on cores that were busy. That is the simulator's boot time, and says nothing about the controller.
+on cores that were busy. That is the simulator's boot time, and says nothing about the controller. Forking ahead
+had been turned down as staging the restart. It stages no more than a boot, provided that no state is read early.
 
 Forking at the kill would have put 100 forks into the height of the storm. The replacement is forked one to two
 seconds before it is due, each at its own time. It runs a throwaway controller for 12 rounds, and touches
