@@ -180,6 +180,15 @@ def test_a_woken_node_catches_up_before_it_speaks():
     assert rig.story("b", "a") == "stale trusted"
 
 
+@pytest.mark.parametrize(("skipped", "status"), [(10, "ok"), (11, "joining")])
+def test_a_stall_makes_a_node_join_again_only_if_the_judge_can_see_it(skipped, status):
+    """Over 10 rounds in 200 are over the 5% at which records count as missing."""
+    rig = Rig().settle()
+    rig["a"].running = False
+    rig.run(skipped)["a"].running = True
+    assert rig.run(1)["a"].status == status
+
+
 def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
     rig = Rig(events=[LOAD_STEP]).settle()
     rig["a"].blind = True

@@ -91,7 +91,8 @@ class Controller:
         age = round - self.sample.round
         own.blind = age > TIMELY
         lost = age > (OLDEST_SAMPLE if own.joined else TIMELY)
-        if own.round < 0 or round - own.round > TIMELY or lost:
+        skipped = round - own.round - 1
+        if own.round < 0 or skipped > TIMELY or lost:
             self._rejoin(round)
         own.round = round
 
