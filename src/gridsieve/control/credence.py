@@ -57,6 +57,8 @@ class Credence:
         # Honest shares that stay far apart have a reason: one of them cannot move.
         left_behind = accompanied and tally.majority and mine.flags & PINNED != 0
         near = left_behind or apart <= _SHARE_APART
+        if tally.count == 2:  # two that hold by turns would each believe, doubt and hold again
+            near = tally.high_share - tally.low_share <= _SHARE_APART
         if not backed or not (near or (accompanied and not tally.all_free)):
             return
         ripe = self.insecure_since + _WAIT
