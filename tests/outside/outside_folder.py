@@ -87,7 +87,7 @@ class Island:
     def __init__(self, folder: Folder, spec: dict):
         self.scenario, self.rounds, self.name = folder.scenario, folder.rounds, spec["name"]
         self.droop, prefix = spec["droop"], self.name + "/"
-        self.delivered = folder.delivered
+        self.path, self.delivered = folder.path, folder.delivered
         places = [i for i, node in enumerate(folder.nodes) if node.startswith(prefix)]
         self.nodes = [folder.nodes[i] for i in places]
         self.index = {node: i for i, node in enumerate(self.nodes)}

@@ -18,6 +18,7 @@ from outside_folder import (
     lately,
     spans,
 )
+from outside_store import isolations_in
 
 PLAIN_LIES = {"constant", "offset", "ramp", "random", "replay", "two_faced", "garbage"}
 FAR = {"voltage": 0.02, "share": 0.15}
@@ -127,6 +128,16 @@ def durable(isle: Island) -> Iterator[str]:
     yield from first(isle, settled & moved(isle.grid["followed"]), "a joining converter moves")
     for event in isle.of("crash"):
         yield from restart(isle, event, isolations)
+    yield from stored(isle)
+
+
+def stored(isle: Island) -> Iterator[str]:
+    """What a node that ran to the end holds isolated must be in its store, with evidence."""
+    for i in np.flatnonzero(isle.honest[-1] & isle.ran[-1]):
+        notices = isolations_in(isle.path, isle.nodes[i], i)
+        for j in np.flatnonzero(isle.holds[-1, i] == HIJACKED):
+            if j not in notices:
+                yield f"the store of {isle.nodes[i]} lacks its isolation of {isle.nodes[j]}"
 
 
 def restart(isle: Island, crash: dict, isolations: list[dict]) -> Iterator[str]:

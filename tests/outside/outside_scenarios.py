@@ -293,5 +293,36 @@ for lie in ("offset-tiny", "replay", "forge", "stealth", "frame", "garbage"):
 for ms in (100, 200):
     add(f"spikes-{ms}", STEP, network=WEATHER | {"spike_ms": ms}, islands=[fleet(degree=(2, 3))])
 
+# An island's sixteen nodes fall one round apart, before, during and after a census or a commit.
+# One that signed twice for a census would be isolated by all its neighbors.
+STIR = [drawn("load", at, 4, scale=0.7 + at % 20 / 15) for at in range(230, 440, 30)]
+for disk in DISKS:
+    falls = [
+        {"at": at, "until": at + 1 + k % 3, "do": "crash", "nodes": [f"a-{k // 16}/{k % 16}"]}
+        for k, at in enumerate(range(288, 384))
+    ]
+    falls = [fall | {"disk": disk} for fall in falls]
+    add(f"each-round-{disk}", *falls)
+    add(f"each-round-{disk}-stirred", *falls, *STIR)
+    loop = [named("crash", [1], at, until=at + 4, disk=disk) for at in range(300, 500, 29)]
+    add(f"crash-{disk}-again", LIAR, *loop, *STEPS[:6], islands=RING12)
+    asleep = named("pause", [1], until=380), named("crash", [1], 320, until=350, disk=disk)
+    add(f"crash-{disk}-paused", LIAR, *asleep, islands=RING12)
+REST = [(a + 2, b + 2) for a, b in band(7, 1, 2)]
+for size, links in {1: [(0, 2), *REST, (1, 5)], 2: [(0, 1), (1, 2), *REST]}.items():
+    island = written(links, [10, 30, 20, 35, 15, 25, 20, 30, 10])  # w/2 is their only way out
+    lie = named("hijack", [2], 220, attack="offset", share=0.1)
+    add(f"behind-a-liar-{size}", lie, named("load", [0, 4], 450, scale=1.5), islands=island)
+for loss in (0.4, 0.7, 0.85):
+    patchy = named("link", [1], 240, until=600, loss=loss)
+    add(f"patchy-{loss}", patchy, *STEPS[:8], islands=RING12)
+    reborn = named("crash", [1], 350, until=400, disk="empty")
+    add(f"patchy-{loss}-witness", LIAR, patchy, reborn, islands=RING12)
+    late = named("hijack", [1], 610, attack="forge", share=0.0)
+    add(f"patchy-{loss}-then-forge", patchy, late, islands=RING12)
+for gap in (10, 25):
+    flaps = [named("cut", [1, 2], at, until=at + gap) for at in range(250, 550, 2 * gap)]
+    add(f"flapping-{gap}", *flaps, *STEPS[:8], islands=RING12)
+
 for name, seed in {"replay-at-start": 2, "cut-5-step": 3}.items():  # two hard seeds
     SCENARIOS[f"{name}-seed-{seed}"] = f"seed = {seed}\n{SCENARIOS[name]}"

@@ -11,13 +11,16 @@ import pytest
 from outside_check import check
 from outside_folder import Folder
 from outside_rigs import EVERYTHING, alive, chosen, running, wait_for
+from outside_store import isolations_in
 
 pytestmark = pytest.mark.serial
 thorough = pytest.mark.skipif(not EVERYTHING, reason="set OUTSIDE=all")
 LIVE = """overlap garbage forge stealth frame offset-tiny-every replay two_faced-cubic voltage-dead
     current-bias-step crash-keep-witness crash-unsynced-witness crash-old-witness crash-empty-alone
     crash-damaged crash-keep-brief crash-keep-all crash-at-start pause-300 cut-1 cut-5-one-way
-    slow-50 slow-150 loss-30 solar-forge prism-constant mesh-64 example"""
+    slow-50 slow-150 loss-30 solar-forge prism-constant mesh-64 example
+    each-round-keep each-round-unsynced-stirred each-round-empty-stirred crash-unsynced-again
+    crash-old-again crash-damaged-paused behind-a-liar-1 patchy-0.7-witness flapping-25"""
 
 
 def kept(shell, run) -> None:
@@ -65,6 +68,22 @@ def test_two_runs_side_by_side_on_two_cores(shell):
         assert [run.wrong() for run in runs] == [[], []]
 
 
+@thorough
+def test_no_controller_strays_from_the_cores_of_its_command(shell):
+    cores = os.sched_getaffinity(0)
+    given = set(sorted(cores)[-2:])
+    with ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, given)
+        run = stack.enter_context(running(shell, "eventful"))
+        os.sched_setaffinity(0, cores)
+        run.reach(550)  # after a restart and a pause
+        places = [set(process.cpu_affinity()) for process in run.controllers().values()]
+        assert len(places) == 12 and all(place <= given for place in places)
+        assert any(len(place) == 1 for place in places)
+        assert run.wrong() == []
+
+
 @pytest.fixture
 def hosts(monkeypatch) -> tuple:
     monkeypatch.setenv("GRIDSIEVE_SECRET", "known to these three hosts alone")
@@ -108,6 +127,7 @@ def test_an_observer_hit_from_outside_keeps_what_it_reported(shell, number):
     assert status == 3 if number == signal.SIGKILL else status in (0, 3), run.text
     kept(shell, run)
     (isle,) = Folder(run.path).islands
+    assert isolations_in(run.path, observer, isle.index[observer]) == {0}
     said = [row for row in isle.verdicts if row["subject"] == observer and row["round"] >= start]
     assert {row["verdict"] for row in said} <= {"stale", "trusted"}
     stale = {row["i"] for row in said if row["verdict"] == "stale" and row["round"] <= start + 20}
@@ -126,5 +146,8 @@ def test_no_process_outlives_the_launcher(shell, number):
         assert run.process.wait(5) in (3, -signal.SIGKILL)
         wait_for(lambda: not alive(family), start + 5 - time.monotonic())
     assert "Traceback" not in run.text + shell("verify", "run", expect=3).stderr
+    assert run.reported()
+    for observer in {observer for observer, _ in run.reported()}:
+        assert isolations_in(run.path, observer, int(observer.removeprefix("w/"))) == {0}
     if number != signal.SIGKILL:
         kept(shell, run)

@@ -178,6 +178,7 @@ def test_altered_evidence_is_noticed(shell, sound, offset):
     if offset:
         data[offset] ^= 1
     store.write_bytes(data)
+    assert any("the store of w/2 lacks" in text for text in check(folder, 0))
     assert "w/2" in shell("explain", "run", "w/0", expect=1).stdout
     shell(
         "verify", "run", expect=3 if offset else 1
