@@ -30,6 +30,7 @@ _BACK: Final = 0.004  # ... until it is this near the others
 
 _SMOOTHING: Final = 0.05
 _SANE: Final = 0.3
+_GROWN: Final = 0.03  # a true overload shrinks while the node backs off
 _MOST_BACKED_OFF: Final = 0.3  # of share, on the word of a sensor that may be the broken one
 
 
@@ -43,6 +44,7 @@ class Follower:
         self._offset = 0.0  # of its target from the island's mean setpoint
         self._backed_off = 0.0
         self._by_current = self._by_voltage = 0.0  # its share by each sensor, smoothed
+        self._excess = [0.0, 0.0]  # the overload that each showed at the last census
         self._sane = [True, True]  # neither has yet strayed from the others' share in a calm grid
 
     def watch(self, message: Message) -> None:
@@ -59,10 +61,15 @@ class Follower:
         """The target with a broken sensor: its old place, unless that overloads it."""
         bold = self._balance.upset.weigh(tally)
         # An overload that appears in a calm grid is the drift of the broken sensor.
-        if bold or own.round - self._counted_at <= _LATELY or self._backed_off:
-            for share, sane in zip((self._by_current, self._by_voltage), self._sane, strict=True):
-                if sane and abs(share) <= CURRENT_LIMIT:
-                    self._backed_off += 0.5 * (share - clip(share, -OVERLOADED, OVERLOADED))
+        calm = not bold and own.round - self._counted_at > _LATELY
+        if not calm or self._backed_off:
+            for sensor, share in enumerate([self._by_current, self._by_voltage]):
+                excess = share - clip(share, -OVERLOADED, OVERLOADED)
+                if calm and abs(excess) > self._excess[sensor] + _GROWN:
+                    self._sane[sensor] = False
+                self._excess[sensor] = abs(excess)
+                if self._sane[sensor] and abs(share) <= CURRENT_LIMIT:
+                    self._backed_off += 0.5 * excess
             self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
         else:
             self._sane[0] = self._sane[0] and abs(self._by_current - tally.share) <= _SANE
