@@ -33,7 +33,8 @@ Failing scenarios of a fresh set each time, so the counts carry a noise of about
 | 1efbde8: secure censuses (thin-census.md) | 17 of 3,000 | 17 |
 | a837ec1: an early count stands only until the next | 10 of 3,000 | 10 |
 
-docs/fuzz.md has the figure for the shipped code. Most of the gain came from the first step. After it, several fixes
+Four campaigns of 5,000 followed, with all promises counted and a small fix between each: 16, 17, 21 and 25 failed.
+docs/fuzz.md has the last. Most of the gain came from the first step. After it, several fixes
 removed one kind of failure and brought another, and only the fresh sets showed that.
 
 ## What failed

@@ -31,7 +31,8 @@ rounds after the cut. Shares always wait, because honest ones meet physically an
 a piece without a fence has estimates 0.05 apart, so a voltage that fits the last secure census is believed at once.
 
 That leaves a gap on purpose. A compromised partner can take a node 0.0001 to 0.001 out of range in the first 180 rounds,
-in about one fuzzed scenario of 3,000.
+by the scenarios that I traced. The last four campaigns of 5,000 had 1, 1, 2 and 7 breaks of `range`, the largest by 0.009. I
+have not traced the seven.
 
 ## Wrong guess
 
