@@ -1,6 +1,8 @@
 import pytest
 from judge_rigs import TRIAL, Folder, record
 
+pytest.register_assert_rewrite("judge_spoiling")
+
 
 @pytest.fixture(scope="session")
 def sound(tmp_path_factory) -> Folder:

@@ -26,6 +26,15 @@ def inconclusive(run, reason):
     return verdict
 
 
+def test_the_untouched_run_tests_and_keeps_all_seven(sound):
+    verdict = sound.judge()
+    assert broken(verdict) == set()
+    assert set(verdict.promises.values()) == {"held"}
+    assert all(
+        finding.margin.worst <= finding.margin.limit for finding in verdict.findings.values()
+    )
+
+
 @pytest.mark.parametrize("options", [{}, {"row_group_size": 997, "write_statistics": False}])
 def test_shuffled_plain_files_get_the_same_verdict(sound, run, options):
     for table in TABLES:

@@ -1,0 +1,109 @@
+"""For each clause of `durable`, a record that breaks it, and one that only just does not."""
+
+import math
+
+import pytest
+from judge_spoiling import ISOLATION, fails, holds, pair, rows
+
+from gridsieve.runtime import store
+from gridsieve.runtime.files import RealFile
+
+
+@pytest.mark.parametrize("synced", [lambda old: old + 1, math.nan], ids=["later", "never"])
+def test_an_isolation_is_synced_first(run, synced):
+    run.set("verdicts", ISOLATION, synced_round=synced)
+    fails(run, "durable", "synced before it takes effect")
+
+
+def test_it_does_not_vanish_without_an_order(run):
+    run.mark(900, "isle/6", "isle/0", "trusted")
+    assert fails(run, "durable", "an isolation stays").round == 900
+
+
+def test_nor_before_the_order(run):
+    run.mark(710, "holm/2", "holm/3", "trusted")
+    fails(run, "durable", "an isolation stays")
+
+
+def test_a_restart_reloads_it(run):
+    run.drop("verdicts", f"{pair('isle/1', 'isle/0')} and round >= 590")
+    fails(run, "durable", "a restart reloads isolations")
+
+
+def test_it_comes_back_after_a_lost_disk(run):
+    run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
+    fails(run, "durable", "isolations come back")
+
+
+def test_and_the_liar_is_not_trusted_meanwhile(run):
+    ok = run.read("rounds").query(f"{rows('isle/2', 660, 700)} and status == 'ok'")["round"].min()
+    run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
+    run.mark(700, "isle/2", "isle/0", "hijacked")
+    assert fails(run, "durable", "it catches up first").round == ok
+    run.mark(ok, "isle/2", "isle/0", "suspect")
+    holds(run)
+
+
+def test_an_order_lifts_it(run):
+    run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and round >= 720")
+    fails(run, "durable", "rounds until a reinstatement", also=["caught"])
+
+
+def test_and_a_restart_does_not_undo_that(run):
+    run.drop("verdicts", f"{pair('holm/4', 'holm/3')} and round >= 880")
+    run.mark(880, "holm/4", "holm/3", "hijacked")
+    run.mark(881, "holm/4", "holm/3", "trusted")
+    fails(run, "durable", "a reinstatement stays")
+
+
+@pytest.mark.parametrize("gap", [100, 101])
+def test_a_moving_setpoint_is_committed_every_100_rounds(run, gap):
+    run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
+    own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint
+    for commit in (230, 230 + gap, 400):
+        run.set("rounds", rows("isle/5", commit, 480), committed=own[commit])
+    fails(run, "durable", "rounds between commits") if gap > 100 else holds(run)
+
+
+def test_what_is_committed_was_a_setpoint(run):
+    run.set("rounds", rows("isle/5", 300, 310), committed=1.5)
+    fails(run, "durable", "what is committed was the setpoint")
+
+
+@pytest.mark.parametrize("committed", [math.nan, 1.0])
+def test_a_restart_reloads_the_committed_setpoint(run, committed):
+    run.set("rounds", rows("isle/1", 590), committed=committed)
+    fails(run, "durable", "a restart reloads the setpoint")
+
+
+@pytest.mark.parametrize("node", ["isle/1", "isle/2"])
+def test_a_restart_does_not_begin_afresh(run, node):
+    run.set("rounds", f"{rows(node, 590, 700)} and status == 'joining'", setpoint=1.0)
+    fails(run, "durable", "a restart begins from the last setpoint")
+
+
+def test_a_lost_disk_means_joining(run):
+    own = run.read("plant").query(rows("isle/2", 660)).iloc[0]
+    estimates = {"est_share": own.sensed_share, "est_voltage": own.sensed_voltage}
+    run.set("rounds", rows("isle/2", 660), status="ok", **estimates)
+    fails(run, "durable", "a lost disk means joining")
+
+
+def test_a_joining_node_moves_nothing(run):
+    run.set("rounds", rows("isle/2", 660, 680), status="joining")
+    fails(run, "durable", "a joining node moves nothing")
+
+
+@pytest.mark.parametrize("lacks", ["notice", "signature", "setpoint"])
+def test_the_store_holds_what_was_reported(run, lacks):
+    path = run.store("isle/6")
+    setpoint, notices, _ = store.read(path.parent)
+    if lacks == "setpoint":
+        setpoint = 1.0
+    else:
+        notices = [] if lacks == "notice" else [one[:-1] + bytes([one[-1] ^ 1]) for one in notices]
+    path.unlink()
+    rewritten = store.Store(RealFile(path, path.parent))
+    rewritten.write(1199, setpoint, notices)
+    rewritten.sync()
+    assert fails(run, "durable", "the store holds it").node == "isle/6"

@@ -1,0 +1,61 @@
+"""For each clause of `stale`, a record that breaks it, and one that only just does not."""
+
+import pytest
+from judge_spoiling import fails, holds, pair
+
+
+@pytest.mark.parametrize(
+    ("round", "observer", "subject"),
+    [
+        (300, "isle/5", "isle/6"),
+        (449, "isle/1", "isle/0"),  # one round before its hijack
+        (300, "holm/2", "holm/3"),  # its sensor is broken, and its software honest
+        (300, "holm/3", "holm/2"),
+        (1000, "holm/2", "holm/3"),  # reinstated long ago
+        (300, "isle/5", "isle/1"),  # no neighbor
+        (300, "isle/5", "holm/1"),
+    ],
+)
+def test_no_honest_node_is_isolated(run, round, observer, subject):
+    run.mark(round, observer, subject, "hijacked")
+    found = fails(run, "stale", "no honest node is isolated", also=["durable", "caught"])
+    assert (found.node, found.round) == (observer, round)
+    assert run.judge().false_isolations == 1
+
+
+def test_a_liars_verdicts_do_not_count(run):
+    run.mark(500, "isle/0", "isle/1", "hijacked")
+    holds(run)
+
+
+@pytest.mark.parametrize(
+    ("observer", "subject", "since"),
+    [("isle/3", "isle/1", 550), ("isle/5", "isle/4", 700), ("holm/6", "holm/7", 780)],
+    ids=["crash", "cut", "pause"],
+)
+def test_a_silent_neighbor_is_stale_within_20_rounds(run, observer, subject, since):
+    marked = f"{pair(observer, subject)} and verdict == 'stale' and 0 < round - {since} < 30"
+    run.set("verdicts", marked, round=since + 20)
+    holds(run)
+    run.set("verdicts", marked, round=since + 21)
+    assert fails(run, "stale", "rounds until stale").round == since + 20
+
+
+def test_it_is_not_faulty_instead(run):
+    run.set("verdicts", f"{pair('isle/5', 'isle/4')} and verdict == 'stale'", verdict="faulty")
+    fails(run, "stale", "rounds until stale")
+
+
+def test_loss_alone_makes_nobody_suspect(run):
+    run.mark(205, "isle/5", "isle/6", "suspect")
+    run.mark(206, "isle/5", "isle/6", "trusted")
+    fails(run, "stale", "lateness is not blamed", also=["agreement"])
+
+
+@pytest.mark.parametrize(
+    ("round", "verdict", "blamed"),
+    [(699, "suspect", False), (699, "faulty", True), (701, "suspect", True)],
+)
+def test_nor_does_silence_with_a_liar_about(run, round, verdict, blamed):
+    run.mark(round, "isle/5", "isle/4", verdict)
+    fails(run, "stale", "lateness is not blamed") if blamed else holds(run)
