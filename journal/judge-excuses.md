@@ -25,3 +25,26 @@ demand opposite things. Where there was none, the excuse went.
 
 We also tried not counting an isolated liar as a possible cause of suspicion. Its one new failure (seed
 700297) was a suspicion on a working link after a cut, which promise 4 does not forbid, so we dropped it.
+
+## No excuse beyond the promises' own words
+
+Three excuses were left that the promises do not grant: `outnumbered`, `sensors`, and some rounds
+`degraded` in long spikes. Each had its two runs that no controller can tell apart. But a verdict of
+`held` on records that break the words misleads whoever checks them, however good the reason.
+
+To learn what they were worth, `tests/outside`, which knows none of them, checked fuzz seeds 3000000 to
+3001199 with the controller of 923bc24.
+
+| excuse | seeds where the judge said `held` and the words were broken |
+|---|---|
+| `outnumbered` | 0, though the verdict listed it in 102 |
+| `sensors` | 0 |
+| long spikes | 1 |
+
+So they cost a module and a page of the manual, and changed one verdict. They went, and such a run is now
+`broken`. The same comparison showed that `uncaught` left out a liar that stopped before its deadline, or
+whose lies were lost. It counts them now.
+
+Two readings stay. A lie that a spike holds up beyond the deadline is due in the round after it
+arrives (2 of these seeds), since until then it cannot be told from a lost one. And a controller without a
+link need not set its grid right, since promise 3 forbids it to move.

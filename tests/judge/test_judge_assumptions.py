@@ -277,14 +277,10 @@ def test_a_forgery_is_off_from_the_estimate_that_it_replaces(tmp_path, estimate,
     assert run.judge().promises["caught"] == caught
 
 
-def test_a_silent_neighbor_does_not_pass_for_the_one_that_a_degraded_node_hears(tmp_path):
-    """Long spikes may occur, and 1 hears only 2. That is no run of spikes on their link."""
-    isle = island("i", 4) | {"links": [["0", "1"], ["1", "2"], ["2", "3"]]}
-    lossy = {"at": 10, "do": "link", "links": [["i/0", "i/1"]], "loss": 0.999}
-    network = {"spike_rate": 1e-9, "spike_ms": 200}
-    tables = {"rounds": 300, "network": network, "island": [isle], "event": [lossy]}
-    run = record(tmp_path / "run", tables)
-    run.mark(250, "i/1", "i/2", "stale")
-    run.mark(270, "i/1", "i/2", "trusted")
-    run.set("rounds", "node == 'i/1' and 250 <= round < 270", status="degraded", heard=1)
-    assert ("agreement", "a connected node is ok") in broken(run.judge())
+def test_liars_that_hide_the_island_from_a_node_do_not_excuse_its_range(tmp_path):
+    isle = island("i", 5) | {"links": [[str(at), str(at + 1)] for at in range(4)]}
+    stealth = event(20, "hijack", "i/1", attack="stealth", direction=1)
+    run = record(tmp_path / "run", {"rounds": 400, "island": [isle], "event": [stealth]})
+    run.set("rounds", "node == 'i/0' and round == 399", est_share=0.9)
+    verdict = run.judge()
+    assert (verdict.promises["range"], verdict.islands[0].assumptions_left) == ("broken", [])

@@ -27,28 +27,16 @@ def test_quiet_runs_from_200_rounds_after_an_event_to_the_next(run, loud, quiet)
     assert fails(run, "agreement", "true shares apart").round == quiet
 
 
-@pytest.mark.parametrize(
-    ("status", "rounds", "deaf", "excused"),
-    [
-        ("degraded", 30, (-7, 29), True),
-        ("degraded", 31, (-7, 30), False),
-        ("joining", 30, (-7, 29), False),
-        ("degraded", 30, (-6, 29), False),  # before it had to
-        ("degraded", 30, (-7, 27), True),
-        ("degraded", 30, (-7, 26), False),  # after it heard again
-        ("degraded", 30, (-30, -30), False),
-    ],
-)
-def test_long_spikes_excuse_a_short_time_degraded(run, status, rounds, deaf, excused):
+def test_long_spikes_excuse_no_round_degraded(run):
     path = run.path / "scenario.toml"
     plan = scenario.read_resolved(path)
     plan.network = replace(plan.network, spike_rate=0.01, spike_ms=200.0)
     path.write_text(scenario.dumps(plan))
     for neighbor in (3, 4, 6, 7):
         run.mark(1100, "isle/5", f"isle/{neighbor}", "stale")
-    run.set("rounds", rows("isle/5", 1100, 1099 + rounds), status=status)
-    run.set("rounds", rows("isle/5", 1100 + deaf[0], 1100 + deaf[1]), heard=0)
-    assert (("agreement", "a connected node is ok") not in broken(run.judge())) == excused
+    run.set("rounds", rows("isle/5", 1100), status="degraded")
+    run.set("rounds", rows("isle/5", 1090, 1100), heard=0)
+    assert ("agreement", "a connected node is ok") in broken(run.judge())
 
 
 def test_a_connected_node_is_ok(run):

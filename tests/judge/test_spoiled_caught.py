@@ -48,7 +48,7 @@ def test_unless_the_network_dropped_every_lie(run):
     fails(run, "caught", CLAUSE)
     run.set("lies", lie, delivered=math.nan)
     holds(run)
-    assert run.judge().uncaught == 0
+    assert run.judge().uncaught == 1
 
 
 @pytest.mark.parametrize("attack", ["stealth", "probe", "frame"])
@@ -105,16 +105,17 @@ def test_a_sensor_counts_as_off_from_two_percent(run, error):
         ("current", "drift", (0.001, 0.005), 0.151, "broken"),
         ("current", "drift", (0.005, 0.01), 0.149, "free"),
         ("current", "drift", (0.005, 0.01), 0.151, "unnoticed"),
-        ("current", "drift", (0.005, 0.01), 0.264, "excused"),
+        ("current", "drift", (0.005, 0.01), 0.264, "free"),
         ("current", "drift", (0.005, 0.01), 0.266, "broken"),
         ("current", "noise", (0.005, 0.01), 0.151, "broken"),
         ("current", "dead", (0.005, 0.01), 0.1, "broken"),
         ("voltage", "drift", (0.005, 0.01), 0.021, "broken"),
-        ("voltage", "drift", (0.02, 0.01), 0.024, "excused"),
+        ("voltage", "drift", (0.02, 0.01), 0.021, "unnoticed"),
+        ("voltage", "drift", (0.02, 0.01), 0.024, "free"),
         ("voltage", "drift", (0.02, 0.01), 0.026, "broken"),
     ],
 )
-def test_the_size_grows_only_as_far_as_physics_hides_a_fault(
+def test_a_fault_is_named_and_stays_so_unless_physics_hides_it(
     run, sensor, kind, errors, off, outcome
 ):
     path = run.path / "scenario.toml"
@@ -131,23 +132,26 @@ def test_the_size_grows_only_as_far_as_physics_hides_a_fault(
         run.mark(260, "holm/2", "holm/3", "faulty")
         run.mark(261, "holm/2", "holm/3", "trusted")
     verdict = run.judge()
-    left = [(one.assumption, one.nodes) for one in verdict.islands[1].assumptions_left]
     assert verdict.exit_code == (outcome in ("broken", "unnoticed"))
-    assert left == [("sensors", ["holm/3"])] * (outcome == "excused")
-    assert verdict.findings["caught"].excused_count == 50 * (outcome == "excused")
+    assert verdict.islands[1].assumptions_left == []
 
 
-def test_a_node_that_never_saw_its_sensor_sound_cannot_see_it_change(run):
+def test_a_bias_counts_by_its_size_though_noise_takes_readings_under_it(run):
     path = run.path / "scenario.toml"
     plan = scenario.read_resolved(path)
-    plan.sensors = replace(plan.sensors, voltage_error=0.02)
+    plan.events[5].fault, plan.events[5].size = "bias", 0.0205
     path.write_text(scenario.dumps(plan))
-    run.set("plant", rows("holm/3", 250, 349), voltage=1.0, sensed_voltage=1.022)
+    run.set("events", "event == 5", kind="bias")
+    run.set("plant", rows("holm/3", 250, 349), voltage=1.0, sensed_voltage=1.0205)
+    run.set("plant", f"{rows('holm/3', 250, 349)} and round % 9 == 0", sensed_voltage=1.0195)
     run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
-    run.set("events", "event == 5", kind="drift", round=49)
-    assert run.judge().promises["caught"] == "held"
-    run.set("events", "event == 5", round=50)
-    assert run.judge().promises["caught"] == "broken"
+    fails(run, "caught", "rounds until a sensor is faulty")
+
+
+def test_a_brief_liar_that_nobody_isolated_is_uncaught(run):
+    run.set("events", "event == 1", kind="stealth", until=455)
+    run.drop("verdicts", pair("isle/6", "isle/0"))
+    assert run.judge().uncaught == 1
 
 
 def test_a_mended_sensor_is_trusted_within_200_rounds(run):

@@ -29,8 +29,6 @@ _RESTS_ON = {
     "span": ["agreement"],
     "load": ["agreement", "safe"],
     "steady_state": ["safe"],
-    "sensors": ["caught"],
-    "outnumbered": ["range"],
 }
 _FROZEN = ("disk", "unlinked")  # of agreement, these excuse only that the grid is right
 # What liars did while they had the upper hand takes this long to leave estimates and voltages.
@@ -46,15 +44,15 @@ class Assumptions:
         self._latest: dict[tuple[str, ...], Departure] = {}  # by assumption and nodes
         found = [*_shape(case, graph), *_compromise(case, graph, timeline), *_loads(case)]
         for name, start, until, words in sorted(found):
-            self.leave(name, start, until, words)
+            self._leave(name, start, until, words)
         self._ratings = np.array([bus.rating_kw for bus in case.island.converters])
         # Alone at its nominal setpoint, a converter is safe if its droop cannot reach the limit.
         self._safe_alone = graph.size == 1 and case.island.droop * SHARE_LIMIT <= VOLTAGE_LIMIT
         for node in range(graph.size):
             for departure in _frozen(node, graph, faults, timeline):
-                self.leave(*departure, [node])
+                self._leave(*departure, [node])
 
-    def leave(
+    def _leave(
         self, name: str, start: int, until: int, words: str, nodes: Iterable[int] = ()
     ) -> None:
         """Note a departure, of the whole island or these nodes, or lengthen the one before it."""
@@ -81,17 +79,13 @@ class Assumptions:
                 excused[_rows(departure, promise, first)] = True
         return excused
 
-    def excuse_nodes(self, promise: str, first: int, stop: int, *, frozen: bool = False) -> Array:
-        """The same by round and node: for estimates and verdicts, or if frozen, for converters."""
-        excused = np.repeat(self.excuse(promise, first, stop)[:, None], self._graph.size, axis=1)
-        for departure in self.left:
-            for name in departure.nodes if (departure.assumption in _FROZEN) == frozen else ():
-                excused[_rows(departure, promise, first), self._graph.index[name]] = True
-        return excused
-
     def excuse_converters(self, promise: str, first: int, shares: Array) -> Array:
-        """Those that may not move, and the rest too while they are left too much to carry."""
-        excused = self.excuse_nodes(promise, first, first + len(shares), frozen=True)
+        """By round and node: those that may not move, and the rest if they carry too much."""
+        everybody = self.excuse(promise, first, first + len(shares))
+        excused = np.repeat(everybody[:, None], self._graph.size, axis=1)
+        for departure in self.left:
+            for name in departure.nodes:
+                excused[_rows(departure, promise, first), self._graph.index[name]] = True
         if excused.any():
             free = ~excused * self._ratings
             carried = np.abs(np.nansum(shares * free, axis=1))

@@ -8,7 +8,6 @@ from gridsieve.judge import chunks
 from gridsieve.judge.attendance import Attendance, Roll
 from gridsieve.judge.case import Case
 from gridsieve.judge.ledger import Ledger, Standing
-from gridsieve.judge.outnumbered import Outnumbered
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -49,7 +48,7 @@ class Outcome:
 
 def judge_island(case: Case) -> Outcome:
     setting = Setting(case)
-    attendance, outnumbered = Attendance(setting), Outnumbered(setting)
+    attendance = Attendance(setting)
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
@@ -57,7 +56,6 @@ def judge_island(case: Case) -> Outcome:
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, problems):
             attendance.see(chunk)
-            outnumbered.see(chunk)
             for check in checks:
                 check.see(chunk)
         caught.close()

@@ -18,7 +18,7 @@ _CHANCES = 3  # a hijack that had this many chances to lie, and never did, did n
 
 
 class Told(NamedTuple):
-    """A neighbor that a lie got through to."""
+    """A neighbor of a liar."""
 
     edge: int
     delay: int  # from the liar's first lie until this neighbor can have read one
@@ -32,6 +32,7 @@ class Hijack:
     hit: Hit
     limit: int  # the rounds that its kind of lie may go unnoticed
     told: list[Told]
+    untold: list[Told]  # neighbors to which the network dropped every lie
     must_catch: bool
     chances: int = 0  # rounds in which it was due to lie, and had estimates to lie about
 
@@ -68,7 +69,7 @@ class Liars:
             hit = hijack.hit
             if hit.first_lie is None:
                 continue
-            counted = [told for told in hijack.told if self._in_reach(hijack, told)]
+            counted = [one for one in hijack.told + hijack.untold if self._in_reach(hijack, one)]
             met = [told.isolated.met for told in counted if told.isolated.met is not None]
             took = max(met) - hit.first_lie if met and len(met) == len(counted) else None
             if took is not None and not all(told.isolated.already for told in counted):
@@ -94,34 +95,33 @@ class Liars:
         limit = NOTICE if hit.event.attack in PLAIN else PHYSICS
         if hit.event.every > 1 and hit.event.attack != "forge":
             limit += _PER_GAP * hit.event.every
-        hijack = Hijack(node, hit, limit, [], hit.event.attack in PLAIN)
+        hijack = Hijack(node, hit, limit, [], [], hit.event.attack in PLAIN)
         if hit.first_lie is None:
             return hijack
         lies = case.lies.get((hit.number, hit.node))
         for edge in graph.watching(node):
-            delay = 1
+            delay, group = 1, hijack.told
             if lies:
                 lie = lies.get(graph.ends(edge)[0])
                 if lie is None or lie.delivered is None:
-                    continue
-                delay += lie.delivered - min(other.sent for other in lies.values())
+                    group = hijack.untold
+                else:
+                    delay += lie.delivered - min(other.sent for other in lies.values())
             waits = (self._watch.add(edge, hit.first_lie, w, NEVER) for w in (HIJACKED, LEFT_OUT))
-            hijack.told.append(Told(edge, delay, *waits))
+            group.append(Told(edge, delay, *waits))
         return hijack
 
     def _in_reach(self, hijack: Hijack, told: Told) -> bool:
         """Whether a neighbor that is honest, running and in reach counts for or against a liar.
 
         One that isolated it counts if it was so from the first lie until then. One that never did
-        counts if it was so, while the lies went on, for as long as the promise gives it.
+        counts if it was so at any time while the lies went on, unless it was soon hijacked too.
         """
         timeline, first_lie = self._setting.timeline, told.isolated.start
         observer = self._setting.graph.observer[told.edge]
         there = timeline.honest[:, observer] & timeline.in_reach[:, told.edge]
         if told.isolated.met is not None:
             return bool(there[timeline.during(first_lie, told.isolated.met)].all())
-        if first_lie + told.delay >= timeline.rounds:
-            return False
-        time = max(hijack.limit, told.delay)
-        since = timeline.first_spell(there, first_lie, min(time, timeline.rounds - 1 - first_lie))
-        return since is not None and (since == first_lie or since + time < hijack.hit.until)
+        last = min(hijack.hit.until, timeline.rounds) - 1
+        honest = timeline.is_honest(observer, min(first_lie + hijack.limit, timeline.rounds - 1))
+        return honest and bool(there[timeline.during(first_lie, last)].any())

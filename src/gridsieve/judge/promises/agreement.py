@@ -9,14 +9,11 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.terms import (
-    DEGRADED,
     FAULTY,
     OK,
     QUIET,
-    STALE,
     STATUS_NAMES,
     SUSPECT,
-    TIMELY,
     VERDICT_NAMES,
     Array,
 )
@@ -24,9 +21,6 @@ from gridsieve.judge.terms import (
 ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
-SPIKE_GRACE = 30  # rounds
-SPIKE_SILENCE = 8  # rounds unheard, after which promise 3 leaves only 3 more to say so
-SPIKE_RECOVERY = 2  # rounds to be ok again
 
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
@@ -73,7 +67,7 @@ class Agreement(Check):
             )
 
         self._note(chunk, quiet, "estimates", above)
-        clause, excused = f"{what} estimates apart", self.excused_nodes(chunk)
+        clause, excused = f"{what} estimates apart", self.excused(chunk.first, chunk.stop)
         return self._gauge(chunk, quiet, clause, above, ESTIMATE_LIMIT, describe, excused)
 
     def _grid(self, chunk: Chunk, quiet: Array) -> Array:
@@ -141,7 +135,7 @@ class Agreement(Check):
         return np.asarray((values > limit).any(axis=1))
 
     def _trust(self, chunk: Chunk, quiet: Array) -> None:
-        graph, excused = self.graph, self.excused_nodes(chunk)
+        graph, excused = self.graph, self.excused(chunk.first, chunk.stop)
         accompanied = graph.by_observer(np.logical_or, self._mates, False)[chunk.stretch]
 
         def describe_status(row: int, node: int) -> tuple[str, str]:
@@ -154,35 +148,18 @@ class Agreement(Check):
             return observer, f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
 
         unwell = accompanied & chunk.present & (chunk.status != OK)
-        settings = self.setting.case.settings
-        if settings.network.spike_rate and settings.network.spike_ms >= TIMELY * settings.round_ms:
-            # A run of such spikes is a slow link while it lasts, and promise 4 wants that stale.
-            fresh = self._mates[chunk.stretch] & (chunk.held != STALE)
-            late = ~graph.by_observer(np.logical_or, fresh, False)
-            # Its own verdicts are not enough: `heard` must show that none of them got through.
-            others = ~self._mates[chunk.stretch] & (chunk.silence < TIMELY)
-            others &= chunk.held != STALE
-            deaf = chunk.heard <= graph.by_observer(np.add, others.astype(np.int32), 0)
-            due = windows.streak(deaf) >= SPIKE_SILENCE
-            waiting = (chunk.status == DEGRADED) & (windows.count(due, SPIKE_RECOVERY) > 0)
-            unwell &= ~(late & waiting & (windows.streak(late) <= SPIKE_GRACE))
         wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
             chunk.held & (SUSPECT | FAULTY) != 0
         )
-        for clause, bad, describe, free in (
-            ("a connected node is ok", unwell, describe_status, excused),
-            (
-                "a healthy neighbor is not left out",
-                wary,
-                describe_verdict,
-                excused[:, graph.observer],
-            ),
+        for clause, bad, describe in (
+            ("a connected node is ok", unwell, describe_status),
+            ("a healthy neighbor is not left out", wary, describe_verdict),
         ):
             self.ledger.sweep(
                 chunk,
                 clause,
                 bad & quiet[:, None],
                 describe,
-                excused=free,
+                excused=excused,
                 doubtful=chunk.disturbed,
             )

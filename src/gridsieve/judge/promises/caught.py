@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from gridsieve.judge import windows
-from gridsieve.judge.case import Hit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import standing
 from gridsieve.judge.liars import PLAIN, Hijack, Liars, Told
@@ -16,12 +15,9 @@ from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     LEFT_OUT,
-    NEVER,
     PHYSICS,
     QUIET,
-    STALE,
     START_UP,
-    TIMELY,
     TRUSTED,
     VERDICT_NAMES,
     Array,
@@ -166,16 +162,16 @@ class Caught(Check):
 
     def _broken_sensors(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
-        promised, sure, change = self._far_off(chunk)
+        promised, sure = self._far_off(chunk)
         if not promised.any():
             return
         unnamed = windows.streak(held & (FAULTY | HIJACKED) == 0)
-        unheard = (held == STALE) & (self.timeline.flight >= TIMELY)[chunk.stretch]
         lasted, surely = windows.streak(promised), windows.streak(sure)
-
-        def overlooked(rounds: Array) -> Array:
-            wrong = (rounds > 0) & ((held == TRUSTED) | ((unnamed >= rounds) & ~unheard))
-            return np.where(wrong, rounds, -1)
+        # A fault too small to show for good may show only as a change, and so may its repair.
+        waited = np.maximum(
+            np.where(promised & (unnamed >= lasted), lasted, -1),
+            np.where(sure & (held == TRUSTED), surely, -1),
+        )
 
         def describe(row: int, edge: int) -> tuple[str, str]:
             observer, subject = graph.ends(edge)
@@ -186,12 +182,8 @@ class Caught(Check):
 
         clause = "rounds until a sensor is faulty"
         excused = windows.count(self.excused(chunk.first, chunk.stop), PHYSICS) > 0
-        tested = (unnamed < lasted) | (surely > PHYSICS)
+        tested = (unnamed < lasted) | (lasted > PHYSICS)
         self.ledger.exercised |= bool((tested & ~excused[:, None]).any())
-        # A change may be a sensor that mends as well, so it need only be named once.
-        changed = windows.streak(change)
-        unnoticed = (changed > 0) & (unnamed >= changed) & ~unheard
-        waited = np.maximum(overlooked(surely), np.where(unnoticed, changed, -1))
         self.ledger.gauge(
             chunk,
             clause,
@@ -201,40 +193,11 @@ class Caught(Check):
             excused=excused,
             doubtful=chunk.disturbed,
         )
-        hidden = (overlooked(lasted) > PHYSICS) & (waited <= PHYSICS)
-        self.ledger.sweep(chunk, clause, hidden, describe, excused=True)
-        self._own_up(chunk, hidden)
-
-    def _own_up(self, chunk: Chunk, hidden: Array) -> None:
-        """Name each fault that was overlooked, and excused because physics may hide it."""
-        case = self.setting.case
-        for node, hit in self._sensors:
-            promised, sure, _ = sizes(hit.event, case.settings.sensors, case.island.droop)
-            rounds = chunk.rounds[hidden[:, self.graph.watching(node)].any(axis=1)]
-            if (
-                sure > promised
-                and ((rounds >= max(hit.start, chunk.start)) & (rounds < hit.until)).any()
-            ):
-                words = (
-                    f"with these sensors and this droop, the broken {hit.event.sensor} sensor of"
-                    f" {hit.node} is sure to show only when off by {sure:.3f}, not {promised}"
-                )
-                until = min(hit.until, case.rounds)
-                self.setting.assumptions.leave("sensors", hit.start, until, words, [node])
-
-    def _knows_sound(self, node: int, hit: Hit) -> int:
-        """Until which round a node remembers how its sensors read before this fault."""
-        timeline, since = self.timeline, hit.start - PHYSICS
-        before = timeline.during(since, hit.start - 1)
-        if since < 0 or not (timeline.healthy & timeline.running)[before, node].all():
-            return 0
-        restarts = (one.round for one in self.setting.faults.restarts if one.node == node)
-        return min((round for round in restarts if round > since), default=NEVER)
 
     def _far_off(self, chunk: Chunk) -> Array:
         """The bound edges whose subject has a sensor dead or far off, for each of the sizes."""
         case, graph = self.setting.case, self.graph
-        off = np.zeros((3, *chunk.present.shape), bool)
+        off = np.zeros((2, *chunk.present.shape), bool)
         for node, hit in self._sensors:
             event = hit.event
             sensed, truth = (
@@ -244,10 +207,12 @@ class Caught(Check):
             )
             error = np.abs(sensed[:, node] - truth[:, node])
             broken = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
-            spans = broken, broken, broken & (chunk.rounds < self._knows_sound(node, hit))
             for at, limit in enumerate(sizes(event, case.settings.sensors, case.island.droop)):
-                noisy = event.fault == "noise" and (event.size or 0) > limit
-                off[at, :, node] |= spans[at] & (event.fault == "dead" or noisy or error > limit)
+                # By its size, for a sound sensor's noise may take single readings under the limit.
+                large = abs(event.size or 0) > limit
+                far = (error > limit) | (large and event.fault == "bias") & (error > limit / 2)
+                far |= event.fault == "dead" or (large and event.fault == "noise")
+                off[at, :, node] |= broken & far
         off = (off & chunk.honest & chunk.present)[:, :, graph.subject]
         result: Array = off & self._bound[chunk.stretch] & chunk.present[:, graph.observer]
         return result

@@ -28,10 +28,6 @@ class Check(ABC):
         """For each of these rounds, whether the island was outside this promise's assumptions."""
         return self.setting.assumptions.excuse(self.promise, first, stop)
 
-    def excused_nodes(self, chunk: Chunk) -> Array:
-        """The same by round and node, for a clause about a node's estimates or verdicts."""
-        return self.setting.assumptions.excuse_nodes(self.promise, chunk.first, chunk.stop)
-
     def excused_converters(self, chunk: Chunk) -> Array:
-        """The same for a clause about a node's true voltage or share."""
+        """The same by round and node, for a clause about a node's true voltage or share."""
         return self.setting.assumptions.excuse_converters(self.promise, chunk.first, chunk.share)

@@ -40,7 +40,7 @@ class Range(Check):
         self._judge(chunk, "share", chunk.est_share, chunk.sensed_share)
 
     def _judge(self, chunk: Chunk, what: str, estimates: Array, sensed: Array) -> None:
-        excused = self.excused_nodes(chunk)
+        excused = self.excused(chunk.first, chunk.stop)
         speaking = chunk.healthy & ((chunk.status == OK) | (chunk.status == DEGRADED))
         self.ledger.sweep(
             chunk,
