@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.compute as pc
+from outside_fidelity import fidelity
 from outside_folder import (
     COLUMNS,
     JOINING,
@@ -107,7 +108,7 @@ def figures(folder: Folder) -> Iterator[str]:
                 continue
             able = (isle.in_reach[:, :, j] & isle.honest)[start : lie["until"]]
             times = {i: isolated[i, j] - start for i in isle.neighbors(j) if (i, j) in isolated}
-            if set(np.flatnonzero(able.sum(axis=0) > 20)) - set(times):
+            if set(np.flatnonzero(able.any(axis=0))) - set(times):
                 uncaught += 1
             elif near := [time for i, time in times.items() if able[: time + 1, i].all()]:
                 took.append(max(near))
@@ -143,7 +144,8 @@ def check(path: Path, status: int, *, must_hold: bool = True) -> list[str]:
     said = folder.summary["promises"]
     wrong = [*form(folder), *figures(folder)]
     for isle in folder.islands:
-        wrong += rows(isle, folder.summary["engine"] == "virtual")
+        virtual = folder.summary["engine"] == "virtual"
+        wrong += [*rows(isle, virtual), *fidelity(isle, virtual)]
     due = 1 if "broken" in said.values() else 3 if "inconclusive" in said.values() else 0
     if status != due:
         wrong.append(f"exit status {status} with {said}")

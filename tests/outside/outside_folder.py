@@ -87,6 +87,7 @@ class Island:
     def __init__(self, folder: Folder, spec: dict):
         self.scenario, self.rounds, self.name = folder.scenario, folder.rounds, spec["name"]
         self.droop, prefix = spec["droop"], self.name + "/"
+        self.buses, self.volts = spec["buses"], spec["volts"]
         self.path, self.delivered = folder.path, folder.delivered
         places = [i for i, node in enumerate(folder.nodes) if node.startswith(prefix)]
         self.nodes = [folder.nodes[i] for i in places]
@@ -119,21 +120,40 @@ class Island:
     def neighbors(self, i: int) -> list[int]:
         return np.flatnonzero(self.linked[i]).tolist()
 
+    def lied_to(self, liar: int, i: int) -> int | None:
+        return self.delivered.get((self.nodes[liar], self.nodes[i]))
+
+    def drawn(self, volts) -> np.ndarray:
+        """The loads' currents by round and bus, at these voltages."""
+        kw, ohm, amps = (
+            np.array([bus.get(key, none) for bus in self.buses])
+            for key, none in (("load_kw", 0), ("load_ohm", np.inf), ("load_a", 0))
+        )
+        return self.scale * (kw * 1000 / volts + volts / ohm + amps)
+
     def _follow_events(self) -> None:
-        self.honest, self.sound, self.running = np.ones((3, *self.ran.shape), bool)
+        self.honest, self.running = np.ones((2, *self.ran.shape), bool)
+        self.breaks = np.zeros(self.ran.shape, int)  # how many sensor faults are on
+        self.scale = np.ones((self.rounds, len(self.buses)))
+        place = {f"{self.name}/{bus['name']}": k for k, bus in enumerate(self.buses)}
         changed = np.zeros(self.rounds, bool)
         changed[0] = True
-        for event in self.events:
+        for event in sorted(self.events, key=lambda row: (row["round"], row["event"])):
             start, end, i = event["round"], event["until"], event["i"]
             changed[[r for r in (start, end) if r is not None and r < self.rounds]] = True
             if event["do"] == "hijack":
                 self.honest[start:, i] = False
             elif event["do"] == "sensor":
-                self.sound[start:end, i] = False
+                self.breaks[start:end, i] += 1
+            elif event["do"] == "load":
+                self.scale[start:, place[event["node"]]] = event["spec"]["scale"]
             elif event["do"] in ("crash", "pause"):
                 self.running[start:end, i] = False
+        self.sound = self.breaks == 0
         self.healthy = self.honest & self.sound
         self.quiet = ~lately(changed, SETTLE - 1)
+        rated = sum(bus.get("rating_kw", 0) for bus in self.buses) * 1000 / self.volts
+        self.overloaded = self.drawn(self.volts).sum(axis=1) > 0.9 * rated * (1 + 1e-9)
 
     def _follow_links(self) -> None:
         """Loss and delay by round, sender and receiver."""
@@ -155,6 +175,7 @@ class Island:
             self.delay[when, hit] += spec.get("delay_ms", 0) / self.scenario["round_ms"]
         loss[loss < 0] = self.scenario["network"]["loss"]
         sends = self.linked & self.running[:, :, None]
+        self.lossless = loss == 0
         good = sends & (loss <= np.float32(0.2)) & (self.delay <= 5)
         self.connects = good & good.transpose(0, 2, 1)
         self.audible = sends & (loss < 1) & (self.delay <= 10)
@@ -177,7 +198,8 @@ class Island:
                 healthy[group == g].mean() > 0.5 for g in set(group[up])
             )
         # A lone controller must hold (promise 3), so it cannot also set its grid right.
-        self.covered = 1 < len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
+        hops = shortest_path(self.linked)
+        self.covered = 1 < len(self.nodes) <= 64 and hops[np.isfinite(hops)].max() <= 8
 
     @cached_property
     def holds(self) -> np.ndarray:

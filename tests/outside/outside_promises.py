@@ -49,7 +49,7 @@ def in_range(isle: Island) -> Iterator[str]:
 
 
 def agreement(isle: Island) -> Iterator[str]:
-    judged = isle.quiet & isle.assumed & isle.covered
+    judged = isle.quiet & isle.assumed & isle.covered & ~isle.overloaded
     for label in range(isle.piece.max() + 1):
         member = isle.piece == label
         member &= (judged & (member.sum(axis=1) > 1))[:, None]
@@ -76,6 +76,7 @@ def hold(isle: Island) -> Iterator[str]:
     alone = ~lately(usable.any(axis=2), 20)
     alone[:20] = False
     unheard = ~lately(isle.grid["heard"] != 0, 10)
+    alone |= ~lately((isle.linked & (isle.holds == TRUSTED)).any(axis=2), 20)
     judged = isle.honest & isle.ran
     yield from first(isle, judged & (alone | unheard) & (isle.status == OK), "alone but ok")
     holding = judged & (alone | (isle.status == DEGRADED))
@@ -191,7 +192,9 @@ def caught(isle: Island) -> Iterator[str]:
         every = spec.get("every", 1)
         if event["kind"] in PLAIN_LIES:
             rounds = 20 + (5 * every if every > 1 else 0)
-            yield from deadline(isle, j, start, rounds, [HIJACKED], f"{event['kind']} uncaught")
+            told = [i for i in isle.neighbors(j) if isle.lied_to(j, i) is not None]
+            what = f"{event['kind']} uncaught"
+            yield from deadline(isle, j, start, rounds, [HIJACKED], what, told)
         truth = {name: isle.grid[name][start, j] for name in FAR if name in spec}
         far = any(abs(spec[name] - value) > FAR[name] for name, value in truth.items())
         if event["kind"] == "forge" and far and (event["until"] or isle.rounds) > start + 50:
@@ -199,7 +202,7 @@ def caught(isle: Island) -> Iterator[str]:
             for i in isle.neighbors(j):
                 since = start
                 if every > 1:  # a lone lie that the network dropped starts no clock
-                    arrived = isle.delivered.get((isle.nodes[j], isle.nodes[i]))
+                    arrived = isle.lied_to(j, i)
                     if arrived is None:
                         continue
                     since = arrived if arrived - start >= every else start
@@ -211,6 +214,7 @@ def caught(isle: Island) -> Iterator[str]:
             continue
         off = abs(isle.grid[f"sensed_{name}"] - isle.grid[name])[:, j] > FAR[name]
         off |= event["kind"] == "dead" or (event["kind"] == "noise" and spec["size"] > FAR[name])
+        off |= event["kind"] == "bias" and abs(spec["size"]) > FAR[name]
         for a, b in spans(off[start:end]):
             if b - a > 50:
                 what = f"{event['kind']} {spec['sensor']} sensor not faulty"
@@ -220,7 +224,7 @@ def caught(isle: Island) -> Iterator[str]:
 
 
 def safe(isle: Island) -> Iterator[str]:
-    upset = ~isle.whole | ~isle.assumed
+    upset = ~isle.whole | ~isle.assumed | isle.overloaded
     upset[[0, *(event["round"] for event in isle.of("load"))]] = True
     judged = isle.healthy & ~lately(upset, SETTLE)[:, None]
     off, share = abs(isle.grid["voltage"] - 1), abs(isle.grid["share"])

@@ -5,11 +5,15 @@ import os
 import re
 import time
 from contextlib import contextmanager, suppress
+from importlib import import_module
 from pathlib import Path
 
 import psutil
 from outside_check import check
-from outside_scenarios import SCENARIOS
+from outside_parts import SCENARIOS
+
+for family in ("scenarios", "limits", "grids", "sensors", "marathons", "beyond"):
+    import_module(f"outside_{family}")  # each adds to SCENARIOS
 
 EVERYTHING = os.environ.get("OUTSIDE") == "all"
 VIRTUAL = ("--engine", "virtual", "--workers", 1)

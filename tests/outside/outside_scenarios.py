@@ -2,11 +2,20 @@
 
 from itertools import pairwise
 
-import tomli_w
-
-WEATHER = {"loss": 0.05, "spike_rate": 0.01}
-DISKS = ("keep", "unsynced", "old", "empty", "damaged")
-SCENARIOS: dict[str, str] = {}
+from outside_parts import (
+    DISKS,
+    EXACT,
+    LIES,
+    RING12,
+    SCENARIOS,
+    WEATHER,
+    add,
+    band,
+    drawn,
+    fleet,
+    named,
+    written,
+)
 
 SCENARIOS["example"] = """
 name = "example"
@@ -53,66 +62,6 @@ attack = "constant"
 share = 0.0
 """
 
-
-def add(name, *events, islands=None, rounds=900, network=WEATHER, **tables):
-    islands = islands or [fleet()]
-    data = {"rounds": rounds, "network": network, **tables, "island": islands, "event": events}
-    SCENARIOS[name] = tomli_w.dumps(data)
-
-
-def fleet(count=6, controllers=16, degree=(3, 6), wiring="ring"):
-    shape = {"controllers": controllers, "degree": degree, "wiring": wiring}
-    return {"name": "a", "count": count, **shape}
-
-
-def drawn(do, at=300, count=1, **keys):
-    return {"at": at, "do": do, "island": "*", "count": count, **keys}
-
-
-def named(do, nodes, at=300, **keys):
-    return {"at": at, "do": do, "nodes": [f"w/{node}" for node in nodes], **keys}
-
-
-def written(links, loads, ratings=None, lines=None, ohm=0.03):
-    """The island `w`. A rating of 0 makes a passive bus. By default the lines are a ring."""
-    n = len(loads)
-    buses = [
-        {"name": str(i), "load_kw": load} | ({"rating_kw": rating} if rating else {})
-        for i, (load, rating) in enumerate(zip(loads, ratings or [50] * n, strict=True))
-    ]
-    lines = [{"from": str(a), "to": str(b), "ohm": ohm} for a, b in lines or band(n, 1)]
-    links = [[str(a), str(b)] for a, b in links]
-    return [{"name": "w", "buses": buses, "lines": lines, "links": links}]
-
-
-def band(n, *steps):
-    return sorted({tuple(sorted((i, (i + step) % n))) for i in range(n) for step in steps})
-
-
-LIES = {
-    "constant": {"share": 0.0},
-    "constant-volts": {"voltage": 1.2},
-    "constant-nominal": {"voltage": 1.0},
-    "offset": {"share": 0.2, "voltage": -0.03},
-    "offset-tiny": {"share": 1e-6},
-    "offset-tinier": {"voltage": 1e-9},
-    "ramp": {"share": 0.001},
-    "ramp-tiny": {"voltage": -1e-8},
-    "random": {},
-    "replay": {"age": 100},
-    "replay-young": {"age": 1},
-    "two_faced": {"share": 0.1},
-    "two_faced-tiny": {"voltage": 1e-6},
-    "forge": {"share": 0.0},
-    "forge-high": {"share": 0.95},
-    "forge-volts": {"voltage": 1.035},
-    "forge-low": {"voltage": 0.9},
-    "forge-near": {"voltage": 0.977},
-    "stealth": {"direction": 1},
-    "stealth-down": {"direction": -1},
-    "frame": {},
-    "garbage": {},
-}
 for label, keys in LIES.items():
     lie = {"attack": label.split("-")[0], **keys}
     add(label, drawn("hijack", count=2, **lie))
@@ -138,7 +87,6 @@ for sensor, big in {"voltage": 0.025, "current": 0.17, "line": 0.3}.items():
         add(f"{sensor}-{label}", fault, rounds=1000)
         add(f"{sensor}-{label}-step", fault, drawn("load", 330, 8, scale=1.6), rounds=1000)
 
-RING12 = written(band(12, 1, 2), [10, 30, 20, 35, 15, 25] * 2)
 LIAR = named("hijack", [0], 220, attack="offset", share=0.1, until=260)
 for disk in DISKS:
     crash = {"until": 450, "disk": disk}
@@ -172,7 +120,6 @@ STEP, OFFSET = drawn("load", 300, 2, scale=1.6), drawn("hijack", 550, attack="of
 add("loss-20", STEP, OFFSET, network={"loss": 0.2, "spike_rate": 0.02, "duplicate": 0.1})
 add("loss-30", STEP, network={"loss": 0.3, "spike_rate": 0.02, "spike_ms": 200})
 add("load-shed", drawn("load", count=16, scale=0.0), drawn("load", 600, 16, scale=1.5))
-EXACT = dict.fromkeys(["voltage_noise", "current_noise", "voltage_error", "current_error"], 0.0)
 add("exact-sensors", STEP, OFFSET, sensors=EXACT | {"line_error": 0.0})
 add("coarse-sensors", STEP, OFFSET, sensors={"voltage_error": 0.005, "current_error": 0.01})
 add("f-0", STEP, control={"f": 0})

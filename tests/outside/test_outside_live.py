@@ -20,7 +20,9 @@ LIVE = """overlap garbage forge stealth frame offset-tiny-every replay two_faced
     crash-damaged crash-keep-brief crash-keep-all crash-at-start pause-300 cut-1 cut-5-one-way
     slow-50 slow-150 loss-30 solar-forge prism-constant mesh-64 example
     each-round-keep each-round-unsynced-stirred each-round-empty-stirred crash-unsynced-again
-    crash-old-again crash-damaged-paused behind-a-liar-1 patchy-0.7-witness flapping-25"""
+    crash-old-again crash-damaged-paused behind-a-liar-1 patchy-0.7-witness flapping-25
+    limit-both-empty limit-delay-forge most-2-stealth full-uneven-crash broken-current-blackout
+    beyond-ringed-frame-reborn row-rolling-stealth row-wipes-offset"""
 
 
 def kept(shell, run) -> None:

@@ -1,6 +1,7 @@
 """Virtual runs, bad input and spoiled folders, seen only through the command and its files.
 
 `OUTSIDE=all pytest tests/outside` runs every scenario, and not just the quick selection.
+Some of those fail: they are the known misses of docs/promises.md, and are not marked as expected.
 """
 
 import json
@@ -12,14 +13,20 @@ import pyarrow.parquet as pq
 import pytest
 from outside_check import check
 from outside_folder import COLUMNS, Folder
+from outside_parts import SCENARIOS
 from outside_rigs import VIRTUAL, chosen, running
-from outside_scenarios import PUBLISHED, SCENARIOS
+from outside_scenarios import PUBLISHED
+
+QUICK = """overlap split-2 prism-forge most-3-stealth grid-giant-liar-forge
+    barely-share-down-forge-0 hidden-pair-stealth beyond-most-frame"""
 
 
-@pytest.mark.parametrize("name", chosen(["overlap", "split-2", "prism-forge"], SCENARIOS))
+@pytest.mark.parametrize("name", chosen(QUICK.split(), SCENARIOS))
 def test_the_promises_hold_as_written(shell, name):
     with running(shell, name, *VIRTUAL) as run:
         assert run.wrong() == []
+    assumed = all(isle.assumed.all() for isle in Folder(run.path).islands)
+    assert assumed or name.startswith("beyond"), "it leaves the assumptions, so little was checked"
 
 
 @pytest.mark.parametrize("policy", chosen(["average"], ["trim", "threshold"]))
@@ -141,6 +148,12 @@ SPOILS = {  # the promise, the table, its rows, and what they become
     "safe": ("plant", LAST, {"voltage": 1.06}),
 }
 
+UNTRUE = {  # the column, its table, its rows, what they become, and the complaint
+    "share": ("plant", "round == 360 and node == 'w/3'", 0.3, "the currents do not add up"),
+    "heard": ("rounds", "round == 320 and node == 'w/6'", 1, "heard what cannot have come"),
+    "setpoint": ("plant", "round == 350 and node == 'w/9'", 1.0, "a stopped node's converter"),
+}
+
 
 @pytest.mark.parametrize("spoil", chosen(["range", "durable"], SPOILS))
 def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
@@ -155,6 +168,14 @@ def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
     assert any(text.startswith(f"{promise} (called held)") for text in check(folder, 0))
     verdict = json.loads(shell("verify", "run", "--json", expect=1).stdout)
     assert verdict["promises"][promise] == "broken"
+
+
+@pytest.mark.parametrize("spoil", chosen(["share"], UNTRUE))
+def test_a_run_that_departs_from_its_scenario_is_noticed(shell, sound, spoil):
+    name, rows, value, words = UNTRUE[spoil]
+    folder = shutil.copytree(sound, shell.folder / "run")
+    rewrite(folder, name, lambda f: f.assign(**{spoil: f[spoil].mask(f.eval(rows), value)}))
+    assert any(text.startswith(words) for text in check(folder, 0))
 
 
 @pytest.mark.parametrize("name", chosen(["events"], ["rounds", "plant"]))
