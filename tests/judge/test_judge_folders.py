@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pandas as pd
 import pytest
-from judge_rigs import ROUNDS, broken, island, record
+from judge_rigs import ROUNDS, broken, event, island, record
 
 from gridsieve import judge
 from gridsieve.errors import InputError
@@ -250,6 +250,16 @@ def test_a_fault_that_never_happened_is_inconclusive(run):
 def test_so_is_a_hijack_that_never_lied(run):
     run.set("events", "event == 1", first_lie=np.nan)
     inconclusive(run, "never sent a false value")
+
+
+@pytest.mark.parametrize(("until", "status"), [(150, 0), (200, 3)])
+def test_a_hijack_of_a_node_that_is_down_throughout_never_happened(tmp_path, until, status):
+    events = [
+        event(10, "crash", "i/0", until=until),
+        event(50, "hijack", "i/0", until=200, attack="random"),
+    ]
+    run = record(tmp_path / "run", {"rounds": 250, "island": [island("i", 4)], "event": events})
+    assert run.judge().exit_code == status
 
 
 def test_so_is_a_pause_that_stopped_nothing(run):

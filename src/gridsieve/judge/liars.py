@@ -57,7 +57,7 @@ class Liars:
         return [
             f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
             for hijack in self.hijacks
-            if hijack.chances >= _CHANCES
+            if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
             and hijack.hit.event.attack != "frame"
             and self._setting.graph.degree[hijack.node]
         ]
@@ -89,6 +89,11 @@ class Liars:
                 )
             )
         return liars, times
+
+    def _down_throughout(self, hijack: Hijack) -> bool:
+        timeline, hit = self._setting.timeline, hijack.hit
+        during = timeline.during(hit.start, min(hit.until, timeline.rounds) - 1)
+        return hit.first_lie is None and not timeline.running[during, hijack.node].any()
 
     def _hijack(self, node: int, hit: Hit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
