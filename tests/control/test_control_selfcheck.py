@@ -81,6 +81,17 @@ def test_a_creep_that_coarse_sensors_hide_is_named_until_it_is_mended():
     assert set(range(750, 900)) <= set(failed) <= set(range(1000))
 
 
+@pytest.mark.parametrize("bias", [-0.0026, -0.0022, 0.0024])
+def test_a_repair_too_small_to_name_is_not_taken_for_a_creep_long_after(bias):
+    noisy = Grid(1, 0.02, Accuracy(0.001, 0.002, 0.001, 0.005, 0.3), [1.0], [[]], [[]], [0.0], 0)
+    for seed in range(40):
+        random, check = Random(seed), SelfCheck(noisy)
+        for round in range(1500):
+            off = bias * (round < 100) + max(-0.004, min(0.004, random.gauss(0.0, 0.001)))
+            one = Sample(round, 1.0 + off, 0.5 + random.gauss(0.0, 0.002), 1.01, 1.01, [])
+            assert check.passes(one) or round < 200, (seed, round)
+
+
 def test_sensors_without_noise_may_repeat_themselves():
     exact = Grid(1, 0.05, Accuracy(0.0, 0.0, 0.0, 0.0, 0.0), [1.0], [[]], [[]], [0.0], 0)
     check = SelfCheck(exact)
