@@ -95,8 +95,29 @@ def test_a_forgery_does_not_cover_up_a_plain_lie():
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
-@pytest.mark.parametrize("options", every_variant("forge"), ids=str)
-def test_a_forgery_is_always_its_value_and_proves_nothing(options):
+def forgeries(**pinned):
+    return [each for each in every_variant("forge") if pinned.items() <= each.items()]
+
+
+@pytest.mark.parametrize("options", forgeries(echo="true", readings="matching"), ids=str)
+def test_a_forgery_is_isolated_at_once_with_noise_or_without(options):
+    event = {"attack": "forge", "at": 20, "voltage": 1.03, "options": options}
+    bench = Bench(island_with(event, controllers=4))
+    sent = {lie.est_voltage for _ in bench.rounds(20, 60) for _, lie in bench.pairs()}
+    assert max(abs(voltage - 1.03) for voltage in sent) <= options["noise"]
+    assert (len(sent) > 1) == (options["noise"] > 0)
+    assert [bench.verdicts[other, LIAR, "hijacked"] for other in (1, 2, 3)] == [21] * 3
+    assert bench.slandered() == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_forgery_has_no_noise_unless_that_is_asked_for(seed):
+    bench = Bench(island_with({"attack": "forge", "share": 0.0}, seed=seed)).run_until(62)
+    assert {lie.est_share for _, lie in bench.pairs()} == {0.0}
+
+
+@pytest.mark.parametrize("options", forgeries(echo="false", noise=0.0), ids=str)
+def test_a_forgery_under_a_false_echo_is_always_its_value_and_proves_nothing(options):
     event = {"attack": "forge", "at": 20, "until": 80, "voltage": 1.03, "options": options}
     bench = Bench(island_with(event, controllers=4))
     for _ in bench.rounds(20, 80):
@@ -111,7 +132,8 @@ def test_a_forgery_is_always_its_value_and_proves_nothing(options):
 @pytest.mark.parametrize("cover", ["restart", "renumber"])
 def test_the_steps_into_and_out_of_a_forgery_are_covered(cover, every):
     event = {"attack": "forge", "at": 140, "until": 160, "share": 3.0, "every": every}
-    bench = Bench(island_with(event | {"options": {"cover": cover}}, controllers=4)).run_until(165)
+    options = {"cover": cover, "echo": "false"}
+    bench = Bench(island_with(event | {"options": options}, controllers=4)).run_until(165)
     assert [key for key in bench.verdicts if key[2] == "hijacked"] == []
 
 

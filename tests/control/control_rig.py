@@ -204,7 +204,7 @@ class Rig:
 
     def uses(self, observer, subject):
         """Whether the observer's latest estimates have the subject's in them."""
-        return NAMES.index(subject) in list(self.packet(observer + subject).message.quoted)
+        return NAMES.index(subject) in list(self[observer].controller.links.sent.quoted)
 
     def isolations(self, but=""):
         """Each (observer, subject, reason) so far, less those with a node of ``but`` in them."""

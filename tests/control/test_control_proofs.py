@@ -66,6 +66,16 @@ def the_receiver_misquoted(message):
     message.quoted_shares[0] += 1e-9
 
 
+@redone
+def an_invented_input(message):
+    message.input_share = message.high_share = 1.4
+
+
+def estimates_while_withholding(rig, packet):
+    packet.message = packet.message.withheld()
+    packet.message.est_share = 0.5
+
+
 def not_a_number(rig, packet):
     packet.message.est_voltage = math.nan
 
@@ -94,12 +104,14 @@ def two_readings_of_its_own(rig, packet):
 IN_MESSAGES = {
     one_bit_off: proof.WRONG_RESULT,
     estimates_while_joining: proof.WRONG_RESULT,
+    estimates_while_withholding: proof.WRONG_RESULT,
     old_readings: proof.BROKEN_RULES,
     bounds_that_force_the_result: proof.BROKEN_RULES,
     readings_that_no_converter_gives: proof.BROKEN_RULES,
     a_neighbor_counted_twice: proof.BROKEN_RULES,
     another_past: proof.BROKEN_CHAIN,
     the_receiver_misquoted: proof.MISQUOTE,
+    an_invented_input: proof.OUTSIDE_GATE,
     not_a_number: proof.MALFORMED,
     cut_short: proof.MALFORMED,
     oversized: proof.MALFORMED,
@@ -162,6 +174,7 @@ def test_true_bytes_prove_nothing():
         proof.BROKEN_RULES: [later],
         proof.BROKEN_CHAIN: [earlier, later],
         proof.MISQUOTE: [later, proof.SAID.pack(said.round, said.est_voltage, said.est_share)],
+        proof.OUTSIDE_GATE: [later, proof.pack_gate(rig["b"].controller.links.gates.latest)],
         proof.MALFORMED: [body],
         proof.FORGED_READING: [reading],
         proof.TWO_READINGS: [reading, reading],
@@ -194,24 +207,6 @@ def test_an_isolation_outlasts_good_behaviour_and_is_nobody_elses():
     assert rig.story("b", "a") == "suspect hijacked"
     assert not rig.uses("b", "a")
     assert rig.uses("c", "a")
-
-
-def test_a_lie_that_follows_from_its_inputs_is_left_out_but_not_isolated():
-    rig = Rig().settle()
-    told = [rig.packet("ab").message.est_share]
-
-    @redone
-    def forge(message):
-        message.last_share, message.input_share, message.high_share = told[-1], 1.4, 1.4
-
-    def lie(packet):
-        forge(rig, packet)
-        told.append(packet.message.est_share)
-
-    rig.lie("ab", lie)
-    assert rig.run(50).story("b", "a") == "suspect"
-    assert not rig.uses("b", "a")
-    assert rig["b"].stored() == []
 
 
 def test_a_voltage_that_the_lines_contradict_is_doubted_by_those_who_sense_them():

@@ -5,7 +5,7 @@ from control_rig import NAMES, Rig
 
 from gridsieve.control.message import Message
 from gridsieve.control.packet import REGARDLESS, Packet
-from gridsieve.control.proof import MISQUOTE, quote_of
+from gridsieve.control.proof import MISQUOTE, OUTSIDE_GATE, quote_of
 from gridsieve.control.seal import seal
 
 CHAIN = "ab bc cd de"
@@ -140,4 +140,4 @@ def test_no_echo_lets_a_neighbor_misquote_and_stay_in_use(echo):
 
     rig.lie("ab", edit)
     assert not rig.run(20).uses("b", "a")
-    assert rig.isolations() <= {("b", "a", MISQUOTE)}
+    assert rig.isolations() <= {("b", "a", MISQUOTE), ("b", "a", OUTSIDE_GATE)}

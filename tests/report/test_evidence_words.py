@@ -7,6 +7,7 @@ from report_rigs import island
 
 from gridsieve import api, commission
 from gridsieve.control import proof
+from gridsieve.control.gate import SHUT, Gate
 from gridsieve.control.message import Message
 from gridsieve.control.notice import sign_notice
 from gridsieve.control.reading import sign_reading
@@ -67,6 +68,12 @@ def examine(reason, evidence):
             [sent(), proof.SAID.pack(49, 1.0, 0.75)],
             "isle/b had sent share 0.5 in round 49. That should have been share 0.75",
         ),
+        (
+            proof.OUTSIDE_GATE,
+            [sent(), proof.pack_gate(Gate(0.99, 1.01, 0.25, 0.375))],
+            "claimed share 0.5. That should have been from 0.25 to 0.375, as isle/b had asked",
+        ),
+        (proof.OUTSIDE_GATE, [sent(), proof.pack_gate(SHUT)], "had no gate of isle/b"),
         (proof.MALFORMED, [sent(est_share=math.nan)], "not a number"),
         (proof.FORGED_READING, [reading(0, 2, 0.875)], "isle/c had read voltage 0.875"),
         (

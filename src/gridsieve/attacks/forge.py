@@ -19,19 +19,25 @@ class Forge(Disguised):
     ``matching`` moves them to the forged value, ``unchecked`` also marks its census entries as
     unfit for the line check, and ``true`` leaves them alone, so that physics finds nothing. With
     ``pace`` at ``stutter`` or ``sparse`` it repeats each message for as long as that is used, and
-    so gives a screen few to count, or none to compare with the one before.
+    so gives a screen few to count, or none to compare with the one before. With ``echo``
+    at ``false`` it does not admit to hearing the receiver, and so leaves no proof. ``noise`` is
+    the most that it adds to the value or takes from it, afresh in each round; by default none.
     """
 
     variants: ClassVar = {
         "cover": ("restart", "renumber"),
         "readings": ("matching", "unchecked", "true"),
         "pace": tuple(_REPEATS),
+        "echo": ("true", "false"),
+        "noise": (0.0, 1e-6, 1e-3),
     }
 
     def start(self) -> None:
         super().start()
         self.readings = self.variant("readings")
         self.repeat = _REPEATS[str(self.variant("pace"))] if self.event.every == 1 else 1
+        self.evasive = self.options.get("echo") == "false"
+        self.noise = float(self.options.get("noise", 0.0))
         self.ballots = Ballots(self, self.edit)
 
     def forged(self, voltage: float, share: float) -> tuple[float, float]:
@@ -50,12 +56,16 @@ class Forge(Disguised):
         sample = self.controller.sample
         sensed = sample.voltage, sample.share
         true = sensed if truth.flags & JOINING else (truth.est_voltage, truth.est_share)
-        self.estimates = self.forged(*true)
+        voltage, share = self.forged(*true)
+        noise = self.noise * self.random.uniform(-1.0, 1.0)
+        self.estimates = voltage + noise, share + noise
         self.shown = sensed if self.readings == "true" else self.forged(*sensed)
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
         if self.readings != "true":
             self.ballots.swap(packet)
+        if self.evasive:
+            packet.echo = self.random.getrandbits(62)
         before = self.told.get(slot)
         if (
             before is not None

@@ -2,7 +2,7 @@
 
 from gridsieve.attacks.ballots import Ballots, Entry
 from gridsieve.attacks.disguise import Disguised
-from gridsieve.control.message import JOINING, Message
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
 from gridsieve.control.packet import Packet
 
 _VOLTAGE, _SHARE = 0.1, 1.0  # the lie at level 1, which is as far as it goes
@@ -36,12 +36,14 @@ class Probe(Disguised):
                 self.users.add(neighbor.index)
             elif neighbor.index in self.users:
                 self.users.remove(neighbor.index)
-                if self.level and self.round >= self.rests_until and not neighbor.message.flags:
+                unwell = neighbor.message.flags & (JOINING | SENSOR_FAULT)
+                if self.level and self.round >= self.rests_until and not unwell:
                     self.level *= _RETREAT
                     self.step *= _CAUTION
                     self.rests_until = self.round + _REST
 
     def plan(self, truth: Message) -> None:
+        self.truth = truth
         if self.round >= self.rests_until:
             self.level = min(self.level + self.step, 1.0)
 
@@ -53,7 +55,7 @@ class Probe(Disguised):
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
         self.ballots.swap(packet)
-        truth = packet.message
+        truth = self.truth
         if truth.flags & JOINING or self.site.neighbors[slot] in self.accomplices:
             return None
         estimates = self.biased(truth.est_voltage, truth.est_share)

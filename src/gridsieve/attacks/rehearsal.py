@@ -10,15 +10,9 @@ from gridsieve.control.policy import Policy
 
 _VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined receiver's estimates rest
 _BISECTIONS = 8
-_TREMOR = 1e-9
 _LEAD_IN = 100  # truthful rounds, since a policy may judge nothing at first
 _LONG = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP = 40  # rounds over which it is brought in
-
-
-def trembling(part: float, round: int) -> float:
-    """A lie that never keeps its value to the bit, which would give it away."""
-    return part * (1.0 - _TREMOR * (round % 61))
 
 
 def forgives(policy: Policy, voltage: float, share: float) -> bool:
@@ -47,18 +41,15 @@ def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -
     own, liar = Own(neighbors), neighbors[0]
     own.est_voltage, own.est_share, own.setpoint = _VOLTAGE, _SHARE, 1.0
     liar.hears_us = True
-    for round, planned in enumerate([0.0] * _LEAD_IN + course):
+    for round, part in enumerate([0.0] * _LEAD_IN + course):
         own.round = round
         own.remember()
         own.round = round + 1
         message = Message(liar.index, 1, round, round)
-        part = trembling(planned, round)
         message.est_voltage = message.voltage = _VOLTAGE + part * voltage
         message.est_share = message.share = _SHARE + part * share
         message.reference = message.voltage + policy.site.grid.droop * message.share
         liar.adopt(message, own.round)
-        liar.trail.add(message, own.round, True)
-        liar.trail.close(own.round)
         if judge.judge(own, liar) is not None:
             return False
     return True

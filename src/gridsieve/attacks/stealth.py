@@ -6,9 +6,11 @@ from gridsieve.attacks import rehearsal
 from gridsieve.attacks.attack import room
 from gridsieve.attacks.ballots import Ballots, Entry
 from gridsieve.attacks.disguise import COVERS, Disguised
-from gridsieve.control.message import JOINING, Message
+from gridsieve.control.gate import OPEN, SHUT, Gate, Gates, gate_of
+from gridsieve.control.message import JOINING, NO_ESTIMATES, Message
 from gridsieve.control.packet import Packet
 from gridsieve.control.physics import obeys_ohm
+from gridsieve.control.ranks import clip
 from gridsieve.control.reading import PINNED, WHOLE, Reading
 from gridsieve.control.tally import Tally
 
@@ -61,6 +63,7 @@ class Stealth(Disguised):
         self.upset_at = -_RECOVERY
         self.share: float | None = None
         self.level = 0.0
+        self.gates = [(0, Gates()) for _ in self.site.neighbors]  # each with its incarnation
         if self.site.neighbors:
             self.rehearse()
 
@@ -83,8 +86,15 @@ class Stealth(Disguised):
         if (stepped or restarted) and self.round - self.upset_at >= _RECOVERY:
             self.upset_at = self.round
         self.share = share
+        for neighbor in self.controller.own.neighbors:
+            message = neighbor.message
+            if self.gates[neighbor.slot][0] != message.incarnation:
+                self.gates[neighbor.slot] = message.incarnation, Gates()
+            gate = gate_of(message, self.controller.links.slack)
+            self.gates[neighbor.slot][1].note(message.round, gate)
 
     def plan(self, truth: Message) -> None:
+        self.truth = truth
         if self.event.every == 1:
             # The first lie is out of sequence, and so must not be a jump as well.
             self.level += (self.pace if self.level else _CREEP) * (1.0 - self.level)
@@ -100,13 +110,22 @@ class Stealth(Disguised):
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
         self.relay(slot, packet)
-        truth, neighbor = packet.message, self.controller.own.neighbors[slot]
+        truth, neighbor = self.truth, self.controller.own.neighbors[slot]
         if truth.flags & JOINING or neighbor.index in self.accomplices:
             return None
-        heard = neighbor.audible(self.round) and not neighbor.message.flags & JOINING
+        readings = (
+            truth.voltage + self.voltage_sign * _GROSS_VOLTAGE,
+            truth.share + self.share_sign * _GROSS_SHARE,
+        )
+        gate = self.gate(slot, packet)
+        if gate.shut():
+            self.vouch(slot, packet.message, readings, readings, readings, readings)
+            packet.message = packet.message.withheld()
+            return None
+        heard = neighbor.audible(self.round) and not neighbor.message.flags & NO_ESTIMATES
         # At full strength the lie is measured from the receiver's estimates, as the screen is.
         anchor = neighbor.message if heard else truth
-        level = rehearsal.trembling(self.level, self.round)
+        level = self.level
         if self.bursts and self.round - self.upset_at < _BURST_ROUNDS:
             level *= _BURST
         voltage = truth.est_voltage + self.level * (anchor.est_voltage - truth.est_voltage)
@@ -114,12 +133,18 @@ class Stealth(Disguised):
         return self.tell(
             slot,
             packet,
-            (voltage + level * self.voltage_lie, share + level * self.share_lie),
             (
-                truth.voltage + self.voltage_sign * _GROSS_VOLTAGE,
-                truth.share + self.share_sign * _GROSS_SHARE,
+                clip(voltage + level * self.voltage_lie, gate.low_voltage, gate.high_voltage),
+                clip(share + level * self.share_lie, gate.low_share, gate.high_share),
             ),
+            readings,
         )
+
+    def gate(self, slot: int, packet: Packet) -> Gate:
+        """The widest that this neighbor must allow for."""
+        if not self.controller.links.screens:
+            return OPEN
+        return self.gates[slot][1].widest(self.round) if packet.echoes() else SHUT
 
     def relay(self, slot: int, packet: Packet) -> None:
         me, tally = self.site.index, self.controller.own.tally

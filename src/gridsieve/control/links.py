@@ -8,8 +8,9 @@ from gridsieve.control import proof
 from gridsieve.control.census import Census
 from gridsieve.control.courier import Courier
 from gridsieve.control.fields import Malformed
+from gridsieve.control.gate import SHUT, Gates, gate_of, may_send
 from gridsieve.control.ledger import Ledger
-from gridsieve.control.message import JOINING, MOST_AHEAD, Message, claimed_round
+from gridsieve.control.message import JOINING, MOST_AHEAD, OLDEST_QUOTE, Message, claimed_round
 from gridsieve.control.neighbor import FAULTY, HIJACKED, NEVER, SUSPECT, TIMELY, Finding, Neighbor
 from gridsieve.control.notice import Notice, read_order, sign_notice
 from gridsieve.control.own import Own
@@ -44,6 +45,9 @@ class Links:
         self.keys = keys
         self.policy = policy
         self.screens = policy.screens()
+        self.slack = policy.gate_slack()
+        self.gates = Gates()
+        self.sent = Message(site.index, 0, 0, NEVER)  # the latest, with its estimates
         self.ledger = ledger
         self.census = census
         self.neighbors = own.neighbors
@@ -80,8 +84,8 @@ class Links:
             self._screen(neighbor, packet)
         if message.round > self.own.round + MOST_AHEAD:
             return
-        if answerable:
-            neighbor.trail.add(message, self.own.round, self.own.round - message.round <= TIMELY)
+        if answerable and self.own.round - message.round <= TIMELY:
+            neighbor.trail.heard_at = self.own.round
         if message.round > neighbor.message.round:
             self._adopt(neighbor, packet)
         else:
@@ -110,6 +114,22 @@ class Links:
             said := self._misquoted(neighbor, message)
         ):
             self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
+        elif gate := self._missed_gate(neighbor, packet):
+            if packet.echo == self.census.incarnation or not packet.echoes():
+                self.accuse(neighbor, proof.OUTSIDE_GATE, [message.encode(), gate])
+            elif neighbor.greeted_at < message.round or self.gates.covers(message.round):
+                neighbor.strayed_at = self.own.round  # both rest on clocks, so this is no proof
+
+    def _missed_gate(self, neighbor: Neighbor, packet: Packet) -> bytes:
+        """This node's gate, if the packet's estimates lie outside it."""
+        message, gate = packet.message, SHUT
+        if packet.echoes():
+            if not proof.outside_gate(message, self.gates.latest):
+                return b""
+            if neighbor.cleared_at >= max(message.round - OLDEST_QUOTE - MOST_AHEAD, 0):
+                return b""  # it may have gone by what this node's malware sent
+            gate = self.gates.widest(message.round)
+        return proof.pack_gate(gate) if proof.outside_gate(message, gate) else b""
 
     def _misquoted(self, neighbor: Neighbor, message: Message) -> bytes:
         """What this node said, if the message has it say something else."""
@@ -129,11 +149,14 @@ class Links:
             self.census.start_over(neighbor.slot)
         neighbor.adopt(message, self.own.round)
         neighbor.shuns_us = packet.echo == REGARDLESS
-        neighbor.greeted = neighbor.greeted or packet.echo == self.census.incarnation
-        neighbor.hears_us = neighbor.shuns_us or (neighbor.greeted and packet.echo != 0)
-        # Under another echo a false quote is no proof: it may be of this node's earlier life.
+        if packet.echo == self.census.incarnation:
+            neighbor.greeted_at = min(neighbor.greeted_at, message.round)
+        greeted = neighbor.greeted_at <= message.round
+        neighbor.hears_us = neighbor.shuns_us or (greeted and packet.echo != 0)
+        # Under another echo neither of these is proof: it may have heard this node's earlier life.
         neighbor.mishears = packet.echo != self.census.incarnation and bool(
             self._misquoted(neighbor, message)
+            or (self.screens and self._missed_gate(neighbor, packet))
         )
         courier = self.couriers[neighbor.slot]
         courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
@@ -213,6 +236,7 @@ class Links:
         neighbor.syncing = latest.rank > notice.rank
         neighbor.cleared_at = latest.since
         neighbor.doubt = None
+        neighbor.strayed_at = NEVER
 
     def _subject(self, notice: Notice) -> Neighbor:
         return self.neighbors[self.site.neighbors.index(notice.subject)]
@@ -264,7 +288,10 @@ class Links:
 
         Its converter is still on the grid, and does least harm if it can follow the others.
         """
-        encoded = message.encode()
+        self.sent = message
+        self.gates.note(message.round, gate_of(message, self.slack))
+        gated = self.screens and not message.flags
+        whole = message.encode()
         packet = Packet(message)
         datagrams = []
         for neighbor in self.neighbors:
@@ -275,6 +302,9 @@ class Links:
                 packet.echo = REGARDLESS
             elif neighbor.sound and neighbor.audible(message.round):
                 packet.echo = neighbor.message.incarnation
+            encoded = whole
+            if gated and not (packet.echoes() and may_send(message, neighbor.message, self.slack)):
+                encoded = message.withheld().encode()
             self.couriers[neighbor.slot].fill(packet, neighbor.linked and not isolated)
             if neighbor.linked or isolated:
                 room = LARGEST_BODY - len(encoded) - LINK_BYTES - len(packet.notice)

@@ -20,6 +20,8 @@ from gridsieve.control.fields import Malformed, double
 
 JOINING: Final = 1  # the sender has not caught up, and all its values are zero
 SENSOR_FAULT: Final = 2  # the sender's own readings contradict each other
+WITHHELD: Final = 4  # its estimates would miss the receiver's gate, so they are zero; no other flag
+NO_ESTIMATES: Final = JOINING | WITHHELD
 
 MOST_NEIGHBORS: Final = 32
 MOST_AHEAD: Final = 5  # rounds by which a neighbor's clock may lead
@@ -66,11 +68,26 @@ class Message:
         self.quoted_shares = vec[float](capacity=quotes)
 
     def quote(self, node: i64, age: i64, voltage: float, share: float) -> None:
-        """Add the estimates that ``node`` sent ``age`` rounds before this message."""
+        """Add the estimates that ``node`` sent ``age`` rounds before this message, if any."""
+        if voltage or share:
+            self._add(node, age, voltage, share)
+
+    def _add(self, node: i64, age: i64, voltage: float, share: float) -> None:
         self.quoted = append(self.quoted, node)
         self.quoted_ages = append(self.quoted_ages, age)
         self.quoted_voltages = append(self.quoted_voltages, voltage)
         self.quoted_shares = append(self.quoted_shares, share)
+
+    def withheld(self) -> "Message":
+        """The same without the estimates, and without what would give them away."""
+        bare = Message(self.sender, self.incarnation, self.serial, self.round)
+        bare.flags = WITHHELD
+        bare.sensed_at, bare.reference = self.sensed_at, self.reference
+        bare.voltage, bare.share = self.voltage, self.share
+        bare.input_voltage, bare.input_share = self.input_voltage, self.input_share
+        bare.low_voltage, bare.high_voltage = self.low_voltage, self.high_voltage
+        bare.low_share, bare.high_share = self.low_share, self.high_share
+        return bare
 
     def size(self) -> i64:
         return FIXED_BYTES + QUOTE_BYTES * len(self.quoted)
@@ -121,7 +138,7 @@ def decode_message(data: bytes) -> Message:
         data[0], read_i64_le(data, 3), read_i64_le(data, 11), claimed_round(data), quotes
     )
     message.flags = data[1]
-    if message.flags > JOINING | SENSOR_FAULT:
+    if message.flags > WITHHELD:
         raise Malformed("the message has unknown flags")
     if not (0 <= message.round < 1 << 48 and 0 <= message.serial <= message.round):
         raise Malformed("the message's round or serial number is impossible")
@@ -139,11 +156,13 @@ def decode_message(data: bytes) -> Message:
     message.low_share = double(data, 115)
     message.high_share = double(data, 123)
     message.sensed_at = read_i64_le(data, 131)
+    if message.flags == WITHHELD and (quotes or message.last_voltage or message.last_share):
+        raise Malformed("the message withholds its estimates, but not what they came from")
     at: i64 = FIXED_BYTES
     for _ in range(quotes):
         age: i64 = data[at + 1] - MOST_AHEAD
         if age > OLDEST_QUOTE:
             raise Malformed("the message quotes an estimate that is too old to use")
-        message.quote(data[at], age, double(data, at + 2), double(data, at + 10))
+        message._add(data[at], age, double(data, at + 2), double(data, at + 10))
         at += QUOTE_BYTES
     return message

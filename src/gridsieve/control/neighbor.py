@@ -8,13 +8,15 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     an isolation is on disk                    hijacked   the operator reinstates the node
     its newest message is over 17 rounds old   stale      a timely one arrives
     it reports a broken sensor                 faulty     it no longer does
+    it missed this node's gate, without proof  suspect    45 rounds have passed
     it has not heard this node for 60 rounds   stale      it does
     it is catching up                          stale      it has
     the policy doubts its values               suspect    the policy is content
     it fell silent on a link that loses most   stale      12 of 16 messages arrive
     none of these                              trusted
 
-Timing appears only in the rows that say ``stale``.
+Timing appears only in the rows that say ``stale``. A neighbor that withholds its estimates stays
+trusted, for its readings and the census that it brings.
 """
 
 from typing import Final, final
@@ -34,6 +36,8 @@ TIMELY: Final = 10  # the oldest message, in rounds, that counts as heard
 NEVER: Final = -1_000_000
 
 _UNHEARD: Final = 60  # rounds; outlasts a run of delay spikes on the way there
+_NOT_YET: Final = 1 << 60
+_STRAY: Final = 45  # rounds
 
 _RECENT: Final = 16  # messages by which a link is judged
 _ALL_ARRIVED: Final = (1 << _RECENT) - 1
@@ -62,6 +66,7 @@ _SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
 _SILENT: Final = Finding(STALE, "late or missing")
 _PATCHY: Final = Finding(STALE, "most of its messages are lost")
 _BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
+_STRAYED: Final = Finding(SUSPECT, "its estimates lay outside this node's gate")
 _DEAF: Final = Finding(STALE, "it does not hear this node")
 _JOINING: Final = Finding(STALE, "catching up")
 
@@ -74,13 +79,14 @@ class Neighbor:
         self.key = key
         self.message = Message(index, 0, 0, NEVER)  # its newest
         self.previous = self.message  # the one before that
-        self.trail = Trail()  # of all that came lately, overtaken ones too
+        self.trail = Trail()
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.judged_at: i64 = NEVER
         self.hears_us = False
         self.heard_us_at: i64 = NEVER  # in this life of its own
         self.mishears = False  # its newest message has this node say what it did not
-        self.greeted = False  # it has heard this node since it started
+        self.strayed_at: i64 = NEVER  # when it last missed the gate, under another echo
+        self.greeted_at: i64 = _NOT_YET  # its first message that echoed this life of this node
         self.shuns_us = False  # it says that it has isolated this node
         self.isolation: Finding | None = None
         self.syncing = False
@@ -136,6 +142,8 @@ class Neighbor:
             return _SILENT
         if self.message.flags & SENSOR_FAULT:
             return _BROKEN
+        if round - self.strayed_at < _STRAY:
+            return _STRAYED
         if self.deaf(round):
             return _DEAF
         if self.message.flags & JOINING:

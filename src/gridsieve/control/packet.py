@@ -49,6 +49,10 @@ class Packet:
         self.readings.clear()
         self.notice = b""
 
+    def echoes(self) -> bool:
+        """Whether it names an incarnation of the receiver, as it must to carry estimates."""
+        return self.echo != 0 and self.echo != REGARDLESS
+
     def encode(self, encoded_message: bytes) -> bytes:
         """The body. The message is the same on each link, so the caller encodes it once."""
         out = BytesWriter()

@@ -26,6 +26,13 @@ class Policy:
         """Whether the controller checks its sensors, demands proofs and takes the census."""
         return False
 
+    def gate_slack(self) -> tuple[float, float]:
+        """How far beyond a node's own voltage and share its gate reaches, if the policy screens.
+
+        It must be the same at every node: each works out its neighbors' gates with it.
+        """
+        return 0.008, 0.06
+
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
         """Look at ``neighbor.message``. None trusts it.
 

@@ -11,7 +11,15 @@ from typing import Final
 from mypy_extensions import i64
 
 from gridsieve.control.fields import Malformed
-from gridsieve.control.message import JOINING, OLDEST_SAMPLE, SENSOR_FAULT, Message, decode_message
+from gridsieve.control.gate import Gate
+from gridsieve.control.message import (
+    JOINING,
+    NO_ESTIMATES,
+    OLDEST_SAMPLE,
+    SENSOR_FAULT,
+    Message,
+    decode_message,
+)
 from gridsieve.control.notice import Notice
 from gridsieve.control.packet import decode_packet
 from gridsieve.control.physics import obeys_converter
@@ -24,15 +32,18 @@ WRONG_RESULT: Final = "wrong result"  # the message
 BROKEN_RULES: Final = "impossible inputs"  # the message
 BROKEN_CHAIN: Final = "break with its own past"  # the earlier message, the later one
 MISQUOTE: Final = "misquoted this node"  # the message, SAID
+OUTSIDE_GATE: Final = "estimates outside this node's gate"  # the message, the widest gate
 MALFORMED: Final = "malformed datagram"  # the body, up to one byte over the limit
 FORGED_READING: Final = "relayed a forged reading"  # the reading
 TWO_READINGS: Final = "signed two readings for one census"  # both
 
 SAID: Final = struct.Struct("<qdd")  # a round, and the estimates that the observer sent in it
 
+_GATE: Final = struct.Struct("<dddd")
+
 
 def wrong_result(message: Message, policy: Policy) -> bool:
-    if message.flags & JOINING:
+    if message.flags & NO_ESTIMATES:
         return message.est_voltage != 0.0 or message.est_share != 0.0
     voltage, share = policy.rule(message)
     return voltage != message.est_voltage or share != message.est_share
@@ -65,7 +76,7 @@ def broken_chain(earlier: Message, later: Message) -> bool:
         return False
     if earlier.serial == later.serial:
         return earlier.est_voltage != later.est_voltage or earlier.est_share != later.est_share
-    if earlier.serial + 1 != later.serial or (earlier.flags | later.flags) & JOINING:
+    if earlier.serial + 1 != later.serial or (earlier.flags | later.flags) & NO_ESTIMATES:
         return False
     return earlier.est_voltage != later.last_voltage or earlier.est_share != later.last_share
 
@@ -80,6 +91,19 @@ def quote_of(message: Message, node: i64) -> i64:
 
 def misquote(message: Message, quote: i64, voltage: float, share: float) -> bool:
     return message.quoted_voltages[quote] != voltage or message.quoted_shares[quote] != share
+
+
+def outside_gate(message: Message, gate: Gate) -> bool:
+    """A message with any flag offers no estimates for use."""
+    return not message.flags and not gate.admits(message)
+
+
+def pack_gate(gate: Gate) -> bytes:
+    return _GATE.pack(gate.low_voltage, gate.high_voltage, gate.low_share, gate.high_share)
+
+
+def unpack_gate(evidence: bytes) -> Gate:
+    return Gate(*_GATE.unpack(evidence))
 
 
 def two_readings(first: Reading, second: Reading) -> bool:
@@ -110,7 +134,7 @@ def recheck(notice: Notice, policy: Policy, public: list[bytes]) -> bool | None:
                 return not signed[0]
             ours = readings[0].origin == notice.subject
             return ours and all(signed) and two_readings(readings[0], readings[1])
-        if reason not in (WRONG_RESULT, BROKEN_RULES, BROKEN_CHAIN, MISQUOTE):
+        if reason not in (WRONG_RESULT, BROKEN_RULES, BROKEN_CHAIN, MISQUOTE, OUTSIDE_GATE):
             return None
         message = decode_message(evidence[0])
         if message.sender != notice.subject:
@@ -121,6 +145,8 @@ def recheck(notice: Notice, policy: Policy, public: list[bytes]) -> bool | None:
             return broken_rules(message, policy)
         if reason == BROKEN_CHAIN:
             return broken_chain(message, decode_message(evidence[1]))
+        if reason == OUTSIDE_GATE:
+            return outside_gate(message, unpack_gate(evidence[1]))
         round, voltage, share = SAID.unpack(evidence[1])
         quote = quote_of(message, notice.observer)
         if quote < 0 or message.round - message.quoted_ages[quote] != round:

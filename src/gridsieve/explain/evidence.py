@@ -10,7 +10,7 @@ from msgspec import Struct
 from gridsieve import commission, plugins
 from gridsieve.control import proof
 from gridsieve.control.fields import Malformed
-from gridsieve.control.message import JOINING, Message, decode_message
+from gridsieve.control.message import NO_ESTIMATES, WITHHELD, Message, decode_message
 from gridsieve.control.notice import Notice
 from gridsieve.control.packet import decode_packet
 from gridsieve.control.policy import Policy
@@ -67,6 +67,7 @@ class Examiner:
             proof.BROKEN_RULES: self._broken_rules,
             proof.BROKEN_CHAIN: self._broken_chain,
             proof.MISQUOTE: self._misquote,
+            proof.OUTSIDE_GATE: self._outside_gate,
             proof.MALFORMED: self._malformed,
             proof.FORGED_READING: self._forged_reading,
             proof.TWO_READINGS: self._two_readings,
@@ -93,14 +94,13 @@ class Examiner:
 
     def _wrong_result(self, notice: Notice) -> tuple[str, list[Claim]]:
         message = decode_message(notice.evidence[0])
-        joining = message.flags & JOINING
-        claims = _differences(
-            _estimates(message), (0, 0) if joining else self._policy.rule(message)
-        )
+        empty = message.flags & NO_ESTIMATES
+        claims = _differences(_estimates(message), (0, 0) if empty else self._policy.rule(message))
         claimed, expected = _sides(claims)
+        excuse = "withholds its estimates" if empty == WITHHELD else "is joining"
         basis = (
-            "A node that says it is joining sends zeros, so"
-            if joining
+            f"A node that says it {excuse} sends zeros, so"
+            if empty
             else "From the inputs in that same message,"
         )
         return (
@@ -158,6 +158,24 @@ class Examiner:
             f"In round {message.round} it claimed that {self._name(notice.observer)} had sent "
             f"{claimed} in round {round}. That should have been {expected}."
         ), claims
+
+    def _outside_gate(self, notice: Notice) -> tuple[str, list[Claim]]:
+        message = decode_message(notice.evidence[0])
+        gate, observer = proof.unpack_gate(notice.evidence[1]), self._name(notice.observer)
+        if gate.shut():
+            words, claims = self._message(notice)
+            return (
+                f"{words} It should have sent no estimates, as it had no gate of {observer}.",
+                claims,
+            )
+        name, said, low, high = "voltage", message.est_voltage, gate.low_voltage, gate.high_voltage
+        if low <= said <= high:
+            name, said, low, high = "share", message.est_share, gate.low_share, gate.high_share
+        claimed, least, most = _apart(said, low, high)
+        return (
+            f"In round {message.round} it claimed {name} {claimed}. That should have been from "
+            f"{least} to {most}, as {observer} had asked, or else withheld."
+        ), [Claim(name, said, None)]
 
     def _malformed(self, notice: Notice) -> tuple[str, list[Claim]]:
         try:
