@@ -197,6 +197,7 @@ class Island:
             self.assumed[r:end] = (bad <= self.scenario["control"]["f"]).all() and all(
                 healthy[group == g].mean() > 0.5 for g in set(group[up])
             )
+        self.assumed &= self.healthy.any(axis=1)
         # A lone controller must hold (promise 3), so it cannot also set its grid right.
         hops = shortest_path(self.linked)
         self.covered = 1 < len(self.nodes) <= 64 and hops[np.isfinite(hops)].max() <= 8

@@ -210,16 +210,17 @@ def caught(isle: Island) -> Iterator[str]:
     for event in isle.of("sensor"):
         j, start, end, spec = event["i"], event["round"], event["until"], event["spec"]
         name = {"voltage": "voltage", "current": "share"}.get(spec["sensor"])
-        if name is None or not isle.honest[-1, j]:
+        if name is None:
             continue
         off = abs(isle.grid[f"sensed_{name}"] - isle.grid[name])[:, j] > FAR[name]
         off |= event["kind"] == "dead" or (event["kind"] == "noise" and spec["size"] > FAR[name])
         off |= event["kind"] == "bias" and abs(spec["size"]) > FAR[name]
-        for a, b in spans(off[start:end]):
-            if b - a > 50:
-                what = f"{event['kind']} {spec['sensor']} sensor not faulty"
-                yield from deadline(isle, j, start + a, 50, [FAULTY], what)
-        if end is not None and isle.sound[end : end + SETTLE, j].all():
+        what = f"{event['kind']} {spec['sensor']} sensor not faulty"
+        for i in isle.neighbors(j):
+            for a, b in spans((off & isle.connects[:, i, j] & isle.honest[:, j])[start:end]):
+                if b - a > 50:
+                    yield from deadline(isle, j, start + a, 50, [FAULTY], what, [i])
+        if end is not None and isle.healthy[end : end + SETTLE, j].all():
             yield from deadline(isle, j, end, SETTLE, [TRUSTED], "not trusted again")
 
 
