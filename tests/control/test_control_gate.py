@@ -119,6 +119,26 @@ def test_estimates_that_went_by_the_gate_of_an_earlier_life_are_not_blamed(delay
     assert {change.verdict for _, change in rig.run(80).changes} <= {"trusted", "stale"}
 
 
+@pytest.mark.parametrize("cover", ["serial", "incarnation"])
+@pytest.mark.parametrize(("old", "story"), [(True, "suspect"), (False, "")])
+def test_a_single_message_that_passes_a_wide_gate_is_doubted_if_it_leaps(cover, old, story):
+    """Just after a load step, the share from before it is still inside the gate."""
+    rig = Rig(events=[{"at": 200, "do": "load", "nodes": "abcd", "scale": 0.3}]).run(200)
+    before = rig["a"].controller.est_share
+    rig.run(12).changes.clear()
+    assert before - rig["a"].controller.est_share > 0.2
+    forge(rig, lambda round: before if old else rig["a"].controller.est_share + 0.05)
+    lie = rig.malware["ab"]
+
+    def covered(packet):
+        lie(packet)
+        setattr(packet.message, cover, 77)
+
+    rig.lie("ab", covered)
+    rig.run(1).mend()
+    assert rig.run(20).story("b", "a") == story
+
+
 def test_honest_nodes_that_are_far_apart_withhold_their_estimates_and_stay_trusted():
     step = {"at": 100, "do": "load", "nodes": "a", "scale": 5.0}
     rig = Rig(6, "ab bc cd de ef", events=[step]).settle()

@@ -9,9 +9,20 @@ from gridsieve.control.census import Census
 from gridsieve.control.courier import Courier
 from gridsieve.control.fields import Malformed
 from gridsieve.control.gate import SHUT, Gates, gate_of, may_send
+from gridsieve.control.leaps import leaps
 from gridsieve.control.ledger import Ledger
 from gridsieve.control.message import JOINING, MOST_AHEAD, OLDEST_QUOTE, Message, claimed_round
-from gridsieve.control.neighbor import FAULTY, HIJACKED, NEVER, SUSPECT, TIMELY, Finding, Neighbor
+from gridsieve.control.neighbor import (
+    FAULTY,
+    HIJACKED,
+    LEAPT,
+    NEVER,
+    STRAYED,
+    SUSPECT,
+    TIMELY,
+    Finding,
+    Neighbor,
+)
 from gridsieve.control.notice import Notice, read_order, sign_notice
 from gridsieve.control.own import Own
 from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, REGARDLESS, Packet, decode_packet
@@ -104,11 +115,14 @@ class Links:
 
     def _screen(self, neighbor: Neighbor, packet: Packet) -> None:
         message, newest = packet.message, neighbor.message
+        follows = newest.round >= max(neighbor.cleared_at, 0)
+        if follows and leaps(newest, message, self.slack):
+            neighbor.doubt_for_a_while(LEAPT, self.own.round)
         if proof.wrong_result(message, self.policy):
             self.accuse(neighbor, proof.WRONG_RESULT, [message.encode()])
         elif proof.broken_rules(message, self.policy):
             self.accuse(neighbor, proof.BROKEN_RULES, [message.encode()])
-        elif newest.round >= max(neighbor.cleared_at, 0) and proof.broken_chain(newest, message):
+        elif follows and proof.broken_chain(newest, message):
             self.accuse(neighbor, proof.BROKEN_CHAIN, [newest.encode(), message.encode()])
         elif packet.echo == self.census.incarnation and (
             said := self._misquoted(neighbor, message)
@@ -118,7 +132,7 @@ class Links:
             if packet.echo == self.census.incarnation or not packet.echoes():
                 self.accuse(neighbor, proof.OUTSIDE_GATE, [message.encode(), gate])
             elif neighbor.greeted_at < message.round or self.gates.covers(message.round):
-                neighbor.strayed_at = self.own.round  # both rest on clocks, so this is no proof
+                neighbor.doubt_for_a_while(STRAYED, self.own.round)  # clocks prove nothing
 
     def _missed_gate(self, neighbor: Neighbor, packet: Packet) -> bytes:
         """This node's gate, if the packet's estimates lie outside it."""
@@ -236,7 +250,7 @@ class Links:
         neighbor.syncing = latest.rank > notice.rank
         neighbor.cleared_at = latest.since
         neighbor.doubt = None
-        neighbor.strayed_at = NEVER
+        neighbor.doubted_at = NEVER
 
     def _subject(self, notice: Notice) -> Neighbor:
         return self.neighbors[self.site.neighbors.index(notice.subject)]

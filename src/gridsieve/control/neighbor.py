@@ -8,7 +8,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     an isolation is on disk                    hijacked   the operator reinstates the node
     its newest message is over 17 rounds old   stale      a timely one arrives
     it reports a broken sensor                 faulty     it no longer does
-    it missed this node's gate, without proof  suspect    45 rounds have passed
+    it leapt, or missed the gate unprovably    suspect    45 rounds have passed
     it has not heard this node for 60 rounds   stale      it does
     it is catching up                          stale      it has
     the policy doubts its values               suspect    the policy is content
@@ -37,7 +37,7 @@ NEVER: Final = -1_000_000
 
 _UNHEARD: Final = 60  # rounds; outlasts a run of delay spikes on the way there
 _NOT_YET: Final = 1 << 60
-_STRAY: Final = 45  # rounds
+_A_WHILE: Final = 45  # rounds
 
 _RECENT: Final = 16  # messages by which a link is judged
 _ALL_ARRIVED: Final = (1 << _RECENT) - 1
@@ -61,12 +61,13 @@ class Finding:
 
 
 UNKNOWN: Final = Finding("", "")
+STRAYED: Final = Finding(SUSPECT, "its estimates lay outside this node's gate")
+LEAPT: Final = Finding(SUSPECT, "its estimates leapt, in a message out of sequence")
 _TRUSTED: Final = Finding(TRUSTED, "in order")
 _SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
 _SILENT: Final = Finding(STALE, "late or missing")
 _PATCHY: Final = Finding(STALE, "most of its messages are lost")
 _BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
-_STRAYED: Final = Finding(SUSPECT, "its estimates lay outside this node's gate")
 _DEAF: Final = Finding(STALE, "it does not hear this node")
 _JOINING: Final = Finding(STALE, "catching up")
 
@@ -85,7 +86,8 @@ class Neighbor:
         self.hears_us = False
         self.heard_us_at: i64 = NEVER  # in this life of its own
         self.mishears = False  # its newest message has this node say what it did not
-        self.strayed_at: i64 = NEVER  # when it last missed the gate, under another echo
+        self.doubted_at: i64 = NEVER  # its last lie that was no proof ...
+        self._doubted_for = UNKNOWN  # ... and what that was
         self.greeted_at: i64 = _NOT_YET  # its first message that echoed this life of this node
         self.shuns_us = False  # it says that it has isolated this node
         self.isolation: Finding | None = None
@@ -122,6 +124,9 @@ class Neighbor:
         if message.round < self.message.round:
             self._arrivals = (self._arrivals | self._arrivals + 1) & _ALL_ARRIVED
 
+    def doubt_for_a_while(self, finding: Finding, round: i64) -> None:
+        self._doubted_for, self.doubted_at = finding, round
+
     def audible(self, round: i64) -> bool:
         return round - self.timely_at <= OLDEST_QUOTE - TIMELY
 
@@ -142,8 +147,8 @@ class Neighbor:
             return _SILENT
         if self.message.flags & SENSOR_FAULT:
             return _BROKEN
-        if round - self.strayed_at < _STRAY:
-            return _STRAYED
+        if round - self.doubted_at < _A_WHILE:
+            return self._doubted_for
         if self.deaf(round):
             return _DEAF
         if self.message.flags & JOINING:
