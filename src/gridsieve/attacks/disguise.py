@@ -19,7 +19,7 @@ _YOUNG = 128  # messages; before that, no earlier serial number is safely out of
 
 
 class Disguised(Attack):
-    """The base of the attacks whose messages prove nothing against them.
+    """The base of the attacks whose messages prove nothing, as long as they pass the gate.
 
     Consecutive messages must continue each other, so the step from the truth to the lie and
     the step back are each covered: by a skipped round, a message under another incarnation, or

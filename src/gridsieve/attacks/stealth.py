@@ -26,7 +26,7 @@ _TRIES = 3  # rounds in which a late entry is sent
 
 
 class Stealth(Disguised):
-    """Its estimates sit just inside each receiver's tolerance, on the side of ``direction``.
+    """Its estimates sit at the edge of what each receiver accepts, on the side of ``direction``.
 
     With option ``voltage = "against"`` the voltage goes to the other side: a high share and a low
     voltage both make the neighbors raise their setpoints, where two high values partly cancel.
