@@ -4,15 +4,13 @@
 
 No false isolation ever, and yet a forger with the node's keys must be out in 50 rounds.
 
-## The split
+`hijacked` comes only from a pure function of authenticated bytes, which is the whole argument for promise 4.
+But a forger can choose its input and bounds freely, and so "prove" any estimate. A node's local load is not
+measured, so any share is physically possible.
 
-`hijacked` comes only from a pure function of authenticated bytes. That gives isolation in the round after
-the lie, and it is the whole argument for promise 4. But a forger can choose its input and bounds freely, and
-so "prove" any estimate. I looked for a proof against that and found none. A node's local load is not
-measured, so any share is physically possible. Forgers therefore get `suspect`, from the time that their
-estimates spend far from the observer's.
+## The loser: count the time spent apart
 
-## Counting that time
+Up to 923bc24 a forger was `suspect`, by the time that its estimates spent far from the observer's.
 
 | rule | how it was beaten |
 |---|---|
@@ -21,13 +19,10 @@ estimates spend far from the observer's.
 | the same, charging long gaps and the next in advance | Honest nodes suspect 3 rounds after a cut healed. 60 rounds when the observer had just restarted. |
 | per round while the message is in use, 36 rounds | 16 late forgers and 2 honest suspects in 5,000 fuzzed scenarios. |
 
-## One clock cannot serve both promises
-
-Most late forgers had one cause. The count was capped in a piece without a trustworthy census, because two
-honest nodes there would leave each other out for good. The honest suspects had the opposite cause: after a
-cut or a restart a census can take over 40 rounds to arrive. Until then an honest node stands at its own
-reading, far from its neighbor's, and a forger with matching readings and some noise sends the same thing.
-The one must be out in 50 rounds, and the other never.
+One clock cannot serve both promises. After a cut or a restart a census can take over 40 rounds to arrive, and
+a piece without a majority waits up to 150 before it believes one. Until then an honest node stands at its own
+reading, far from its neighbor's, and a forger with matching readings sends the same thing. The one must be out
+in 50 rounds, and the other never.
 
 I measured on three generators, each the fuzzer's own with other weights and mostly small islands:
 
@@ -43,23 +38,10 @@ the two commits too.
 | one clock (cac33e0) | 142 | 86 | 1 |
 | three rules (b3f1162) | 0 | 1 | 88 |
 
-132 of the 142 are forgeries of under 36 rounds, which one clock never sees. The three rules are in
-`control/doubt.py`:
-
-1. **It stands still.** The promise is about a forger that sends a chosen value. Three messages with the same
-   bits settle that, with no census. At first I let this run for 32 rounds (14255f8), since honest estimates also
-   stand still, clipped to a fence or with noiseless sensors. That still blamed honest nodes in 10 of 1,500 runs.
-   So an honest controller now adds up to 7e-8 to its inputs and bounds, and never repeats itself.
-2. **It leaps** out and back. See below.
-3. **It stays far**, which is all that is left against a forger that trembles. It counts 24 rounds where the
-   two have long shared a majority's census, 36 if the neighbor left in one step, and else 180 divided by the
-   gap, in multiples of what is allowed.
-
-The first rule is no defence against a thoughtful attacker, and the table shows what that attacker gained: of
-the 176 neighbors that were late, 154 took 51 to 110 rounds and 15 never left it out. I took that loss because a
-neighbor in use moves an estimate only inside the backed interval, while blaming lateness breaks a promise
-that has no assumptions. The trade is smooth. On 3,000 honest and 500 trembling runs used for tuning, with an
-earlier form of the third rule:
+The three rules were: an estimate repeats to the bit (honest ones carried a tremor for this); it leaps out and
+back; it stays far, for 24 to 180 rounds by five conditions. The first did the work, and any noise beat it. The
+second blamed an honest node in a soak run (storm, seed 6000077). The third traded one promise for the other, here
+on 3,000 honest and 500 trembling runs:
 
 | third rule, when no census covers the gap | honest `suspect` | trembling, late |
 |---|---|---|
@@ -68,39 +50,71 @@ earlier form of the third rule:
 | and in pieces without a majority too | 26 | 41 |
 | and 36 once any census has both | 47 | 17 |
 
-## Leaps
+## The winner: the sender screens itself
 
-A forger that lies in one round of N is caught by the shape: out and straight back. Measured against the
-observer's own estimate, that fired on honest nodes whenever the *observer* took up a census a round early. It
-is now measured in the neighbor's own series, kept by round, so an overtaken message needs no rule of its own.
+The receiver cannot tell the two apart, but the honest sender knows that it is far away, for it hears the receiver.
+So each message implies a *gate* (`control/gate.py`), a node withholds its estimates from a neighbor whose gate they
+would miss, and one that arrives outside is proof. No clock, census or property of honest estimates enters. The
+withholding node stays `trusted`, so neither side holds, and the census brings the two together as it did before.
 
-I had assumed that no average leaps. In 1,200 honest runs, 48 had a share go out by over 0.1 and back in the
-next round, once by 0.5, because an estimate follows its bounds. None did so with three calm rounds on each
-side. So a leap needs calm flanks, the same bits as an earlier leap, or a message out of sequence.
+`python -m experiments.dense_faults KIND 2300000 1000`, on seeds not used in tuning. A cell counts the runs in which
+a liar was named late or never. The old screen had the forger's `noise` added for this.
 
-With `every = 20` only two or three lies fall in the 50 rounds. If all are lost, the neighbor has seen nothing
-but the truth. That happened in 2 of 2,000 forger runs, each at 20% loss after the neighbor's restart.
+| kind | three rules (923bc24) | gate (85129a7) |
+|---|---|---|
+| `fixed` | 1 | 0 |
+| `noisy` | 187 | 0 |
+| `evasive` | not run | 5 |
+| `replays` | 4 | 5 |
 
-## Proofs that I did not add
+It cost nothing that I could measure. The settling study (seed 2000001) has the same medians, and a worst case of
+71 rounds for 68. A controller-round takes 1.3% fewer instructions, counted by cachegrind on two islands of 16.
 
-`forge` covers its steps with an old serial number or a false restart, and presses its input far beyond its
-bounds. Each could be made a proof. Each is also a convenience of the attack: it can continue from its true
-last estimate and pick a milder input. Such proofs would isolate this implementation and no other, and one
-across restarts would rest on the clock, which no proof does now. The same goes for comparing a message with
-its sender's census entry, since the sender signs both. What other neighbors quote of it is a third node's word.
+What it does not buy is a name for every liar. One that knows the rule can keep inside the gate, which is `stealth`, or
+withhold, and then has no estimates in use. The gain in safety is that no estimate beyond the gate is ever used, where
+one was for 24 rounds or for good. A fixed forgery used to be caught from 0.004 and 0.04 by its constancy, and now any is
+from 0.01 and 0.08.
+
+| option | why not |
+|---|---|
+| A flag on a far estimate, or a clipped copy beside it | The forger sets the flag and still sends its value, unnamed. A withheld message has no estimate, and not what would give it away. |
+| The message's bounds as its gate | They span 180 rounds of fences, so after a load step most forgeries fit. |
+| A gate around the input alone | A node whose load has stepped would hear nobody just when it leans on them. So the gate spans the input and the estimate. |
+| The round of the gate in the packet | A forger picks the best of the last 17 anyway, and stored datagrams would parse differently. The receiver spans them all. |
+| A neighbor that withholds is not usable | Built first. Isolated nodes then counted censuses of their accomplices alone, and 9 of 2,000 fuzzed runs had true shares apart, for 1 before and after. |
+| Estimates to an isolated node, whose echo names no incarnation | Built first. A forger sent that echo, and 12 of 600 dense runs were late. Now estimates under it are proof. |
+
+### What remains doubt
+
+A forger can echo a made-up incarnation. Its message might then answer the gate of the observer's earlier life, and only
+clocks say otherwise. So it is `suspect` once it has echoed this life before, or the observer has run for 22 rounds, and until
+then `stale`. That is the `evasive` row. The fuzzer does not draw it: such a node poses as one that does not hear.
+
+I expected the gate to make the rule on leaps needless. But in a load step the gates of 17 rounds span much, and a forgery of one
+message passed in 4 of 1,000 runs (seeds from 2100000). A single lie cannot continue the true messages around it, so a
+small rule stays: out of sequence, and twice the slack from the message beside it. It cannot hit an honest node, whose
+messages are in sequence.
+
+A false serial number could be made a proof, but a liar can as well drop a message. That would isolate this implementation
+and no other. The same goes for comparing a message with its sender's census entry, since the sender signs both.
 
 ## Replay
 
-A recorded message sent again whole is self-consistent. It is proved by the break where it starts, or by its
-stale quote of the observer. An observer that missed the start and is not quoted has neither. I added the
-sample's round to the message, and the attack simply rewrote that too.
+A recorded message sent again whole is self-consistent. It is proved by the break where it starts, by its stale quote
+of the observer, or by the gate. An observer that missed the start and is not quoted has only the gate, and a withheld
+message hides a start too. I added the sample's round to the message, and the attack simply rewrote that. The recording is an
+honest node's output, and no proof depends on the date.
 
-No field can do better. The recording is an honest node's output, and no proof depends on the date, so each
-run of it is one that an honest node could have sent later, with its sensors' noise shifted. It hears the
-observer and does not quote it, but so does an honest node that holds the observer `suspect`. Isolating the
-one isolates the other. So `replay` sends old estimates, and the whole-message form is an option that the
-fuzzer does not draw. It missed its deadline in 3 of 1,000 runs dense in replays, restarts and cuts: one
-recording from during a cut, and two single lies that were overtaken.
+Nodes could withhold from any neighbor that they leave out. Estimates without a quote would then be proof, if the observer had sent
+its own for 17 rounds. I did not build that. Four of the five misses above are single messages near a start or a load step, and
+each lie was inside the gate. So `replay` sends old estimates, and the whole-message form is an option that the fuzzer does not draw.
+
+## Long delay spikes
+
+With spikes of 200 ms that last 20 rounds, a connected node was `degraded` in 5 of 180 runs (`spikes`, seeds from 2000000, with up
+to 30 rounds in a row excused). I traced four. Each node had one link, and overlapping spikes made it 20 rounds late for 38 to 73
+rounds. Until they end that is a slow link, which must be `stale` within 20. Waiting 19 rounds and not 17 would hide only the
+shortest runs of spikes, and leave a live node one round to spare.
 
 ## Sensors
 
@@ -114,3 +128,10 @@ the repair for a fault for ever. Coarse sensors then hid faults of 0.16 in share
 residual, and tells the two apart by shape. A step may be a repair, so it is named for 40 rounds and then
 becomes the usual. A creep is no repair, and stays named. A neighbor that connects after those 40 rounds
 never learns of a hidden step. Nor does anybody if faults in both sensors cancel.
+
+With a noise of 0.001 and a droop of 0.02, the least step is 2.3 sigma and the least creep 3. A node that started with a bias of
+2.6 sigma missed its repair as a step, and then named it as a creep whenever noise helped (fuzz seed 931931). A higher limit for
+the creep would miss promised faults. So a step toward zero that is too small to name makes the node learn its usual again.
+
+A broken line sensor gets no verdict. Its node cannot tell it from a liar at the far end, and the far end is often no neighbor. `faulty` would
+also put two sound sensors out of use, where the census already rebuilds a contested bus from its other lines.
