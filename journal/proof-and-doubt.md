@@ -75,7 +75,7 @@ withhold, and then has no estimates in use. The gain in safety is that no estima
 one was for 24 rounds or for good. A fixed forgery used to be caught from 0.004 and 0.04 by its constancy, and now any is
 from 0.01 and 0.08.
 
-| option | why not |
+| option (the first four were not built) | why not |
 |---|---|
 | A flag on a far estimate, or a clipped copy beside it | The forger sets the flag and still sends its value, unnamed. A withheld message has no estimate, and not what would give it away. |
 | The message's bounds as its gate | They span 180 rounds of fences, so after a load step most forgeries fit. |
