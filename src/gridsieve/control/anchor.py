@@ -1,8 +1,8 @@
-"""A figure of the census, as an estimate may follow it.
+"""The surveys' figure, as an estimate may follow it.
 
 Nodes learn of a census in different rounds, and liars can move its fence from one to the next.
 If estimates jumped with each, they would part for those rounds. So they follow a moving average
-over the censuses' own dates, which is the same at every node that has them in time. Only a
+over the surveys' own dates, which is the same at every node that has the readings in time. Only a
 large change is taken at once. Each recent fence still vouches for its values meanwhile.
 """
 
@@ -12,9 +12,10 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ranks import clip
-from gridsieve.control.tally import OLDEST_TALLY, UNVOUCHED
 
-_DELAY: Final = 30  # rounds from an epoch, by which its census is usually counted everywhere
+UNVOUCHED: Final = 1 << 60  # the round from which a fence counts, if it never does
+
+DELAY: Final = 30  # rounds from an epoch, by which its readings have usually come everywhere
 _SPAN: Final = 40  # rounds averaged
 _FADING: Final = 40  # the last rounds of a fence, in which it closes in ...
 _FADE: Final = 0.1  # ... by this part of a step in each
@@ -22,13 +23,26 @@ _FADE: Final = 0.1  # ... by this part of a step in each
 
 @final
 class Figure:
-    def __init__(self, epoch: i64, mean: float, low: float, high: float, ripe: i64) -> None:
+    """The fence vouches from round ``ripe``, and the ``sure`` one at once, both up to ``until``."""
+
+    def __init__(
+        self,
+        epoch: i64,
+        until: i64,
+        mean: float,
+        low: float,
+        high: float,
+        ripe: i64,
+        sure: tuple[float, float],
+    ) -> None:
         self.epoch = epoch
+        self.until = until
         self.value = clip(mean, low, high)
         self.displaced = abs(mean - self.value)  # by the fence, which liars can move
         self.low = low
         self.high = high
-        self.ripe = ripe  # the round from which its fence vouches
+        self.ripe = ripe
+        self.sure_low, self.sure_high = sure
 
 
 @final
@@ -37,44 +51,42 @@ class Anchor:
         self.value = 0.0
         self.low = inf
         self.high = -inf
-        self._step = step  # of a change from one census to the next, only this much is averaged
-        self._latest = Figure(0, 0.0, 0.0, 0.0, UNVOUCHED)
-        self._early = False  # the last figure still awaited readings
-        self._figures: list[Figure] = []  # those vouched for, oldest first
+        self.known = False
+        self._step = step  # of a change from one survey to the next, only this much is averaged
+        self._figures: list[Figure] = []  # oldest first
 
-    def adopt(self, figure: Figure, complete: bool) -> None:
-        if figure.ripe != UNVOUCHED:
-            # Early counts differ from node to node, so each stands only until the next count.
-            if self._figures and (self._early or self._figures[-1].epoch == figure.epoch):
-                self._figures.pop()
-            self._early = not complete
-            self._figures.append(figure)
-        self._latest = figure
-
-    def retract(self, round: i64) -> None:
-        """Drop the figures that do not vouch yet, since their census has turned wild."""
-        self._figures = [figure for figure in self._figures if figure.ripe <= round]
-        self._early = False
+    def adopt(self, figure: Figure) -> None:
+        """It takes the place of one of the same epoch."""
+        self._figures = [
+            *[other for other in self._figures if other.epoch < figure.epoch],
+            figure,
+            *[other for other in self._figures if other.epoch > figure.epoch],
+        ]
 
     def advance(self, round: i64) -> None:
         figures = self._figures
-        while figures and figures[0].epoch + OLDEST_TALLY < round:
+        while figures and figures[0].until < round:
             del figures[0]
         self.low, self.high = inf, -inf
-        latest = figures[-1] if figures else self._latest
-        mean = lowest = highest = latest.value
-        before: Figure | None = None
+        self.known = bool(figures)
+        if not figures:
+            return
+        pending, lowest, highest = 0.0, inf, -inf
+        latest: Figure | None = None  # that is believed, now or later
         for figure in figures:
-            age = round - figure.epoch
-            if before is not None:
-                most = self._step + max(before.displaced, figure.displaced)
-                pending = 1.0 - clip(float(age - _DELAY) / float(_SPAN), 0.0, 1.0)
-                mean -= pending * clip(figure.value - before.value, -most, most)
-            before = figure
-            if figure.ripe <= round:
-                self.low, self.high = min(self.low, figure.low), max(self.high, figure.high)
+            if figure.until >= round:
+                ripe = figure.ripe <= round
+                low = figure.low if ripe else figure.sure_low
+                high = figure.high if ripe else figure.sure_high
+                self.low, self.high = min(self.low, low), max(self.high, high)
                 # The value leaves a fence before that expires, so that no bound has to push it.
-                fading = _FADE * self._step * float(max(age + _FADING - OLDEST_TALLY, 0))
-                lowest = min(lowest, figure.low + fading)
-                highest = max(highest, figure.high - fading)
-        self.value = clip(mean, lowest, highest)
+                fading = _FADE * self._step * float(max(round + _FADING - figure.until, 0))
+                lowest, highest = min(lowest, low + fading), max(highest, high - fading)
+            if figure.ripe != UNVOUCHED:
+                if latest is not None:
+                    most = self._step + max(latest.displaced, figure.displaced)
+                    blended = clip(float(round - figure.epoch - DELAY) / float(_SPAN), 0.0, 1.0)
+                    pending += (1.0 - blended) * clip(figure.value - latest.value, -most, most)
+                latest = figure
+        value = (latest or figures[-1]).value
+        self.value = clip(value - pending, min(lowest, value), max(highest, value))

@@ -7,6 +7,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.packet import Packet, Receipt, bitmap_bytes
 from gridsieve.control.reading import Reading
+from gridsieve.control.roster import Roster
 from gridsieve.control.site import Site
 
 _UNSENT: Final = -1
@@ -72,6 +73,19 @@ class Ballot:
             self.due[at] = _DELIVERED
             if self.readings[origin] is not None:
                 self.owed[slot] -= 1
+
+    def thin(self, roster: Roster) -> bool:
+        """Stop passing on the readings that newer ones have replaced. True if any is left."""
+        left = False
+        for origin in range(self.size):
+            if self.readings[origin] is None:
+                continue
+            if roster.newest(origin) == self.epoch:
+                left = True
+            else:
+                for slot in range(len(self.owed)):
+                    self.delivered(slot, origin)
+        return left
 
     def acknowledged(self, origin: i64) -> bool:
         """Whether any neighbor is known to hold that reading."""

@@ -17,9 +17,11 @@ from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.packet import Packet
 from gridsieve.control.reading import PINNED, WHOLE, Reading, sign_reading
 from gridsieve.control.roll import Roll
+from gridsieve.control.roster import Roster
 from gridsieve.control.sample import Sample
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Keys, Site
+from gridsieve.control.survey import Surveys
 from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import MEMORY, WIDTH, Window, Windows
 
@@ -37,8 +39,11 @@ class Census:
         self.keys = keys
         self.incarnation = incarnation
         self.windows = Windows(site.grid)
-        self.roll = Roll(site, neighbors)
-        self.ballots: list[Ballot] = []  # oldest first; none is older than the tally
+        self.roster = Roster(site.grid.size)
+        self.roll = Roll(site, neighbors, self.roster)
+        self.surveys = Surveys(site, self.roster, self.windows)
+        # Oldest first. Those older than the tally only pass on their origins' newest readings.
+        self.ballots: list[Ballot] = []
         self.tally: Tally | None = None
         self.mine: Window | None = None  # what this node put into the tally
         self.wanted = True  # open the next epoch whatever the readings
@@ -63,12 +68,17 @@ class Census:
                 if ballot.epoch == receipt.epoch:
                     ballot.accept_receipt(slot, receipt.origins)
                     me = self.site.index
-                    if self.cut_out and ballot.acknowledged(me):
+                    if (
+                        self.cut_out
+                        and ballot.acknowledged(me)
+                        and not self._overtaken(ballot.epoch)
+                    ):
                         self.cut_out = self.tally is not None and self.tally.readings[me] is None
 
     def accept(self, slot: i64, reading: Reading, round: i64) -> bool:
         """Take a relayed reading. False if it is forged, which no honest relay lets through."""
-        ballot = self._ballot(reading.epoch, round)
+        news = reading.epoch > self.roster.newest(reading.origin)
+        ballot = self._ballot(reading.epoch, round, news)
         if ballot is None:
             return True
         ballot.receipt_due[slot] = True
@@ -77,7 +87,7 @@ class Census:
         own = reading.origin == self.site.index
         if own:
             held = ballot.returned  # two versions must be abroad for the others to strike it
-        if not self.checks_left:
+        if not self.checks_left or (held is None and not news and self._overtaken(ballot.epoch)):
             return True
         if held is not None and (held.signed == reading.signed or ballot.disputed(reading.origin)):
             return True
@@ -90,6 +100,7 @@ class Census:
             ballot.returned = reading
         elif held is None:
             ballot.add(reading, round)
+            self.roster.add(reading)
         else:
             self.twins.append((held, reading))
             ballot.twins.append(Twins(held, reading, round))
@@ -107,16 +118,20 @@ class Census:
             self.closed = epoch
             self.ballots = [ballot for ballot in self.ballots if ballot.epoch >= round - MEMORY]
             if self._worth_opening(epoch, round):
-                self._ballot(epoch, round)
+                self._ballot(epoch, round, False)
         if self.tally is not None and self.tally.epoch < round - OLDEST_TALLY:
             self.discard()
         for ballot in self.ballots:
+            if self._overtaken(ballot.epoch):
+                continue
             if not ballot.answered and ballot.epoch <= self.closed:
                 self._answer(ballot, round)
             if ballot.answered and self.roll.worth_counting(ballot, round):
                 tally = self.roll.count(ballot, round)
                 if tally is not None:
                     self._adopt(ballot, tally)
+        if self.surveys.due(round):
+            self.surveys.close(round, self.tally, self.roll.accompanied())
 
     def wake(self, round: i64) -> None:
         """Time in which this node did not listen is no lull."""
@@ -141,7 +156,10 @@ class Census:
     def sense(self, sample: Sample, pinned: bool) -> None:
         self.windows.add(sample, pinned)
 
-    def _ballot(self, epoch: i64, round: i64) -> Ballot | None:
+    def _overtaken(self, epoch: i64) -> bool:
+        return self.tally is not None and epoch < self.tally.epoch
+
+    def _ballot(self, epoch: i64, round: i64, news: bool) -> Ballot | None:
         """The ballot of this epoch, opened if need be; None if no census can be held for it."""
         place = 0
         for ballot in self.ballots:
@@ -149,8 +167,9 @@ class Census:
                 return ballot
             if ballot.epoch < epoch:
                 place += 1
-        oldest = round - MEMORY if self.tally is None else max(round - MEMORY, self.tally.epoch)
-        if not oldest <= epoch <= round + MOST_AHEAD or self.windows.latest_epoch(epoch) != epoch:
+        if not round - MEMORY <= epoch <= round + MOST_AHEAD:
+            return None
+        if self.windows.latest_epoch(epoch) != epoch or (self._overtaken(epoch) and not news):
             return None
         ballot = Ballot(self.site, epoch, round)
         self.ballots.insert(place, ballot)
@@ -163,7 +182,7 @@ class Census:
         if then is None or self.windows.is_heartbeat(epoch):
             return True
         for ballot in self.ballots:
-            if ballot.epoch < epoch and ballot.flowing(round):
+            if ballot.epoch < epoch and ballot.flowing(round) and not self._overtaken(ballot.epoch):
                 return False  # a census in full flow; another would only slow it
         if (
             self.wanted
@@ -196,6 +215,7 @@ class Census:
                 list(window.lines),
             )
         ballot.add(window.reading, round)
+        self.roster.add(window.reading)
         if ballot.epoch == self.closed:
             self.wanted = False
         if self.signed is None or self.signed.epoch < window.epoch:
@@ -205,13 +225,22 @@ class Census:
         ballot.tallied = ballot.count
         # The receipts for this census may still be on their way, but not those for the last.
         me = self.site.index
-        shared = [other for other in self.ballots if other.tallied > 1 and other.readings[me]]
+        shared = [
+            other
+            for other in self.ballots
+            if other.tallied > 1 and other.readings[me] and not self._overtaken(other.epoch)
+        ]
         if any(other.acknowledged(me) for other in shared):
             self.cut_out = False
         elif len(shared) > 1 and any(each.trail.flow > _GOOD_LINK for each in self.roll.neighbors):
             self.cut_out = True
-        self.cut_out = self.cut_out or self.roll.is_struck(me, ballot.epoch)
-        self.ballots = [other for other in self.ballots if other.epoch >= ballot.epoch]
+        self.cut_out = self.cut_out or self.roster.is_struck(me, ballot.epoch)
+        self.ballots = [
+            other
+            for other in self.ballots
+            if other.epoch >= ballot.epoch or other.thin(self.roster)
+        ]
         self.tally = tally
+        self.surveys.preview(tally, self.roll.accompanied())
         counted = ballot.readings[me] is not None
         self.mine = self.windows.find(ballot.epoch) if counted else None

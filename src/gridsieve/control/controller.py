@@ -48,10 +48,12 @@ class Controller:
         self.policy = policy
         self.incarnation: i64 = incarnation or 1  # an echo of 0 means "unheard"
         self.ledger = Ledger(site, keys, setpoint, notices)
-        self.own = Own(
-            [Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)]
-        )
-        self.census = Census(site, keys, self.incarnation, self.own.neighbors)
+        neighbors = [
+            Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)
+        ]
+        self.census = Census(site, keys, self.incarnation, neighbors)
+        self.own = Own(neighbors)
+        self.own.surveys = self.census.surveys
         self.links = Links(site, keys, policy, self.ledger, self.census, self.own)
         self.status: i64 = _JOINING
         self.holding = False

@@ -10,20 +10,16 @@ from typing import Final, final
 
 from librt.vecs import append, vec
 
-from gridsieve.control.anchor import Anchor, Figure
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip, toward, widen
 from gridsieve.control.site import Grid
-from gridsieve.control.tally import UNVOUCHED, Tally
+from gridsieve.control.survey import Surveys
 
 # News up to these sizes is damped, since small moves of a quiet grid would part the estimates.
 BAND: Final = 0.04  # of share, plus the noise
 _VOLTAGE_BAND: Final = 0.004
 _DAMPING: Final = 0.95
-
-_VOLTAGE_STEP: Final = 0.004  # of a change from one census to the next, this much is averaged
-_SHARE_STEP: Final = 0.03
 
 
 def _damped(news: float, band: float) -> float:
@@ -34,25 +30,23 @@ def _damped(news: float, band: float) -> float:
 class Inputs:
     def __init__(self, grid: Grid) -> None:
         self.f = grid.f
-        self.voltage = Anchor(_VOLTAGE_STEP)
-        self.share = Anchor(_SHARE_STEP)
+        self.anchor = 0.0  # the voltage estimate, if nothing had happened since the census
         self._band = BAND + 4.0 * grid.accuracy.current_noise
-        self._tally: Tally | None = None
 
     def fill(self, own: Own, message: Message) -> None:
-        tally, counted = own.tally, own.counted
-        if tally is not None and tally is not self._tally:
-            self._adopt(tally)
-        self._tally = tally
-        self.voltage.advance(own.round)
-        self.share.advance(own.round)
-        self._bound(own, message)
-        if tally is None:
+        tally, counted, surveys = own.tally, own.counted, own.surveys
+        if surveys is None:
             return
-        message.input_voltage = self.voltage.value
-        if tally.count > 1:
-            message.input_share = self.share.value
-        if counted is None or own.sensor_fault:
+        surveys.voltage.advance(own.round)
+        surveys.share.advance(own.round)
+        self.anchor = surveys.voltage.value
+        self._bound(own, surveys, message)
+        if not surveys.voltage.known:
+            return
+        message.input_voltage = surveys.voltage.value
+        if surveys.count > 1:
+            message.input_share = surveys.share.value
+        if tally is None or counted is None or own.sensor_fault:
             return
         message.input_voltage += _damped(message.voltage - counted.voltage, _VOLTAGE_BAND)
         if tally.count > 1 and not own.pinned:
@@ -60,36 +54,19 @@ class Inputs:
             news = toward(message.share - tally.share, message.share - counted.share)
             message.input_share += _damped(news, self._band)
 
-    def _adopt(self, tally: Tally) -> None:
-        if tally.complete and tally.voltage_from == UNVOUCHED:
-            self.voltage.retract(tally.epoch)
-            self.share.retract(tally.epoch)
-        low, high = tally.low_voltage, tally.high_voltage
-        self.voltage.adopt(
-            Figure(tally.epoch, tally.voltage, low, high, tally.voltage_from), tally.complete
-        )
-        low, high = tally.low_share, tally.high_share
-        self.share.adopt(
-            Figure(tally.epoch, tally.share, low, high, tally.share_from), tally.complete
-        )
-
-    def _bound(self, own: Own, message: Message) -> None:
+    def _bound(self, own: Own, surveys: Surveys, message: Message) -> None:
         voltages = vec[float](capacity=len(message.quoted))
         shares = vec[float](capacity=len(message.quoted))
         for neighbor in own.neighbors:
             if neighbor.usable:
                 voltages = append(voltages, neighbor.message.voltage)
                 shares = append(shares, neighbor.message.share)
-        low, high = min(message.voltage, self.voltage.low), max(message.voltage, self.voltage.high)
+        voltage, share = surveys.voltage, surveys.share
+        low, high = min(message.voltage, voltage.low), max(message.voltage, voltage.high)
         message.low_voltage, message.high_voltage = widen(low, high, voltages, self.f)
-        low, high = min(message.share, self.share.low), max(message.share, self.share.high)
-        tally, counted = own.tally, own.counted
-        if (
-            counted is not None
-            and tally is not None
-            and tally.count > 1
-            and tally.share_from > own.round
-        ):
+        low, high = min(message.share, share.low), max(message.share, share.high)
+        counted = own.counted
+        if counted is not None and surveys.count > 1 and not share.low <= share.value <= share.high:
             # A last resort against noise: its own sensor may have been off, unnoticed, back then.
             low, high = min(low, counted.low_share), max(high, counted.high_share)
         message.low_share, message.high_share = widen(low, high, shares, self.f)

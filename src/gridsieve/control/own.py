@@ -7,6 +7,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER, Neighbor
+from gridsieve.control.survey import Surveys
 from gridsieve.control.tally import Tally
 from gridsieve.control.windows import Window
 
@@ -30,6 +31,7 @@ class Own:
         self.held_at: i64 = NEVER  # the last round in which it had no usable neighbor
         self.tally: Tally | None = None  # the latest census
         self.counted: Window | None = None  # this node's part in it
+        self.surveys: Surveys | None = None  # what the estimates follow
         self._rounds = vec[i64]([-1] * _HISTORY)
         self._voltages = vec[float]([0.0] * _HISTORY)
         self._shares = vec[float]([0.0] * _HISTORY)

@@ -5,8 +5,9 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
-from gridsieve.control.credence import Credence
+from gridsieve.control.credence import plausible, wild
 from gridsieve.control.neighbor import NEVER, Neighbor
+from gridsieve.control.roster import Roster
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
@@ -17,30 +18,27 @@ _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
 _ABSENCE: Final = 48  # rounds of censuses, after which a member is no longer awaited
-_STRIKE: Final = 48  # rounds for which a node that signed twins is left out
 
 
 @final
 class Roll:
     """The members are the nodes that took part in a recent census, and at first everybody."""
 
-    def __init__(self, site: Site, neighbors: list[Neighbor]) -> None:
+    def __init__(self, site: Site, neighbors: list[Neighbor], roster: Roster) -> None:
+        self.roster = roster
         self.site = site
         self.neighbors = neighbors
         self.seen: dict[int, int] = {}  # the last epoch that each member took part in
         self.rise: dict[int, float] = {}  # its bus's voltage above the mean, then
         self.missed: dict[int, int] = {}  # the first epoch of a member's absence
-        self.struck: dict[int, int] = {}  # the last epoch for which each node signed twins
         self.majority_at: i64 = NEVER  # the last epoch with a majority's census
         self.secure: Tally | None = None  # the latest
         self.fresh = True
-        self.credence = Credence(site.index)
 
     def strike(self, ballot: Ballot, origin: i64) -> None:
-        """Leave out a node that shows two faces, so that all who hear of it count alike."""
-        if not self.is_struck(origin, ballot.epoch):
+        if not self.roster.is_struck(origin, ballot.epoch):
             ballot.tallied = min(ballot.tallied, ballot.count - 1)
-        self.struck[origin] = max(ballot.epoch, self.struck.get(origin, 0))
+        self.roster.strike(origin, ballot.epoch)
 
     def worth_counting(self, ballot: Ballot, round: i64) -> bool:
         """With new readings, or once more when it is clear that the awaited will not come."""
@@ -65,11 +63,10 @@ class Roll:
         if ballot.count < 3 * len(awaited):
             return None
         if self._one_sided(ballot):
-            self.credence.cut_off(ballot.epoch)
             return None
         readings = ballot.readings[:]
-        for node in self.struck:
-            if self.is_struck(node, ballot.epoch):
+        for node in range(ballot.size):
+            if self.roster.is_struck(node, ballot.epoch):
                 readings[node] = None
         count = ballot.size - readings.count(None)
         if not count or count < len(awaited):
@@ -77,12 +74,13 @@ class Roll:
         tally = Tally(self.site.grid, ballot.epoch, readings, awaited)
         if tally.majority:
             self.majority_at = tally.epoch
-        self.credence.weigh(tally, round, any(each.usable for each in self.neighbors))
         if tally.secure:
             self.secure = tally
-        elif lull < _GIVE_UP and self._poorer(tally):
-            ballot.tallied, ballot.provisional = ballot.count, True
-            return None
+        else:
+            self._doubt(tally)
+            if lull < _GIVE_UP and self._poorer(tally):
+                ballot.tallied, ballot.provisional = ballot.count, True
+                return None
         ballot.provisional = bool(awaited)
         if lull >= _GIVE_UP:
             self.seen.clear()
@@ -115,11 +113,18 @@ class Roll:
             for neighbor in self.neighbors
         )
 
-    def is_struck(self, node: int, epoch: i64) -> bool:
-        return node in self.struck and self.struck[node] >= epoch - _STRIKE
+    def accompanied(self) -> bool:
+        return any(each.usable for each in self.neighbors)
+
+    def _doubt(self, tally: Tally) -> None:
+        """Take from a tally that is not secure what it cannot vouch for."""
+        mine = tally.readings[self.site.index]
+        tally.credible = tally.credible and plausible(tally, mine, self.accompanied())
+        if mine is not None and wild(tally, mine):
+            tally.majority = False  # it is no ground for moving the island's voltage either
 
     def _member(self, node: int, epoch: i64) -> bool:
-        if node == self.site.index or self.is_struck(node, epoch):
+        if node == self.site.index or self.roster.is_struck(node, epoch):
             return False  # its own reading is in by now, or there is none
         if node in self.missed and self.missed[node] <= epoch - _ABSENCE:
             return False  # each census was overtaken by the next before it gave the node up

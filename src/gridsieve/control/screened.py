@@ -63,4 +63,4 @@ class Screened(Policy):
         )
 
     def steer(self, own: Own, message: Message) -> float:
-        return self.steering.setpoint(own, message, self._inputs.voltage.value)
+        return self.steering.setpoint(own, message, self._inputs.anchor)

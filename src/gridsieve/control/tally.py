@@ -1,5 +1,6 @@
 """What one census says about the island, whoever of a minority may be lying in it."""
 
+from math import inf
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -11,7 +12,6 @@ from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
-UNVOUCHED: Final = 1 << 60  # the round from which a fence counts, if it never does
 
 _FEW: Final = 4  # shares that the bulk leaves out at each end, at least
 _MANY: Final = 9  # so many nodes are hardly ever half liars ...
@@ -65,9 +65,14 @@ class Tally:
                 shares[liars][0] - shares[-1 - liars][0],
             )
         )
-        # The rounds from which the fences may bound an estimate.
-        self.voltage_from: i64 = epoch if self.credible else UNVOUCHED
-        self.share_from: i64 = self.voltage_from
+        # The fences that hold even if all the absent are healthy and in reach. They can cross.
+        self.sure_voltage = self.low_voltage, self.high_voltage
+        self.sure_share = self.low_share, self.high_share
+        if 2 * len(held) < grid.size:
+            self.sure_voltage = self.sure_share = inf, -inf
+        elif len(held) < grid.size:
+            self.sure_voltage = fences(grid, present, voltages, grid.size)
+            self.sure_share = fences(grid, present, shares, grid.size)
         # The shares that can still move: their median, half their spread by a measure that no
         # minority can inflate, and their bulk, which is wider than the fence of a sparse graph.
         free = [reading for reading in held if not reading.flags & PINNED]

@@ -1,0 +1,76 @@
+"""Each origin's latest readings, from whichever census, and the surveys that are made of them.
+
+A census is counted when it looks complete, so two nodes can count different readings. Estimates
+cannot rest on that. A survey takes each origin's newest reading up to an epoch, however old the
+census that brought it, and is made for good in the same round at every node. A reading that
+comes late then changes one entry a little, where it would have changed who is counted.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.neighbor import NEVER
+from gridsieve.control.reading import Reading
+from gridsieve.control.windows import HEARTBEAT, MEMORY
+
+_STRIKE: Final = 48  # rounds for which a node that signed twins is left out
+
+
+@final
+class Roster:
+    def __init__(self, size: i64) -> None:
+        self._readings: list[list[Reading]] = [[] for _ in range(size)]  # by origin, oldest first
+        self._struck: dict[int, int] = {}  # the last epoch for which each node signed twins
+        self._epochs: list[int] = []  # of the recent censuses, in order
+
+    def newest(self, origin: i64) -> i64:
+        """The epoch of that node's latest reading."""
+        readings = self._readings[origin]
+        return readings[-1].epoch if readings else NEVER
+
+    def add(self, reading: Reading) -> None:
+        readings = self._readings[reading.origin]
+        place = len(readings)
+        while place and readings[place - 1].epoch > reading.epoch:
+            place -= 1
+        readings.insert(place, reading)
+        if reading.epoch not in self._epochs:
+            self._epochs = sorted([*self._epochs, int(reading.epoch)])
+
+    def strike(self, origin: i64, epoch: i64) -> None:
+        """Leave out a node that shows two faces, so that all who hear of it count alike."""
+        self._struck[origin] = max(epoch, self._struck.get(origin, 0))
+
+    def is_struck(self, origin: i64, epoch: i64) -> bool:
+        return origin in self._struck and self._struck[origin] >= epoch - _STRIKE
+
+    def at(self, epoch: i64) -> list[Reading | None]:
+        """Each origin's newest reading up to that epoch, unless it has missed a heartbeat."""
+        found: list[Reading | None] = [None] * len(self._readings)
+        for origin, readings in enumerate(self._readings):
+            for reading in readings:
+                if epoch - HEARTBEAT <= reading.epoch <= epoch:
+                    found[origin] = None if self.is_struck(origin, reading.epoch) else reading
+        return found
+
+    def forget(self, epoch: i64) -> None:
+        """Drop what no survey from that epoch on can need."""
+        for readings in self._readings:
+            while len(readings) > 1 and readings[1].epoch <= epoch:
+                del readings[0]
+        while len(self._epochs) > 1 and self._epochs[1] < epoch - MEMORY:
+            del self._epochs[0]
+
+    def lost_at(self, readings: list[Reading | None]) -> i64:
+        """The epoch of the first census that all those without a reading here had missed."""
+        last: i64 = 2 * NEVER
+        for origin, reading in enumerate(readings):
+            if reading is None and not self.is_struck(origin, self.newest(origin)):
+                last = max(last, self.newest(origin))
+        if last < NEVER:
+            return NEVER
+        for epoch in self._epochs:
+            if epoch > last:
+                return epoch
+        return last

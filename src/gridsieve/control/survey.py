@@ -1,0 +1,88 @@
+"""The figures that estimates follow: a tally of the roster, with the same dates at every node."""
+
+from typing import final
+
+from mypy_extensions import i64
+
+from gridsieve.control.anchor import DELAY, Anchor, Figure
+from gridsieve.control.credence import Credence
+from gridsieve.control.neighbor import NEVER
+from gridsieve.control.reading import Reading
+from gridsieve.control.roster import Roster
+from gridsieve.control.site import Site
+from gridsieve.control.tally import OLDEST_TALLY, Tally
+from gridsieve.control.windows import Windows
+
+# Of a change from one survey to the next, this much is averaged.
+_VOLTAGE_STEP = 0.004
+_SHARE_STEP = 0.03
+
+
+@final
+class Surveys:
+    def __init__(self, site: Site, roster: Roster, windows: Windows) -> None:
+        self.voltage = Anchor(_VOLTAGE_STEP)
+        self.share = Anchor(_SHARE_STEP)
+        self.count: i64 = 0  # of the nodes in the latest
+        self._grid = site.grid
+        self._roster = roster
+        self._windows = windows
+        self._credence = Credence(site.index)
+        self._closed: i64 = NEVER  # the last epoch whose survey is final
+        self._made: list[tuple[int, list[Reading | None]]] = []  # since then, and that one
+
+    def preview(self, tally: Tally, accompanied: bool) -> None:
+        """Survey a census that was just counted, so that a large change shows at once."""
+        self._make(max(tally.epoch, self._closed + self._windows.spacing), tally, accompanied)
+
+    def due(self, round: i64) -> bool:
+        return round - DELAY >= self._closed + self._windows.spacing
+
+    def close(self, round: i64, tally: Tally | None, accompanied: bool) -> None:
+        """Survey for good the epoch whose blending begins."""
+        self._closed = self._windows.latest_epoch(round - DELAY)
+        self._make(self._closed, tally, accompanied)
+        self._roster.forget(self._closed)
+        while len(self._made) > 1 and self._made[1][0] <= self._closed:
+            del self._made[0]
+
+    def _make(self, epoch: i64, tally: Tally | None, accompanied: bool) -> None:
+        readings = self._roster.at(epoch)
+        before = [made for made in self._made if made[0] <= epoch]
+        if before and before[-1][1] == readings:
+            return
+        dates = [int(reading.epoch) for reading in readings if reading is not None]
+        if not dates:
+            return
+        later = self._made[len(before) :]
+        self._made = [*[made for made in before if made[0] < epoch], (epoch, readings), *later]
+        if tally is None or not tally.complete or tally.readings != readings:
+            tally = Tally(self._grid, epoch, readings, {})
+        if not later:
+            self.count = tally.count
+        voltage_from, share_from = self._credence.weigh(
+            tally, self._roster.lost_at(readings), accompanied
+        )
+        until = min(dates) + OLDEST_TALLY
+        self.voltage.adopt(
+            Figure(
+                epoch,
+                until,
+                tally.voltage,
+                tally.low_voltage,
+                tally.high_voltage,
+                voltage_from,
+                tally.sure_voltage,
+            )
+        )
+        self.share.adopt(
+            Figure(
+                epoch,
+                until,
+                tally.share,
+                tally.low_share,
+                tally.high_share,
+                share_from,
+                tally.sure_share,
+            )
+        )
