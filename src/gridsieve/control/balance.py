@@ -16,10 +16,11 @@ from typing import Final, final
 from librt.vecs import vec
 
 from gridsieve.control.cholesky import factor, substitute
+from gridsieve.control.outliers import Outliers
 from gridsieve.control.ranks import clip, toward
 from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Site
-from gridsieve.control.tally import Tally
+from gridsieve.control.tally import GROSS_ERROR, Tally
 from gridsieve.control.upset import Upset
 
 # Loads are unknown. Resistive ones stiffen the grid by up to their size, per unit of rating;
@@ -34,7 +35,8 @@ _UPSET_REACH: Final = 4.0  # ... but outside the fence no more than this times t
 _BOLD_FURTHEST: Final = 0.5  # ... nor than this
 _FURTHEST: Final = 0.008  # outside the fence at rest
 
-GROSS_ERROR: Final = 0.007  # of the mean voltage; what lies beyond is mended even at rest
+_LEAST_COUNTED: Final = 0.15
+
 _VOLTAGE_REACH: Final = 1.5  # upsets that a voltage step may be worth in share, while bold
 _TRIM: Final = 0.0024  # the most that it is worth at rest
 
@@ -47,6 +49,7 @@ class Balance:
         self.own = vec[float]()  # this bus's voltage per share moved at each node
         self.mean = vec[float]()  # the same for the mean voltage
         self.upset = Upset(site.grid)
+        self._outliers = Outliers(site.grid.size)
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
         # The setpoint that moves this converter's share by one against the others' mean.
@@ -55,9 +58,12 @@ class Balance:
 
     def correction(self, tally: Tally, mine: Reading) -> float:
         """How far this node's setpoint was from its balanced value."""
+        # One whose reading is only awaited goes on as it did, with nothing of its own to mend.
         moving = [
-            reading is not None and (reading is mine or not reading.flags & PINNED)
-            for reading in tally.readings
+            node in tally.awaited and self.moving[node]
+            if reading is None
+            else reading is mine or not reading.flags & PINNED
+            for node, reading in enumerate(tally.readings)
         ]
         if moving != self.moving:
             self._solve(moving)
@@ -73,9 +79,17 @@ class Balance:
         low = max(tally.bulk_low - reach, clip(tally.core_low, least, most) - furthest)
         high = min(tally.bulk_high + reach, clip(tally.core_high, least, most) + furthest)
         own_sum = own_weighted = mean_sum = mean_weighted = 0.0
+        fenced = mine.share
         for node, reading in enumerate(tally.readings):
-            if reading is not None and moving[node]:
-                share = clip(reading.share, low, high)
+            if moving[node]:
+                if reading is None:
+                    share = tally.share
+                elif self._outliers.stubborn(tally, node, reading.share):
+                    share = clip(reading.share, tally.core_low, tally.core_high)
+                else:
+                    share = clip(reading.share, low, high)
+                if reading is mine:
+                    fenced = share
                 own_sum += self.own[node]
                 own_weighted += self.own[node] * share
                 mean_sum += self.mean[node]
@@ -88,7 +102,6 @@ class Balance:
         most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
         goal = clip(restored, min(goal, -most), max(goal, most))
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
-        fenced = clip(mine.share, low, high)
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
 
@@ -109,9 +122,16 @@ class Balance:
         """The part of the island's rating that has no reading in the tally."""
         rating = 0.0
         for node, reading in enumerate(tally.readings):
-            if reading is None:
+            if reading is None and node not in tally.awaited:
                 rating += self.site.grid.ratings[node]
         return rating / self.rating
+
+    def counted(self, tally: Tally) -> float:
+        """The part of the rating that the others count, and so takes up what a follower sheds."""
+        me, others = self.site.index, 1.0 - self.absent(tally)
+        if tally.readings[me] is not None:
+            others -= self.site.grid.ratings[me] / self.rating
+        return max(others, _LEAST_COUNTED)
 
     def _solve(self, moving: list[bool]) -> None:
         grid = self.site.grid

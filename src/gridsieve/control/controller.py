@@ -175,7 +175,8 @@ class Controller:
                 return False
         if self.linked_since < 0:
             self.linked_since = round
-        ready = self.ledger.settled() and links.caught_up(round - self.joining_since < _AWAIT_ALL)
+        stored = self.ledger.settled() or self.ledger.failing
+        ready = stored and links.caught_up(round - self.joining_since < _AWAIT_ALL)
         if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
             return False
         own.joined = True

@@ -19,6 +19,7 @@ _WAIT: Final = 150  # rounds from the first census that lacked those who are abs
 # The furthest that a fence may lie from this node's own reading ...
 _VOLTAGE_APART: Final = 0.085
 _SHARE_APART: Final = 0.12
+_MANY_APART: Final = 0.4  # if a majority of many agree on it
 _DRIFT: Final = 0.03  # ... and at first, from where the last majority put the buses
 
 
@@ -30,10 +31,8 @@ def near(tally: Tally, mine: Reading, accompanied: bool) -> bool:
     if tally.count == 2:  # two that hold by turns would each believe, doubt and hold again
         return tally.high_share - tally.low_share <= _SHARE_APART
     left_behind = accompanied and tally.majority and mine.flags & PINNED != 0
-    return (
-        left_behind
-        or max(mine.share - tally.core_low, tally.core_high - mine.share) <= _SHARE_APART
-    )
+    apart = max(mine.share - tally.core_low, tally.core_high - mine.share)
+    return left_behind or apart <= (_MANY_APART if tally.many and tally.majority else _SHARE_APART)
 
 
 def plausible(tally: Tally, mine: Reading | None, accompanied: bool) -> bool:
@@ -49,9 +48,9 @@ class Credence:
         self.index = index
         self.below = self.above = _DRIFT  # how far the buses reach from this one
 
-    def weigh(self, tally: Tally, lost_at: i64, accompanied: bool) -> tuple[i64, i64]:
+    def weigh(self, tally: Tally, changed_at: i64, accompanied: bool) -> tuple[i64, i64]:
         """The rounds from which its fences of the voltage and the share vouch."""
-        mine, ripe = tally.readings[self.index], lost_at + _WAIT
+        mine, ripe = tally.readings[self.index], changed_at + _WAIT
         if tally.secure:
             if mine is not None:
                 buses = list(tally.buses.voltages.values())

@@ -22,6 +22,7 @@ class Roster:
     def __init__(self, size: i64) -> None:
         self._readings: list[list[Reading]] = [[] for _ in range(size)]  # by origin, oldest first
         self._struck: dict[int, int] = {}  # the last epoch for which each node signed twins
+        self._gained_at: i64 = NEVER  # the last epoch that brought a node which was long gone
         self._epochs: list[int] = []  # of the recent censuses, in order
 
     def newest(self, origin: i64) -> i64:
@@ -31,6 +32,8 @@ class Roster:
 
     def add(self, reading: Reading) -> None:
         readings = self._readings[reading.origin]
+        if reading.epoch - self.newest(reading.origin) > 2 * HEARTBEAT:
+            self._gained_at = max(self._gained_at, reading.epoch)
         place = len(readings)
         while place and readings[place - 1].epoch > reading.epoch:
             place -= 1
@@ -62,8 +65,8 @@ class Roster:
         while len(self._epochs) > 1 and self._epochs[1] < epoch - MEMORY:
             del self._epochs[0]
 
-    def lost_at(self, readings: list[Reading | None]) -> i64:
-        """The epoch of the first census that all those without a reading here had missed."""
+    def changed_at(self, readings: list[Reading | None]) -> i64:
+        """The epoch since which the same nodes have been missing; ``NEVER`` if none is."""
         last: i64 = 2 * NEVER
         for origin, reading in enumerate(readings):
             if reading is None and not self.is_struck(origin, self.newest(origin)):
@@ -72,5 +75,5 @@ class Roster:
             return NEVER
         for epoch in self._epochs:
             if epoch > last:
-                return epoch
-        return last
+                return max(epoch, self._gained_at)
+        return max(last, self._gained_at)

@@ -7,6 +7,7 @@ from librt.vecs import append, vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.balance import Balance
+from gridsieve.control.blind import Blind
 from gridsieve.control.follower import Follower
 from gridsieve.control.leash import Leash
 from gridsieve.control.message import Message
@@ -40,15 +41,19 @@ class Steering:
         self._majority_at: i64 = NEVER
         self._leash = Leash(site.grid, self.balance.impedance)
         self._follower = Follower(self.balance)
+        self._blind = Blind(self.balance)
 
     def setpoint(self, own: Own, message: Message, anchor: float) -> float:
         """``anchor`` is what the voltage estimate would be if nothing had happened since."""
         resuming = own.round - own.held_at <= _COMPOSURE
         if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
             self.target = own.setpoint
+        hindered = resuming or own.pinned or own.sensor_fault
+        self._leash.watch(message, hindered or own.round - self._steered > _TARGET_LASTS)
+        self._blind.watch(message)
         self._steered = own.round
-        self._leash.watch(message)
-        self._follower.watch(message)
+        if own.sensor_fault:
+            self._follower.blind_at = own.round
         if resuming:
             self._tally = None
             return own.setpoint
@@ -91,7 +96,7 @@ class Steering:
         counted, last = own.counted, self.target
         if counted is None or counted.reading is None:
             if own.sensor_fault:
-                self.target = self._follower.blind(own, tally, last)
+                self.target = self._blind.target(own.round, tally, last)
             return
         reference = counted.reference
         if at_limit(self.grid.accuracy, counted.share):
@@ -105,7 +110,7 @@ class Steering:
                 target = (last + target) / 2.0
             target = self._follower.rejoin(own, tally, counted.share, last, target)
         self.target = self._leash.restrain(own, tally, counted.share, last, target)
-        self._follower.mark(tally, self.target)
+        self._blind.mark(own.round, tally, self.target)
 
     def _may_flip(self, tally: Tally, share: float) -> bool:
         """Whether this census was sampled before the last took effect, and little is left to mend.

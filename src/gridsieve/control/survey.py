@@ -61,7 +61,7 @@ class Surveys:
         if not later:
             self.count = tally.count
         voltage_from, share_from = self._credence.weigh(
-            tally, self._roster.lost_at(readings), accompanied
+            tally, self._roster.changed_at(readings), accompanied
         )
         until = min(dates) + OLDEST_TALLY
         self.voltage.adopt(

@@ -12,6 +12,7 @@ from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Grid
 
 OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range promise's 200
+GROSS_ERROR: Final = 0.007  # of the mean voltage; what lies beyond is mended even at rest
 
 _FEW: Final = 4  # shares that the bulk leaves out at each end, at least
 _MANY: Final = 9  # so many nodes are hardly ever half liars ...
@@ -58,12 +59,12 @@ class Tally:
         # Liars that hide some nodes can be half of those that are left. Secure means that even
         # the largest minority of the whole island would leave these fences about where they are.
         liars = (grid.size - 1) // 2
-        self.secure = self.majority and (
-            len(held) >= _CROWD
-            or _close(
-                voltages[liars][0] - voltages[-1 - liars][0],
-                shares[liars][0] - shares[-1 - liars][0],
-            )
+        crowd = len(held) >= _CROWD
+        self.secure_shares = self.majority and (
+            crowd or shares[liars][0] - shares[-1 - liars][0] <= _CLOSE_SHARE
+        )
+        self.secure = self.secure_shares and (
+            crowd or voltages[liars][0] - voltages[-1 - liars][0] <= _CLOSE_VOLTAGE
         )
         # The fences that hold even if all the absent are healthy and in reach. They can cross.
         self.sure_voltage = self.low_voltage, self.high_voltage
@@ -85,6 +86,7 @@ class Tally:
         outliers = max(len(movers) // 4, min(_FEW, middle))
         self.bulk_low = min(self.low_share, movers[outliers])
         self.bulk_high = max(self.high_share, movers[-1 - outliers])
+        self.awaited = awaited
         self.complete = not awaited
         self.buses = Buses(grid, readings, self.low_voltage, self.high_voltage)
         total = 0.0

@@ -6,7 +6,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.site import Grid
-from gridsieve.control.tally import Tally
+from gridsieve.control.tally import GROSS_ERROR, Tally
 from gridsieve.control.windows import HEARTBEAT, epoch_spacing
 
 _DISTURBANCE: Final = 0.004  # of share, on top of the noise
@@ -34,8 +34,12 @@ class Upset:
             self.size *= _FADING
         self._latest = tally
         earlier, least = self.earlier, self._least
-        disturbed, size = True, 1.0
-        if earlier is not None:
+        if earlier is None:
+            # A node that joins an island at rest must not be the only bold one.
+            gross = abs(tally.voltage_error()) >= GROSS_ERROR
+            disturbed = gross or tally.scatter > least
+            size = 1.0 if gross else tally.width()
+        else:
             spread, usual = 2.0 * tally.scatter, 2.0 * earlier.scatter
             moved = abs(tally.share - earlier.share)
             merged = self._merged(tally, earlier)
