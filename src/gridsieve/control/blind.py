@@ -18,6 +18,8 @@ from gridsieve.control.tally import Tally
 
 _SMOOTHING: Final = 0.05
 _SUDDEN: Final = 60  # rounds after its last census; a later overload in a calm grid is a drift
+_STEP: Final = 0.04  # of share, the most that it moves for one census ...
+_UPSETS: Final = 2.0  # ... plus so many times the disturbance
 _SANE: Final = 0.3  # from the others' share, in a calm grid
 _GROWN: Final = 0.03  # a true overload shrinks while the node backs off
 _MOST_BACKED_OFF: Final = 0.3  # of share, on the word of a sensor that may be the broken one
@@ -64,7 +66,8 @@ class Blind:
         self._gauges[0].sane = self._gauges[1].sane = True
 
     def target(self, round: i64, tally: Tally, last: float) -> float:
-        calm = not self._balance.upset.weigh(tally) and round - self._marked_at > _SUDDEN
+        upset = self._balance.upset
+        calm = not upset.weigh(tally) and round - self._marked_at > _SUDDEN
         for gauge in self._gauges:
             if self._backed_off or not calm:
                 self._backed_off += 0.5 * gauge.excess(calm)
@@ -72,7 +75,8 @@ class Blind:
                 gauge.sane = False
         self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
         place = self._level(tally) + self._offset - self._droop * self._backed_off
-        return last + self._balance.counted(tally) * (place - last)
+        most = self._droop * (_STEP + _UPSETS * upset.size)
+        return last + clip(self._balance.counted(tally) * (place - last), -most, most)
 
     def _level(self, tally: Tally) -> float:
         return 1.0 + self._droop * tally.share

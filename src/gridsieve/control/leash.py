@@ -1,7 +1,9 @@
 """How far a node follows censuses of which liars may be half.
 
 Honest nodes that move toward each other meet. A liar that keeps its distance would lead a node
-to its current limit, and every step on the way would shake the rest of the grid.
+to its current limit, and every step on the way would shake the rest of the grid. A real gap has a
+cause that one end has felt. So a node follows such a census for a while after something has
+stirred it, and not far unless the gap closes. Otherwise it only creeps.
 """
 
 from math import inf
@@ -9,30 +11,33 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.control.credence import narrowed
 from gridsieve.control.message import Message
 from gridsieve.control.neighbor import NEVER
-from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip, toward
+from gridsieve.control.reading import Reading
 from gridsieve.control.site import Grid
 from gridsieve.control.tally import Tally
-from gridsieve.control.windows import epoch_spacing
+from gridsieve.control.windows import HEARTBEAT, epoch_spacing
 
 OVERLOADED: Final = 0.97
 _SEVERAL: Final = 5  # nodes
 
-# All in share.
-_LENGTH: Final = 0.7
+# In share.
+_SIGHT: Final = 0.5  # readings further off are followed only while a shock explains them
+_LENGTH: Final = 0.3
 _AGREED: Final = 0.01
 _NARROW: Final = 0.04  # a fence
 _SLACKENING: Final = 0.04  # given back for each census in which the nodes agree
-_CLOSING: Final = 0.8  # a gap that shrinks to this part gives all of it back ...
-_JUMP: Final = 0.05  # ... and so does a load step of this size
-_WARY: Final = 0.006  # per round, toward a census that is not credible; twice while closing ...
-_EXPLAINED: Final = 50  # ... but for so many rounds a load step or its own absence explains a gap
-_FELT: Final = 0.01  # a jump of this size stirs it ...
-_STIRRED: Final = 120  # ... for so many rounds
-_CREEP: Final = 0.0005  # per round after that, toward a credible census
-_AWAY: Final = 48  # rounds, after which nodes that come back stir it too
+_CLOSING: Final = 0.8  # a gap that shrinks to this part gives all of it back
+_FELT: Final = 0.01  # a jump of this size stirs the node ...
+_SHOCK: Final = 0.2  # ... and one of this is a shock, as a start or a merger is
+_CREEP: Final = 0.0005  # per round
+
+# In rounds.
+_STIRRED: Final = 120
+_SHOCKED: Final = 50
+_AWAY: Final = 48  # nodes that come back after this long are a merger
 
 
 @final
@@ -42,66 +47,63 @@ class Leash:
         self._impedance = impedance
         self._strayed = 0.0
         self._nearest = inf  # that its share has come to the others' since they last agreed
-        self._closed_at: i64 = NEVER
-        self._jumped_at: i64 = NEVER
         self._stirred_until: i64 = NEVER
+        self._shocked_at: i64 = NEVER
         self._most: i64 = 0  # readings in a recent census
         self._most_at: i64 = NEVER
+        self._merged_at: i64 = NEVER
         self._share = self._reference = 0.0  # as last sensed
 
-    def watch(self, message: Message, hindered: bool) -> None:
+    def watch(self, message: Message, resumed: bool, hindered: bool) -> None:
         """Note a jump of the share that this node's own setpoint did not cause."""
-        jump = abs(message.share - self._share)
         caused = abs(message.reference - self._reference) / self._grid.droop
-        jump -= 5.0 * caused + 8.0 * self._grid.accuracy.current_noise
-        if jump > _FELT or hindered:
-            self._stirred_until = message.round + _STIRRED
-        if jump > _JUMP:
-            self._strayed, self._nearest, self._jumped_at = 0.0, inf, message.round
+        noise = 8.0 * self._grid.accuracy.current_noise
+        jump = abs(message.share - self._share) - 5.0 * caused - noise
         self._share, self._reference = message.share, message.reference
+        if resumed or jump > _SHOCK:
+            self._shock(message.round)
+        elif hindered or jump > _FELT:
+            self._stirred_until = message.round + _STIRRED
 
-    def restrain(self, own: Own, tally: Tally, share: float, last: float, target: float) -> float:
-        """The new target, as far from the last as is allowed. ``share`` is this node's."""
-        gap = max(share - tally.low_share, tally.high_share - share)
+    def view(self, round: i64, tally: Tally, mine: Reading) -> Tally:
+        """What to steer by."""
         if tally.count > self._most:
-            self._stirred_until = own.round + _STIRRED
+            if round - self._merged_at > 2 * HEARTBEAT:  # liars can come and go
+                self._shock(round)
+            self._merged_at = round
         if tally.count >= self._most or self._most_at < tally.epoch - _AWAY:
             self._most, self._most_at = tally.count, tally.epoch
+        if tally.secure_shares or round - self._shocked_at <= _SHOCKED:
+            return tally
+        return narrowed(self._grid, tally, mine, _SIGHT)
+
+    def restrain(self, round: i64, tally: Tally, share: float, last: float, target: float) -> float:
+        """The new target, as far from the last as is allowed. ``share`` is this node's."""
+        gap = max(share - tally.low_share, tally.high_share - share)
+        if tally.secure_shares or gap <= _AGREED:
+            self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
+            self._nearest = inf
         if tally.secure_shares or (gap <= _AGREED and tally.majority):
-            self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
-            self._nearest = inf
             return target
-        if own.round - own.joined_at <= _EXPLAINED:
-            return target
-        if own.round > self._stirred_until:
-            return (
-                last
-                + self._at_rest(tally, share, (target - last) / self._impedance) * self._impedance
-            )
-        if gap <= _AGREED:
-            self._strayed -= clip(self._strayed, -_SLACKENING, _SLACKENING)
-            self._nearest = inf
-            return target
-        if gap < _CLOSING * self._nearest:
+        step = (target - last) / self._impedance
+        if round > self._stirred_until:
+            # It may always go as far as some healthy node is sure to be.
+            most = _CREEP * float(epoch_spacing(self._grid.size))
+            low, high = tally.sure_share
+            step = clip(step, min(-most, low - share), max(most, high - share))
+            target = last + step * self._impedance
+        elif gap < _CLOSING * self._nearest:
             if self._nearest < inf:
-                self._strayed, self._closed_at = 0.0, own.round
-                self._stirred_until = max(self._stirred_until, own.round + _EXPLAINED)
+                self._strayed = 0.0
+                self._stirred_until = max(self._stirred_until, round + _SHOCKED)
             self._nearest = gap
         if tally.count >= _SEVERAL and tally.high_share - tally.low_share <= _NARROW:
             self._strayed = 0.0  # it is likelier that this node is off than that all those lie
-        step = (target - last) / self._impedance
         wanted = toward(step, tally.share - share) if tally.majority else step  # not the voltage
         allowed = clip(wanted, -_LENGTH - self._strayed, _LENGTH - self._strayed)
-        if not tally.credible and own.round - self._jumped_at > _EXPLAINED:
-            most = _WARY * float(epoch_spacing(self._grid.size))
-            most *= 2.0 if own.round - self._closed_at <= _EXPLAINED else 1.0
-            low = -most if share > -OVERLOADED else 0.0
-            allowed = clip(allowed, low, most if share < OVERLOADED else 0.0)
         self._strayed += allowed
         return target - (wanted - allowed) * self._impedance
 
-    def _at_rest(self, tally: Tally, share: float, step: float) -> float:
-        """Nothing explains a gap, so it closes only what some healthy node is sure to leave."""
-        most = _CREEP * float(epoch_spacing(self._grid.size)) if tally.credible else 0.0
-        low, high = tally.sure_share
-        return clip(step, min(-most, low - share), max(most, high - share))
+    def _shock(self, round: i64) -> None:
+        self._shocked_at, self._stirred_until = round, round + _STIRRED
+        self._strayed, self._nearest = 0.0, inf

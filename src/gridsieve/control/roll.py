@@ -5,7 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
-from gridsieve.control.credence import plausible, wild
+from gridsieve.control.credence import SHARE_APART, plausible
 from gridsieve.control.neighbor import NEVER, Neighbor
 from gridsieve.control.roster import Roster
 from gridsieve.control.site import Site
@@ -119,9 +119,8 @@ class Roll:
     def _doubt(self, tally: Tally) -> None:
         """Take from a tally that is not secure what it cannot vouch for."""
         mine = tally.readings[self.site.index]
-        tally.credible = tally.credible and plausible(tally, mine, self.accompanied())
-        if mine is not None and wild(tally, mine):
-            tally.majority = False  # it is no ground for moving the island's voltage either
+        if mine is None or tally.count == 1 or not plausible(tally, mine, SHARE_APART):
+            tally.credible = False
 
     def _member(self, node: int, epoch: i64) -> bool:
         if node == self.site.index or self.roster.is_struck(node, epoch):

@@ -49,7 +49,7 @@ class Steering:
         if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
             self.target = own.setpoint
         hindered = resuming or own.pinned or own.sensor_fault
-        self._leash.watch(message, hindered or own.round - self._steered > _TARGET_LASTS)
+        self._leash.watch(message, own.round - self._steered > _TARGET_LASTS, hindered)
         self._blind.watch(message)
         self._steered = own.round
         if own.sensor_fault:
@@ -98,6 +98,7 @@ class Steering:
             if own.sensor_fault:
                 self.target = self._blind.target(own.round, tally, last)
             return
+        tally = self._leash.view(own.round, tally, counted.reading)
         reference = counted.reference
         if at_limit(self.grid.accuracy, counted.share):
             reference = counted.voltage + self.grid.droop * counted.share
@@ -109,7 +110,7 @@ class Steering:
             if self._may_flip(tally, counted.share):
                 target = (last + target) / 2.0
             target = self._follower.rejoin(own, tally, counted.share, last, target)
-        self.target = self._leash.restrain(own, tally, counted.share, last, target)
+        self.target = self._leash.restrain(own.round, tally, counted.share, last, target)
         self._blind.mark(own.round, tally, self.target)
 
     def _may_flip(self, tally: Tally, share: float) -> bool:

@@ -5,7 +5,7 @@ from typing import final
 from mypy_extensions import i64
 
 from gridsieve.control.anchor import DELAY, Anchor, Figure
-from gridsieve.control.credence import Credence
+from gridsieve.control.credence import SHARE_APART, Credence, narrowed
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.reading import Reading
 from gridsieve.control.roster import Roster
@@ -58,6 +58,7 @@ class Surveys:
         self._made = [*[made for made in before if made[0] < epoch], (epoch, readings), *later]
         if tally is None or not tally.complete or tally.readings != readings:
             tally = Tally(self._grid, epoch, readings, {})
+        tally = narrowed(self._grid, tally, readings[self._credence.index], SHARE_APART)
         if not later:
             self.count = tally.count
         voltage_from, share_from = self._credence.weigh(
