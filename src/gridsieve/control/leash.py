@@ -75,7 +75,7 @@ class Leash:
             self._most, self._most_at = tally.count, tally.epoch
         if tally.secure_shares or round - self._shocked_at <= _SHOCKED:
             return tally
-        return narrowed(self._grid, tally, mine, _SIGHT)
+        return narrowed(self._grid, tally, tally.readings[mine.origin], _SIGHT)
 
     def restrain(self, round: i64, tally: Tally, share: float, last: float, target: float) -> float:
         """The new target, as far from the last as is allowed. ``share`` is this node's."""
