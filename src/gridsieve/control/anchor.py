@@ -49,6 +49,7 @@ class Figure:
 class Anchor:
     def __init__(self, step: float) -> None:
         self.value = 0.0
+        self.slope = 0.0  # of the blending, per round
         self.low = inf
         self.high = -inf
         self.known = False
@@ -71,13 +72,13 @@ class Anchor:
         self.known = bool(figures)
         if not figures:
             return
-        pending, lowest, highest = 0.0, inf, -inf
+        pending, slope, lowest, highest = 0.0, 0.0, inf, -inf
         latest: Figure | None = None  # that is believed, now or later
         for figure in figures:
             if figure.until >= round:
-                ripe = figure.ripe <= round
-                low = figure.low if ripe else figure.sure_low
-                high = figure.high if ripe else figure.sure_high
+                low, high = figure.sure_low, figure.sure_high
+                if figure.ripe <= round:
+                    low, high = min(low, figure.low), max(high, figure.high)
                 self.low, self.high = min(self.low, low), max(self.high, high)
                 # The value leaves a fence before that expires, so that no bound has to push it.
                 fading = _FADE * self._step * float(max(round + _FADING - figure.until, 0))
@@ -86,7 +87,12 @@ class Anchor:
                 if latest is not None:
                     most = self._step + max(latest.displaced, figure.displaced)
                     blended = clip(float(round - figure.epoch - DELAY) / float(_SPAN), 0.0, 1.0)
-                    pending += (1.0 - blended) * clip(figure.value - latest.value, -most, most)
+                    step = clip(figure.value - latest.value, -most, most)
+                    pending += (1.0 - blended) * step
+                    if 0 < round - figure.epoch - DELAY <= _SPAN:
+                        slope += step / float(_SPAN)
                 latest = figure
         value = (latest or figures[-1]).value
-        self.value = clip(value - pending, min(lowest, value), max(highest, value))
+        lowest, highest = min(lowest, value), max(highest, value)
+        self.value = clip(value - pending, lowest, highest)
+        self.slope = slope if self.value == value - pending else 0.0

@@ -14,13 +14,15 @@ voltage in steps too small to matter.
 from typing import Final, final
 
 from librt.vecs import vec
+from mypy_extensions import i64
 
 from gridsieve.control.cholesky import factor, substitute
+from gridsieve.control.lift import Lift
 from gridsieve.control.outliers import Outliers
-from gridsieve.control.ranks import clip, toward
+from gridsieve.control.ranks import clip
 from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Site
-from gridsieve.control.tally import GROSS_ERROR, Tally
+from gridsieve.control.tally import Tally
 from gridsieve.control.upset import Upset
 
 # Loads are unknown. Resistive ones stiffen the grid by up to their size, per unit of rating;
@@ -37,9 +39,6 @@ _FURTHEST: Final = 0.008  # outside the fence at rest
 
 _LEAST_COUNTED: Final = 0.15
 
-_VOLTAGE_REACH: Final = 1.5  # upsets that a voltage step may be worth in share, while bold
-_TRIM: Final = 0.0024  # the most that it is worth at rest
-
 
 @final
 class Balance:
@@ -49,6 +48,7 @@ class Balance:
         self.own = vec[float]()  # this bus's voltage per share moved at each node
         self.mean = vec[float]()  # the same for the mean voltage
         self.upset = Upset(site.grid)
+        self._lift = Lift(site.grid.droop, self.upset)
         self._outliers = Outliers(site.grid.size)
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
@@ -56,7 +56,7 @@ class Balance:
         others = 1.0 - site.grid.ratings[site.index] / self.rating
         self.impedance = (site.grid.droop + self.own[site.index]) * others
 
-    def correction(self, tally: Tally, mine: Reading) -> float:
+    def correction(self, tally: Tally, mine: Reading, round: i64) -> float:
         """How far this node's setpoint was from its balanced value."""
         # One whose reading is only awaited goes on as it did, with nothing of its own to mend.
         moving = [
@@ -68,12 +68,10 @@ class Balance:
         if moving != self.moving:
             self._solve(moving)
         grid = self.site.grid
-        bold = self.upset.weigh(tally)
-        reach = _BOLD_REACH * tally.width() if bold else 0.0
-        furthest = (
-            min(_UPSET_REACH * self.upset.size, _BOLD_FURTHEST) if bold else 2.0 * tally.scatter
-        )
-        furthest = max(furthest, _FURTHEST)
+        self.upset.weigh(tally)
+        reach = _BOLD_REACH * tally.width() * self.upset.boldness()
+        furthest = clip(_UPSET_REACH * self.upset.size, _FURTHEST, _BOLD_FURTHEST)
+        furthest = max(furthest, 2.0 * tally.scatter)
         # With some nodes pinned, liars can be half of the rest.
         least, most = min(tally.low_share, mine.share), max(tally.high_share, mine.share)
         low = max(tally.bulk_low - reach, clip(tally.core_low, least, most) - furthest)
@@ -95,28 +93,17 @@ class Balance:
                 mean_sum += self.mean[node]
                 mean_weighted += self.mean[node] * share
         goal = mean_weighted / mean_sum  # the common share that leaves the mean voltage alone
-        error = self._voltage_step(tally, bold)
         # Absent nodes are taken to stay put, but some may be making the same step.
         absent = self.absent(tally)
-        restored = goal + error / mean_sum * (1.0 - absent) / (1.0 - absent / 2.0)
+        effort = (1.0 - absent) / (1.0 - absent / 2.0) / mean_sum  # share for each volt
         most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
-        goal = clip(restored, min(goal, -most), max(goal, most))
+        raised = effort * self._lift.wanted(tally)
+        raised = clip(raised, min(-most - goal, 0.0), max(most - goal, 0.0))
+        self._lift.take(tally, round, raised / effort)
+        goal += raised
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
-
-    def _voltage_step(self, tally: Tally, bold: bool) -> float:
-        """A trim, as much as the disturbance explains, and what two censuses find to be gross."""
-        error = tally.voltage_error()
-        earlier = self.upset.earlier
-        before = error if earlier is None else earlier.voltage_error()
-        agreed = toward(error, before)
-        droop = self.site.grid.droop
-        explained = _VOLTAGE_REACH * droop * self.upset.size if bold else 0.0
-        if not tally.complete and abs(error) < GROSS_ERROR:  # the awaited may yet cancel it
-            explained = min(explained, abs(agreed))
-        most = _TRIM * droop + explained + max(abs(agreed) - GROSS_ERROR, 0.0)
-        return clip(error, -most, most)
 
     def absent(self, tally: Tally) -> float:
         """The part of the island's rating that has no reading in the tally."""

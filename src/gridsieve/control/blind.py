@@ -67,7 +67,8 @@ class Blind:
 
     def target(self, round: i64, tally: Tally, last: float) -> float:
         upset = self._balance.upset
-        calm = not upset.weigh(tally) and round - self._marked_at > _SUDDEN
+        upset.weigh(tally)
+        calm = not upset.bold() and round - self._marked_at > _SUDDEN
         for gauge in self._gauges:
             if self._backed_off or not calm:
                 self._backed_off += 0.5 * gauge.excess(calm)

@@ -111,8 +111,9 @@ class Census:
         for ballot in self.ballots:
             ballot.start_over(slot)
 
-    def advance(self, round: i64, sample_round: i64) -> None:
+    def advance(self, round: i64, sample_round: i64, accompanied: bool) -> None:
         """Sign what is due, and count what is complete."""
+        self.surveys.credence.watch(round, accompanied)
         epoch = self.windows.latest_epoch(min(round, max(sample_round, round - _SAMPLE_WAIT)))
         if epoch > self.closed:
             self.closed = epoch
@@ -131,7 +132,7 @@ class Census:
                 if tally is not None:
                     self._adopt(ballot, tally)
         if self.surveys.due(round):
-            self.surveys.close(round, self.tally, self.roll.accompanied())
+            self.surveys.close(round, self.tally)
 
     def wake(self, round: i64) -> None:
         """Time in which this node did not listen is no lull."""
@@ -241,6 +242,6 @@ class Census:
             if other.epoch >= ballot.epoch or other.thin(self.roster)
         ]
         self.tally = tally
-        self.surveys.preview(tally, self.roll.accompanied())
+        self.surveys.preview(tally)
         counted = ballot.readings[me] is not None
         self.mine = self.windows.find(ballot.epoch) if counted else None

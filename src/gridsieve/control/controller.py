@@ -105,7 +105,7 @@ class Controller:
             neighbor.trail.close(round)
         links.review(round)
         if links.screens:
-            self.census.advance(round, self.sample.round)
+            self.census.advance(round, self.sample.round, links.usable > 0)
             own.tally, own.counted = self.census.tally, self.census.mine
             own.cut_out = self.census.cut_out
 

@@ -12,60 +12,83 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.anchor import UNVOUCHED
+from gridsieve.control.neighbor import NEVER
 from gridsieve.control.reading import PINNED, Reading
-from gridsieve.control.site import Grid
+from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
+from gridsieve.control.windows import WIDTH
 
 _WAIT: Final = 150  # rounds from the first census with the nodes that it has now
+_ARRIVAL: Final = 60  # rounds from the first reading of a piece that merges, until all are in
+_LATELY: Final = 40  # rounds without a usable neighbor, after which it need agree with nobody
 # The furthest that a fence may lie from this node's own reading ...
 _VOLTAGE_APART: Final = 0.085
 SHARE_APART: Final = 0.3
 _DRIFT: Final = 0.03  # ... and at first, from where the last majority put the buses
 
 
-def plausible(tally: Tally, mine: Reading, apart: float) -> bool:
-    """Whether its fences are near. One that cannot move has a reason to be left behind."""
+def plausible(tally: Tally, mine: Reading, apart: float, stuck: bool) -> bool:
+    """Whether its fences are near. A node that is ``stuck`` has a reason to be left behind."""
     if max(mine.voltage - tally.low_voltage, tally.high_voltage - mine.voltage) > _VOLTAGE_APART:
         return False
-    return (
-        mine.flags & PINNED != 0
-        or max(mine.share - tally.core_low, tally.core_high - mine.share) <= apart
-    )
+    return stuck or max(mine.share - tally.core_low, tally.core_high - mine.share) <= apart
 
 
-def narrowed(grid: Grid, tally: Tally, mine: Reading | None, apart: float) -> Tally:
+def narrowed(site: Site, tally: Tally, apart: float, stuck: bool) -> Tally:
     """The tally itself if it is secure or plausible, else one of the readings near this node's."""
-    if mine is None or tally.secure or plausible(tally, mine, apart):
+    mine = tally.readings[site.index]
+    if mine is None or tally.secure or plausible(tally, mine, apart, stuck):
         return tally
     near = [
-        reading if reading is not None and _near(reading, mine, apart) else None
+        reading if reading is not None and _near(reading, mine, apart, stuck) else None
         for reading in tally.readings
     ]
-    return Tally(grid, tally.epoch, near, {})
+    return Tally(site.grid, tally.epoch, near, {})
 
 
-def _near(reading: Reading, mine: Reading, apart: float) -> bool:
+def _near(reading: Reading, mine: Reading, apart: float, stuck: bool) -> bool:
     if abs(reading.voltage - mine.voltage) > _VOLTAGE_APART:
         return False
-    return abs(reading.share - mine.share) <= apart or (reading.flags | mine.flags) & PINNED != 0
+    return stuck or reading.flags & PINNED != 0 or abs(reading.share - mine.share) <= apart
 
 
 @final
 class Credence:
-    def __init__(self, index: i64) -> None:
-        self.index = index
-        self.below = self.above = _DRIFT  # how far the buses reach from this one
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._below = self._above = _DRIFT  # how far the buses reach from this one
+        self._round: i64 = 0
+        self._alone_at: i64 = NEVER
+        self._accompanied_at: i64 = NEVER
 
-    def weigh(self, tally: Tally, changed_at: i64, accompanied: bool) -> tuple[i64, i64]:
-        """The rounds from which its fences of the voltage and the share vouch."""
-        mine, ripe = tally.readings[self.index], changed_at + _WAIT
+    def watch(self, round: i64, accompanied: bool) -> None:
+        self._round = round
+        if accompanied:
+            self._accompanied_at = round
+        else:
+            self._alone_at = round
+
+    def view(self, tally: Tally) -> Tally:
+        """The part of a survey that may be believed."""
+        return narrowed(self._site, tally, SHARE_APART, self._stuck(tally))
+
+    def weigh(self, tally: Tally, lost_at: i64, gained_at: i64) -> tuple[i64, i64]:
+        """The rounds from which that part's fences of the voltage and the share vouch."""
+        mine, ripe = tally.readings[self._site.index], max(lost_at, gained_at) + _WAIT
+        if tally.majority and self._stuck(tally):
+            ripe = min(ripe, gained_at + _ARRIVAL)  # it cannot get there by moving
         if tally.secure:
             if mine is not None:
                 buses = list(tally.buses.voltages.values())
-                self.below, self.above = mine.voltage - min(buses), max(buses) - mine.voltage
+                self._below, self._above = mine.voltage - min(buses), max(buses) - mine.voltage
             return 0, ripe
-        if mine is None or tally.count == 1 or not accompanied:
+        if mine is None or tally.count == 1 or self._round - self._accompanied_at > _LATELY:
             return UNVOUCHED, UNVOUCHED
         below, above = mine.voltage - tally.low_voltage, tally.high_voltage - mine.voltage
-        fits = tally.many or (below <= self.below + _DRIFT and above <= self.above + _DRIFT)
-        return 0 if fits else ripe, ripe
+        fits = tally.many or (below <= self._below + _DRIFT and above <= self._above + _DRIFT)
+        return gained_at + _ARRIVAL if fits else ripe, ripe
+
+    def _stuck(self, tally: Tally) -> bool:
+        """Whether this node cannot move, and not for want of a neighbor."""
+        mine = tally.readings[self._site.index]
+        return mine is not None and mine.flags & PINNED != 0 and mine.epoch > self._alone_at + WIDTH

@@ -45,7 +45,8 @@ class Follower:
         lasting = own.round - self._counted_at > _LATELY
         if lasting:
             self._cut_out_at = own.round
-        bold = balance.upset.weigh(tally)
+        balance.upset.weigh(tally)
+        bold = balance.upset.bold()
         error = tally.voltage_error()
         spent = not tally.all_free or abs(tally.share) > _HEAVY
         if spent and not bold and abs(error) >= GROSS_ERROR:
@@ -71,7 +72,7 @@ class Follower:
         if gap <= _BACK:
             self._cut_out_at = self.blind_at = NEVER
         since = max(own.joined_at, own.held_at)
-        if tally.epoch <= self._balance.upset.bold_until:
+        if self._balance.upset.bold():
             return target
         if self._cut_out_at > since:
             most = _RETURNING * self._balance.site.grid.droop

@@ -10,6 +10,7 @@ from typing import Final, final
 
 from librt.vecs import append, vec
 
+from gridsieve.control.average import leading
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.ranks import clip, toward, widen
@@ -34,7 +35,7 @@ class Inputs:
         self._band = BAND + 4.0 * grid.accuracy.current_noise
 
     def fill(self, own: Own, message: Message) -> None:
-        tally, counted, surveys = own.tally, own.counted, own.surveys
+        surveys = own.surveys
         if surveys is None:
             return
         surveys.voltage.advance(own.round)
@@ -46,6 +47,27 @@ class Inputs:
         message.input_voltage = surveys.voltage.value
         if surveys.count > 1:
             message.input_share = surveys.share.value
+        self._add_news(own, message)
+        message.input_voltage = leading(
+            message.last_voltage,
+            message.input_voltage,
+            message.quoted_voltages,
+            message.quoted_ages,
+            surveys.voltage.slope,
+            self.f,
+        )
+        if surveys.count > 1:
+            message.input_share = leading(
+                message.last_share,
+                message.input_share,
+                message.quoted_shares,
+                message.quoted_ages,
+                surveys.share.slope,
+                self.f,
+            )
+
+    def _add_news(self, own: Own, message: Message) -> None:
+        tally, counted = own.tally, own.counted
         if tally is None or counted is None or own.sensor_fault:
             return
         message.input_voltage += _damped(message.voltage - counted.voltage, _VOLTAGE_BAND)

@@ -7,13 +7,14 @@ from mypy_extensions import i64
 from gridsieve.control.ballot import Ballot
 from gridsieve.control.credence import SHARE_APART, plausible
 from gridsieve.control.neighbor import NEVER, Neighbor
+from gridsieve.control.reading import PINNED
 from gridsieve.control.roster import Roster
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
 
 # Rounds without a new reading, after which a census is counted ...
 _ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
-_MOST_IN: Final = 6  # ... if three in four are: latecomers cannot stall the island
+_MOST_IN: Final = 10  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
@@ -113,13 +114,14 @@ class Roll:
             for neighbor in self.neighbors
         )
 
-    def accompanied(self) -> bool:
-        return any(each.usable for each in self.neighbors)
-
     def _doubt(self, tally: Tally) -> None:
         """Take from a tally that is not secure what it cannot vouch for."""
         mine = tally.readings[self.site.index]
-        if mine is None or tally.count == 1 or not plausible(tally, mine, SHARE_APART):
+        if (
+            mine is None
+            or tally.count == 1
+            or not plausible(tally, mine, SHARE_APART, mine.flags & PINNED != 0)
+        ):
             tally.credible = False
 
     def _member(self, node: int, epoch: i64) -> bool:

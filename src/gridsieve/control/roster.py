@@ -22,7 +22,7 @@ class Roster:
     def __init__(self, size: i64) -> None:
         self._readings: list[list[Reading]] = [[] for _ in range(size)]  # by origin, oldest first
         self._struck: dict[int, int] = {}  # the last epoch for which each node signed twins
-        self._gained_at: i64 = NEVER  # the last epoch that brought a node which was long gone
+        self.gained_at: i64 = NEVER  # the last epoch that brought a node which was long gone
         self._epochs: list[int] = []  # of the recent censuses, in order
 
     def newest(self, origin: i64) -> i64:
@@ -33,7 +33,7 @@ class Roster:
     def add(self, reading: Reading) -> None:
         readings = self._readings[reading.origin]
         if reading.epoch - self.newest(reading.origin) > 2 * HEARTBEAT:
-            self._gained_at = max(self._gained_at, reading.epoch)
+            self.gained_at = max(self.gained_at, reading.epoch)
         place = len(readings)
         while place and readings[place - 1].epoch > reading.epoch:
             place -= 1
@@ -65,7 +65,7 @@ class Roster:
         while len(self._epochs) > 1 and self._epochs[1] < epoch - MEMORY:
             del self._epochs[0]
 
-    def changed_at(self, readings: list[Reading | None]) -> i64:
+    def lost_at(self, readings: list[Reading | None]) -> i64:
         """The epoch since which the same nodes have been missing; ``NEVER`` if none is."""
         last: i64 = 2 * NEVER
         for origin, reading in enumerate(readings):
@@ -75,5 +75,5 @@ class Roster:
             return NEVER
         for epoch in self._epochs:
             if epoch > last:
-                return max(epoch, self._gained_at)
-        return max(last, self._gained_at)
+                return epoch
+        return last

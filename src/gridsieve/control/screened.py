@@ -2,30 +2,20 @@
 
 from typing import Any, Final
 
-from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import mypyc_attr
 
+from gridsieve.control.average import backed_mean
 from gridsieve.control.doubt import Doubt
 from gridsieve.control.inputs import Inputs
 from gridsieve.control.message import Message
 from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
-from gridsieve.control.ranks import clip, widen
+from gridsieve.control.ranks import clip
 from gridsieve.control.site import Site
 from gridsieve.control.steering import Steering
 
-_INPUT_WEIGHT: Final = 0.2
-
 _REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
-
-
-def backed_mean(last: float, own_input: float, quoted: vec[float], f: i64) -> float:
-    low, high = widen(min(last, own_input), max(last, own_input), quoted, f)
-    total = last
-    for value in quoted:
-        total += clip(value, low, high)
-    return (1.0 - _INPUT_WEIGHT) * total / float(len(quoted) + 1) + _INPUT_WEIGHT * own_input
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)

@@ -1,6 +1,6 @@
 """Where the setpoint goes: toward a target from the census, and with the neighbors in between."""
 
-from math import isnan, nan
+from math import inf, isnan, nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -20,11 +20,15 @@ from gridsieve.control.tally import Tally
 
 _PULL: Final = 0.4  # toward the census's target, each round ...
 _GENTLE_PULL: Final = 0.12  # ... and for the last part, so that trims in different rounds overlap
+_PROMPT: Final = 18.0  # rounds; a census that takes longer is followed more slowly
 _SMALL: Final = 0.005  # that part, in share
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
 _OVERLAP: Final = 24  # rounds between two epochs
+_OVERLAP2: Final = 24
+_W0: Final = 0.5
+_WFULL: Final = 0.03
 _FAR: Final = 0.02  # from the mean share
 _TARGET_LASTS: Final = 20  # rounds without steering
 _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
@@ -38,8 +42,10 @@ class Steering:
         self.target = nan
         self._tally: Tally | None = None  # that the target comes from
         self._steered: i64 = -1
+        self._age = inf  # of the last census, when it was counted
+        self._haste = 1.0
         self._majority_at: i64 = NEVER
-        self._leash = Leash(site.grid, self.balance.impedance)
+        self._leash = Leash(site, self.balance.impedance)
         self._follower = Follower(self.balance)
         self._blind = Blind(self.balance)
 
@@ -55,10 +61,13 @@ class Steering:
         if own.sensor_fault:
             self._follower.blind_at = own.round
         if resuming:
-            self._tally = None
+            self._tally, self._age = None, inf
             return own.setpoint
         tally, counted = own.tally, own.counted
         if tally is not None and tally is not self._tally:
+            if self._tally is None or tally.epoch > self._tally.epoch:
+                age = float(max(own.round - tally.epoch, 1))
+                self._haste, self._age = min(1.0, _PROMPT / min(age, self._age)), age
             if tally.majority:
                 self._majority_at = tally.epoch
             if tally.majority or tally.credible or tally.epoch - self._majority_at > _OVERLAP:
@@ -66,7 +75,7 @@ class Steering:
             self._tally = tally
         way = self.target - own.setpoint
         small = clip(way, -_SMALL * self.grid.droop, _SMALL * self.grid.droop)
-        setpoint = own.setpoint + _PULL * (way - small) + _GENTLE_PULL * small
+        setpoint = own.setpoint + self._haste * _PULL * (way - small) + _GENTLE_PULL * small
         if own.sensor_fault or own.cut_out:
             return setpoint
         # The estimates' errors count only as far as this node's own readings bear them out.
@@ -98,7 +107,7 @@ class Steering:
             if own.sensor_fault:
                 self.target = self._blind.target(own.round, tally, last)
             return
-        tally = self._leash.view(own.round, tally, counted.reading)
+        tally = self._leash.view(own.round, tally)
         reference = counted.reference
         if at_limit(self.grid.accuracy, counted.share):
             reference = counted.voltage + self.grid.droop * counted.share
@@ -106,20 +115,20 @@ class Steering:
             step = self._follower.pursuit(own, tally, counted.reading.share)
             target = reference + step if step else last
         else:
-            target = reference + self.balance.correction(tally, counted.reading)
-            if self._may_flip(tally, counted.share):
-                target = (last + target) / 2.0
+            target = reference + self.balance.correction(tally, counted.reading, own.round)
+            target = last + self._weight(tally, counted.share) * (target - last)
             target = self._follower.rejoin(own, tally, counted.share, last, target)
         self.target = self._leash.restrain(own.round, tally, counted.share, last, target)
         self._blind.mark(own.round, tally, self.target)
 
-    def _may_flip(self, tally: Tally, share: float) -> bool:
-        """Whether this census was sampled before the last took effect, and little is left to mend.
+    def _weight(self, tally: Tally, share: float) -> float:
+        """Of the new target against the last, if its census was sampled before that took effect.
 
         Left apart, odd and even ones can settle on two levels, and setpoints flip between them.
         A minority has no voltage to hold it to one level, so it flips even while bold.
         """
-        if self._tally is None or tally.epoch - self._tally.epoch > _OVERLAP:
-            return False
-        bold = tally.epoch <= self.balance.upset.bold_until
-        return not (bold and (tally.majority or abs(share - tally.share) > _FAR))
+        if self._tally is None or tally.epoch - self._tally.epoch > _OVERLAP2:
+            return 1.0
+        if not tally.majority and abs(share - tally.share) <= _FAR:
+            return _W0
+        return _W0 + (1.0 - _W0) * min(1.0, self.balance.upset.size / _WFULL)

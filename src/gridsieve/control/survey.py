@@ -1,11 +1,11 @@
 """The figures that estimates follow: a tally of the roster, with the same dates at every node."""
 
-from typing import final
+from typing import Final, final
 
 from mypy_extensions import i64
 
 from gridsieve.control.anchor import DELAY, Anchor, Figure
-from gridsieve.control.credence import SHARE_APART, Credence, narrowed
+from gridsieve.control.credence import Credence
 from gridsieve.control.neighbor import NEVER
 from gridsieve.control.reading import Reading
 from gridsieve.control.roster import Roster
@@ -14,8 +14,8 @@ from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import Windows
 
 # Of a change from one survey to the next, this much is averaged.
-_VOLTAGE_STEP = 0.004
-_SHARE_STEP = 0.03
+_VOLTAGE_STEP: Final = 0.004
+_SHARE_STEP: Final = 0.03
 
 
 @final
@@ -27,26 +27,26 @@ class Surveys:
         self._grid = site.grid
         self._roster = roster
         self._windows = windows
-        self._credence = Credence(site.index)
+        self.credence = Credence(site)
         self._closed: i64 = NEVER  # the last epoch whose survey is final
         self._made: list[tuple[int, list[Reading | None]]] = []  # since then, and that one
 
-    def preview(self, tally: Tally, accompanied: bool) -> None:
+    def preview(self, tally: Tally) -> None:
         """Survey a census that was just counted, so that a large change shows at once."""
-        self._make(max(tally.epoch, self._closed + self._windows.spacing), tally, accompanied)
+        self._make(max(tally.epoch, self._closed + self._windows.spacing), tally)
 
     def due(self, round: i64) -> bool:
         return round - DELAY >= self._closed + self._windows.spacing
 
-    def close(self, round: i64, tally: Tally | None, accompanied: bool) -> None:
+    def close(self, round: i64, tally: Tally | None) -> None:
         """Survey for good the epoch whose blending begins."""
         self._closed = self._windows.latest_epoch(round - DELAY)
-        self._make(self._closed, tally, accompanied)
+        self._make(self._closed, tally)
         self._roster.forget(self._closed)
         while len(self._made) > 1 and self._made[1][0] <= self._closed:
             del self._made[0]
 
-    def _make(self, epoch: i64, tally: Tally | None, accompanied: bool) -> None:
+    def _make(self, epoch: i64, tally: Tally | None) -> None:
         readings = self._roster.at(epoch)
         before = [made for made in self._made if made[0] <= epoch]
         if before and before[-1][1] == readings:
@@ -58,11 +58,11 @@ class Surveys:
         self._made = [*[made for made in before if made[0] < epoch], (epoch, readings), *later]
         if tally is None or not tally.complete or tally.readings != readings:
             tally = Tally(self._grid, epoch, readings, {})
-        tally = narrowed(self._grid, tally, readings[self._credence.index], SHARE_APART)
+        tally = self.credence.view(tally)
         if not later:
             self.count = tally.count
-        voltage_from, share_from = self._credence.weigh(
-            tally, self._roster.changed_at(readings), accompanied
+        voltage_from, share_from = self.credence.weigh(
+            tally, self._roster.lost_at(readings), self._roster.gained_at
         )
         until = min(dates) + OLDEST_TALLY
         self.voltage.adopt(

@@ -15,12 +15,12 @@ OLDEST_TALLY: Final = 180  # rounds; its readings must stay inside the range pro
 GROSS_ERROR: Final = 0.007  # of the mean voltage; what lies beyond is mended even at rest
 
 _FEW: Final = 4  # shares that the bulk leaves out at each end, at least
+_SEVERAL: Final = 5
 _MANY: Final = 9  # so many nodes are hardly ever half liars ...
 _CROWD: Final = 24  # ... and so many are taken never to be
 # Fences that cross by no more than this leave liars next to nothing to gain.
 _CLOSE_VOLTAGE: Final = 0.015
 _CLOSE_SHARE: Final = 0.04
-_BEARABLE: Final = 0.005  # an error of the mean voltage
 
 
 def _close(voltage: float, share: float) -> bool:
@@ -86,6 +86,8 @@ class Tally:
         outliers = max(len(movers) // 4, min(_FEW, middle))
         self.bulk_low = min(self.low_share, movers[outliers])
         self.bulk_high = max(self.high_share, movers[-1 - outliers])
+        # Then it is likelier that a node apart from them is off, than that all these lie.
+        self.united = len(held) >= _SEVERAL and self.high_share - self.low_share <= _CLOSE_SHARE
         self.awaited = awaited
         self.complete = not awaited
         self.buses = Buses(grid, readings, self.low_voltage, self.high_voltage)
@@ -107,7 +109,7 @@ class Tally:
         A small error is left if a node is pinned, since mending it would leave that node behind.
         """
         error = 1.0 - self.voltage
-        return error if self.majority and (self.all_free or abs(error) > _BEARABLE) else 0.0
+        return error if self.majority and (self.all_free or abs(error) > GROSS_ERROR) else 0.0
 
     def refutes(self, node: i64, witness: i64) -> bool:
         return self.buses.refutes(node, witness)
