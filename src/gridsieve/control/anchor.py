@@ -30,17 +30,15 @@ class Figure:
         epoch: i64,
         until: i64,
         mean: float,
-        low: float,
-        high: float,
+        fence: tuple[float, float],
         ripe: i64,
         sure: tuple[float, float],
     ) -> None:
         self.epoch = epoch
         self.until = until
-        self.value = clip(mean, low, high)
+        self.low, self.high = fence
+        self.value = clip(mean, self.low, self.high)
         self.displaced = abs(mean - self.value)  # by the fence, which liars can move
-        self.low = low
-        self.high = high
         self.ripe = ripe
         self.sure_low, self.sure_high = sure
 

@@ -14,15 +14,13 @@ voltage in steps too small to matter.
 from typing import Final, final
 
 from librt.vecs import vec
-from mypy_extensions import i64
 
 from gridsieve.control.cholesky import factor, substitute
-from gridsieve.control.lift import Lift
 from gridsieve.control.outliers import Outliers
-from gridsieve.control.ranks import clip
+from gridsieve.control.ranks import clip, toward
 from gridsieve.control.reading import PINNED, Reading
 from gridsieve.control.site import Site
-from gridsieve.control.tally import Tally
+from gridsieve.control.tally import GROSS_ERROR, Tally
 from gridsieve.control.upset import Upset
 
 # Loads are unknown. Resistive ones stiffen the grid by up to their size, per unit of rating;
@@ -37,6 +35,9 @@ _UPSET_REACH: Final = 4.0  # ... but outside the fence no more than this times t
 _BOLD_FURTHEST: Final = 0.5  # ... nor than this
 _FURTHEST: Final = 0.008  # outside the fence at rest
 
+_VOLTAGE_REACH: Final = 3.0  # upsets that a voltage step may be worth in share
+_TRIM: Final = 0.0024  # the most that it is worth at rest
+
 _LEAST_COUNTED: Final = 0.15
 
 
@@ -48,7 +49,6 @@ class Balance:
         self.own = vec[float]()  # this bus's voltage per share moved at each node
         self.mean = vec[float]()  # the same for the mean voltage
         self.upset = Upset(site.grid)
-        self._lift = Lift(site.grid.droop, self.upset)
         self._outliers = Outliers(site.grid.size)
         self.rating = sum(site.grid.ratings)
         self._solve([node == site.index for node in range(site.grid.size)])
@@ -56,7 +56,7 @@ class Balance:
         others = 1.0 - site.grid.ratings[site.index] / self.rating
         self.impedance = (site.grid.droop + self.own[site.index]) * others
 
-    def correction(self, tally: Tally, mine: Reading, round: i64) -> float:
+    def correction(self, tally: Tally, mine: Reading) -> float:
         """How far this node's setpoint was from its balanced value."""
         # One whose reading is only awaited goes on as it did, with nothing of its own to mend.
         moving = [
@@ -97,13 +97,18 @@ class Balance:
         absent = self.absent(tally)
         effort = (1.0 - absent) / (1.0 - absent / 2.0) / mean_sum  # share for each volt
         most = _MOST_SHARE if all(moving) else _MOST_SHARE_ALONE
-        raised = effort * self._lift.wanted(tally)
-        raised = clip(raised, min(-most - goal, 0.0), max(most - goal, 0.0))
-        self._lift.take(tally, round, raised / effort)
-        goal += raised
+        goal = clip(goal + effort * self._voltage_step(tally), min(goal, -most), max(goal, most))
         # The others take this node's share as fenced, so the rest of its error is its own to mend.
         together = own_sum * goal - own_weighted + grid.droop * (goal - fenced)
         return together + self.impedance * (fenced - mine.share)
+
+    def _voltage_step(self, tally: Tally) -> float:
+        """A trim, as much as the disturbance explains, and what two censuses find to be gross."""
+        error, earlier = tally.voltage_error(), self.upset.earlier
+        agreed = error if earlier is None else toward(error, earlier.voltage_error())
+        most = self.site.grid.droop * (_TRIM + _VOLTAGE_REACH * self.upset.size)
+        most += max(abs(agreed) - GROSS_ERROR, 0.0)
+        return clip(error, -most, most)
 
     def absent(self, tally: Tally) -> float:
         """The part of the island's rating that has no reading in the tally."""

@@ -5,6 +5,7 @@ of its moves is a load step to them. It keeps its place among their setpoints, u
 that still seems sane shows an overload.
 """
 
+from math import isnan, nan
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -32,18 +33,22 @@ class Gauge:
     def __init__(self) -> None:
         self.share = 0.0
         self.sane = True
+        self.backed_off = 0.0  # on its word
         self._excess = 0.0  # at the last census
 
     def read(self, share: float) -> None:
         self.share += _SMOOTHING * (share - self.share)
 
-    def excess(self, calm: bool) -> float:
-        """The overload that it shows, if it can be believed."""
+    def back_off(self, calm: bool) -> None:
+        """By half of the overload that it shows, unless that turns out to be its own drift."""
         excess = self.share - clip(self.share, -OVERLOADED, OVERLOADED)
         if calm and abs(excess) > self._excess + _GROWN:
             self.sane = False
         self._excess = abs(excess)
-        return excess if self.sane and abs(self.share) <= CURRENT_LIMIT else 0.0
+        if not self.sane or abs(self.share) > CURRENT_LIMIT:
+            self.backed_off = 0.0
+        else:
+            self.backed_off += 0.5 * excess
 
 
 @final
@@ -53,8 +58,8 @@ class Blind:
         self._droop = balance.site.grid.droop
         self._gauges = Gauge(), Gauge()
         self._marked_at: i64 = 0
+        self._place = nan
         self._offset = 0.0  # of its target from the island's mean setpoint
-        self._backed_off = 0.0
 
     def watch(self, message: Message) -> None:
         self._gauges[0].read(message.share)
@@ -62,20 +67,27 @@ class Blind:
 
     def mark(self, round: i64, tally: Tally, target: float) -> None:
         """Remember its place among the others, while its sensors work."""
-        self._marked_at, self._offset, self._backed_off = round, target - self._level(tally), 0.0
-        self._gauges[0].sane = self._gauges[1].sane = True
+        self._marked_at, self._place = round, target
+        self._offset = target - self._level(tally)
+        for gauge in self._gauges:
+            gauge.sane, gauge.backed_off = True, 0.0
 
     def target(self, round: i64, tally: Tally, last: float) -> float:
         upset = self._balance.upset
         upset.weigh(tally)
         calm = not upset.bold() and round - self._marked_at > _SUDDEN
+        backed_off = 0.0
         for gauge in self._gauges:
-            if self._backed_off or not calm:
-                self._backed_off += 0.5 * gauge.excess(calm)
+            if gauge.backed_off or not calm:
+                gauge.back_off(calm)
             elif abs(gauge.share - tally.share) > _SANE:
                 gauge.sane = False
-        self._backed_off = clip(self._backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
-        place = self._level(tally) + self._offset - self._droop * self._backed_off
+            backed_off += gauge.backed_off
+        if tally.majority:  # else nobody restores the voltage, and the level is unknown
+            self._place = self._level(tally) + self._offset
+        elif isnan(self._place):
+            self._place = last
+        place = self._place - self._droop * clip(backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
         most = self._droop * (_STEP + _UPSETS * upset.size)
         return last + clip(self._balance.counted(tally) * (place - last), -most, most)
 

@@ -26,7 +26,8 @@ _JOINING: Final = 2
 _SENSOR_FAULT: Final = 3
 
 _AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
-_AWAIT_AGREEMENT: Final = 120  # ... and for those that it hears, and its disk
+_AWAIT_NOTICE: Final = 60  # ... for the next notice from one that it hears ...
+_AWAIT_AGREEMENT: Final = 120  # ... and for those and its disk, in all
 _AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
 _TREMOR: Final = 1e-12  # times a number below 65,536
 _VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
@@ -62,6 +63,7 @@ class Controller:
         self.announced = False  # that it is joining
         self.joining_since: i64 = -1
         self.linked_since: i64 = -1
+        self.storing_at: i64 = -1  # the last round in which it had something left to sync
         self.self_check = SelfCheck(site.grid)
         self.clamped = False
 
@@ -177,7 +179,11 @@ class Controller:
             self.linked_since = round
         stored = self.ledger.settled() or self.ledger.failing
         ready = stored and links.caught_up(round - self.joining_since < _AWAIT_ALL)
-        if not ready and round - self.linked_since < _AWAIT_AGREEMENT:
+        if not stored:
+            self.storing_at = round
+        # A neighbor that has anything to hand back does so within some rounds.
+        lull = round - max(self.linked_since, self.storing_at)
+        if not ready and lull < _AWAIT_NOTICE and round - self.linked_since < _AWAIT_AGREEMENT:
             return False
         own.joined = True
         own.joined_at = round

@@ -23,33 +23,33 @@ _ARRIVAL: Final = 60  # rounds from the first reading of a piece that merges, un
 _LATELY: Final = 40  # rounds without a usable neighbor, after which it need agree with nobody
 # The furthest that a fence may lie from this node's own reading ...
 _VOLTAGE_APART: Final = 0.085
-SHARE_APART: Final = 0.3
+_SHARE_APART: Final = 0.35
 _DRIFT: Final = 0.03  # ... and at first, from where the last majority put the buses
 
 
-def plausible(tally: Tally, mine: Reading, apart: float, stuck: bool) -> bool:
+def plausible(tally: Tally, mine: Reading, stuck: bool) -> bool:
     """Whether its fences are near. A node that is ``stuck`` has a reason to be left behind."""
     if max(mine.voltage - tally.low_voltage, tally.high_voltage - mine.voltage) > _VOLTAGE_APART:
         return False
-    return stuck or max(mine.share - tally.core_low, tally.core_high - mine.share) <= apart
+    return stuck or max(mine.share - tally.core_low, tally.core_high - mine.share) <= _SHARE_APART
 
 
-def narrowed(site: Site, tally: Tally, apart: float, stuck: bool) -> Tally:
+def narrowed(site: Site, tally: Tally, stuck: bool) -> Tally:
     """The tally itself if it is secure or plausible, else one of the readings near this node's."""
     mine = tally.readings[site.index]
-    if mine is None or tally.secure or plausible(tally, mine, apart, stuck):
+    if mine is None or tally.secure or plausible(tally, mine, stuck):
         return tally
     near = [
-        reading if reading is not None and _near(reading, mine, apart, stuck) else None
+        reading if reading is not None and _near(reading, mine, stuck) else None
         for reading in tally.readings
     ]
     return Tally(site.grid, tally.epoch, near, {})
 
 
-def _near(reading: Reading, mine: Reading, apart: float, stuck: bool) -> bool:
+def _near(reading: Reading, mine: Reading, stuck: bool) -> bool:
     if abs(reading.voltage - mine.voltage) > _VOLTAGE_APART:
         return False
-    return stuck or reading.flags & PINNED != 0 or abs(reading.share - mine.share) <= apart
+    return stuck or reading.flags & PINNED != 0 or abs(reading.share - mine.share) <= _SHARE_APART
 
 
 @final
@@ -70,7 +70,7 @@ class Credence:
 
     def view(self, tally: Tally) -> Tally:
         """The part of a survey that may be believed."""
-        return narrowed(self._site, tally, SHARE_APART, self._stuck(tally))
+        return narrowed(self._site, tally, self._stuck(tally))
 
     def weigh(self, tally: Tally, lost_at: i64, gained_at: i64) -> tuple[i64, i64]:
         """The rounds from which that part's fences of the voltage and the share vouch."""

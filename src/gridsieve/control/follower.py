@@ -24,8 +24,7 @@ _LOOSE: Final = 0.06  # ... this
 _CREEP: Final = 0.005  # at rest it aims only this far inside that
 
 # Share per round, in an island at rest.
-_PURSUING: Final = 0.002  # while it is cut out, or back from a broken sensor ...
-_URGENT: Final = 0.025  # ... when it may also close this part of the gap
+_PURSUING: Final = 0.002  # while it is cut out, and at first after a broken sensor
 _RETURNING: Final = 0.0002  # once it is counted again ...
 _BACK: Final = 0.004  # ... until it is this near the others
 
@@ -37,7 +36,7 @@ class Follower:
         self._spacing = float(epoch_spacing(balance.site.grid.size))
         self._counted_at: i64 = 0  # the last round with a census that had its reading
         self._cut_out_at: i64 = NEVER  # the last round of a long time without
-        self.blind_at: i64 = NEVER  # the last round with a broken sensor
+        self.blinded = False  # a sensor has failed since the last census that had its reading
 
     def pursuit(self, own: Own, tally: Tally, share: float) -> float:
         """How far its setpoint should move while it is cut out."""
@@ -67,17 +66,16 @@ class Follower:
 
     def rejoin(self, own: Own, tally: Tally, share: float, last: float, target: float) -> float:
         """The target while it is counted: a gap left from its absence is closed gently."""
+        blinded, self.blinded = self.blinded, False
         self._counted_at = own.round
-        gap = abs(share - tally.share)
-        if gap <= _BACK:
-            self._cut_out_at = self.blind_at = NEVER
-        since = max(own.joined_at, own.held_at)
+        if abs(share - tally.share) <= _BACK:
+            self._cut_out_at = NEVER
         if self._balance.upset.bold():
             return target
-        if self._cut_out_at > since:
-            most = _RETURNING * self._balance.site.grid.droop
-        elif self.blind_at > since:
-            most = max(_PURSUING, _URGENT * gap) * self._balance.impedance
+        if self._cut_out_at > max(own.joined_at, own.held_at):
+            most = _RETURNING * self._spacing * self._balance.site.grid.droop
+        elif blinded:  # a sensor at the edge of its tolerance passes now and then
+            most = _PURSUING * self._spacing * self._balance.impedance
         else:
             return target
-        return clip(target, last - most * self._spacing, last + most * self._spacing)
+        return clip(target, last - most, last + most)

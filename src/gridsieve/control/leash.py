@@ -17,22 +17,22 @@ from gridsieve.control.neighbor import NEVER
 from gridsieve.control.ranks import clip, toward
 from gridsieve.control.site import Site
 from gridsieve.control.tally import Tally
-from gridsieve.control.windows import HEARTBEAT, epoch_spacing
+from gridsieve.control.windows import HEARTBEAT, WIDTH, epoch_spacing
 
 OVERLOADED: Final = 0.97
 
 # In share.
-_SIGHT: Final = 0.5  # readings further off are followed only while a shock explains them
-_LENGTH: Final = 0.3  # from where it rested
+_LENGTH: Final = 0.25  # from where it rested
+_LENGTH_AT_REST: Final = 0.1
 _AGREED: Final = 0.01
 _FELT: Final = 0.01  # a jump of this size stirs the node ...
-_SHOCK: Final = 0.2  # ... and one of this is a shock, as a start or a merger is
-_CREEP: Final = 0.0005  # per round
+_SHOCK: Final = 0.05  # ... and one of this is a shock, as a start or a merger is
+_CREEP: Final = 0.0003  # per round
 
-# In rounds.
-_STIRRED: Final = 120
-_SHOCKED: Final = 50
-_AWAY: Final = 48  # nodes that come back after this long are a merger
+_STIRRED: Final = 100  # rounds
+_SHOCKED: Final = 4  # censuses in which even far readings are followed
+_CLOSING: Final = 0.8  # a gap that shrinks to this part in that time is a shock again
+_AWAY: Final = 48  # rounds; nodes that come back after this long are a merger
 
 
 @final
@@ -40,9 +40,11 @@ class Leash:
     def __init__(self, site: Site, impedance: float) -> None:
         self._site = site
         self._impedance = impedance
+        self._spacing = epoch_spacing(site.grid.size)
         self._rest = nan  # its share when the nodes last agreed, or after the last shock
+        self._widest = 0.0  # gap since that shock
         self._stirred_until: i64 = NEVER
-        self._shocked_at: i64 = NEVER
+        self._shocked_until: i64 = NEVER
         self._most: i64 = 0  # readings in a recent census
         self._most_at: i64 = NEVER
         self._merged_at: i64 = NEVER
@@ -50,41 +52,48 @@ class Leash:
 
     def watch(self, message: Message, resumed: bool, hindered: bool) -> None:
         """Note a jump of the share that this node's own setpoint did not cause."""
-        caused = abs(message.reference - self._reference) / self._site.grid.droop
-        noise = 8.0 * self._site.grid.accuracy.current_noise
-        jump = abs(message.share - self._share) - 5.0 * caused - noise
+        grid = self._site.grid
+        caused = abs(message.reference - self._reference) / grid.droop
+        jump = abs(message.share - self._share) - 5.0 * caused - 8.0 * grid.accuracy.current_noise
         self._share, self._reference = message.share, message.reference
         if resumed or jump > _SHOCK:
             self._shock(message.round)
         elif hindered or jump > _FELT:
             self._stirred_until = message.round + _STIRRED
 
-    def view(self, round: i64, tally: Tally) -> Tally:
-        """What to steer by."""
+    def view(self, round: i64, tally: Tally, share: float) -> Tally:
+        """What to steer by. ``share`` is this node's."""
         if tally.count > self._most:
             if round - self._merged_at > 2 * HEARTBEAT:  # liars can come and go
                 self._shock(round)
             self._merged_at = round
         if tally.count >= self._most or self._most_at < tally.epoch - _AWAY:
             self._most, self._most_at = tally.count, tally.epoch
-        if tally.secure_shares or tally.united or round - self._shocked_at <= _SHOCKED:
+        if round <= self._shocked_until:
+            gap = _gap(tally, share)
+            if _FELT + gap < _CLOSING * self._widest:
+                self._shock(round)
+            self._widest = max(self._widest, gap)
             return tally
-        return narrowed(self._site, tally, _SIGHT, False)
+        return tally if tally.secure_shares or tally.united else narrowed(self._site, tally, False)
 
     def restrain(self, round: i64, tally: Tally, share: float, last: float, target: float) -> float:
-        """The new target, as far from the last as is allowed. ``share`` is this node's."""
-        agreed = max(share - tally.low_share, tally.high_share - share) <= _AGREED
+        """The new target, as far from the last as is allowed."""
+        agreed = _gap(tally, share) <= _AGREED
         if tally.secure_shares or agreed or isnan(self._rest):
             self._rest = share
         if tally.secure_shares or (agreed and tally.majority):
             return target
         step = (target - last) / self._impedance
-        low, high = tally.sure_share  # some healthy node is that far, so it may always go there
-        if round > self._stirred_until:
-            most = _CREEP * float(epoch_spacing(self._site.grid.size))
+        # It may always go back, and as far as some healthy node is sure to be.
+        low, high = min(tally.sure_share[0], self._rest), max(tally.sure_share[1], self._rest)
+        resting = round > self._stirred_until
+        if resting:
+            most = _CREEP * float(self._spacing)
             step = clip(step, min(-most, low - share), max(most, high - share))
         if not tally.united:
-            low, high = min(low, self._rest - _LENGTH), max(high, self._rest + _LENGTH)
+            length = _LENGTH_AT_REST if resting else _LENGTH
+            low, high = min(low, self._rest - length), max(high, self._rest + length)
             wanted = (
                 toward(step, tally.share - share) if tally.majority else step
             )  # not the voltage
@@ -92,5 +101,10 @@ class Leash:
         return last + step * self._impedance
 
     def _shock(self, round: i64) -> None:
-        self._shocked_at, self._stirred_until = round, round + _STIRRED
-        self._rest = nan
+        self._stirred_until = round + _STIRRED
+        self._shocked_until = round + _SHOCKED * self._spacing + WIDTH
+        self._rest, self._widest = nan, 0.0
+
+
+def _gap(tally: Tally, share: float) -> float:
+    return max(share - tally.low_share, tally.high_share - share)

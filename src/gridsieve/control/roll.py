@@ -5,7 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ballot import Ballot
-from gridsieve.control.credence import SHARE_APART, plausible
+from gridsieve.control.credence import plausible
 from gridsieve.control.neighbor import NEVER, Neighbor
 from gridsieve.control.reading import PINNED
 from gridsieve.control.roster import Roster
@@ -117,11 +117,7 @@ class Roll:
     def _doubt(self, tally: Tally) -> None:
         """Take from a tally that is not secure what it cannot vouch for."""
         mine = tally.readings[self.site.index]
-        if (
-            mine is None
-            or tally.count == 1
-            or not plausible(tally, mine, SHARE_APART, mine.flags & PINNED != 0)
-        ):
+        if mine is None or tally.count == 1 or not plausible(tally, mine, mine.flags & PINNED != 0):
             tally.credible = False
 
     def _member(self, node: int, epoch: i64) -> bool:

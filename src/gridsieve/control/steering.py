@@ -1,6 +1,6 @@
 """Where the setpoint goes: toward a target from the census, and with the neighbors in between."""
 
-from math import inf, isnan, nan
+from math import isnan, nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -20,16 +20,13 @@ from gridsieve.control.tally import Tally
 
 _PULL: Final = 0.4  # toward the census's target, each round ...
 _GENTLE_PULL: Final = 0.12  # ... and for the last part, so that trims in different rounds overlap
-_PROMPT: Final = 18.0  # rounds; a census that takes longer is followed more slowly
 _SMALL: Final = 0.005  # that part, in share
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
 _OVERLAP: Final = 24  # rounds between two epochs
-_OVERLAP2: Final = 24
-_W0: Final = 0.5
-_WFULL: Final = 0.03
-_FAR: Final = 0.02  # from the mean share
+_OVERLAP2: Final = 60
+_WFULL: Final = 0.1
 _TARGET_LASTS: Final = 20  # rounds without steering
 _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 
@@ -42,8 +39,6 @@ class Steering:
         self.target = nan
         self._tally: Tally | None = None  # that the target comes from
         self._steered: i64 = -1
-        self._age = inf  # of the last census, when it was counted
-        self._haste = 1.0
         self._majority_at: i64 = NEVER
         self._leash = Leash(site, self.balance.impedance)
         self._follower = Follower(self.balance)
@@ -54,20 +49,19 @@ class Steering:
         resuming = own.round - own.held_at <= _COMPOSURE
         if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
             self.target = own.setpoint
-        hindered = resuming or own.pinned or own.sensor_fault
-        self._leash.watch(message, own.round - self._steered > _TARGET_LASTS, hindered)
+        resumed = own.round - self._steered > _TARGET_LASTS
+        if resumed:
+            self.balance.upset.forget()
+        self._leash.watch(message, resumed or own.sensor_fault, resuming or own.pinned)
         self._blind.watch(message)
         self._steered = own.round
         if own.sensor_fault:
-            self._follower.blind_at = own.round
+            self._follower.blinded = True
         if resuming:
-            self._tally, self._age = None, inf
+            self._tally = None
             return own.setpoint
         tally, counted = own.tally, own.counted
         if tally is not None and tally is not self._tally:
-            if self._tally is None or tally.epoch > self._tally.epoch:
-                age = float(max(own.round - tally.epoch, 1))
-                self._haste, self._age = min(1.0, _PROMPT / min(age, self._age)), age
             if tally.majority:
                 self._majority_at = tally.epoch
             if tally.majority or tally.credible or tally.epoch - self._majority_at > _OVERLAP:
@@ -75,7 +69,7 @@ class Steering:
             self._tally = tally
         way = self.target - own.setpoint
         small = clip(way, -_SMALL * self.grid.droop, _SMALL * self.grid.droop)
-        setpoint = own.setpoint + self._haste * _PULL * (way - small) + _GENTLE_PULL * small
+        setpoint = own.setpoint + _PULL * (way - small) + _GENTLE_PULL * small
         if own.sensor_fault or own.cut_out:
             return setpoint
         # The estimates' errors count only as far as this node's own readings bear them out.
@@ -107,7 +101,7 @@ class Steering:
             if own.sensor_fault:
                 self.target = self._blind.target(own.round, tally, last)
             return
-        tally = self._leash.view(own.round, tally)
+        tally = self._leash.view(own.round, tally, counted.share)
         reference = counted.reference
         if at_limit(self.grid.accuracy, counted.share):
             reference = counted.voltage + self.grid.droop * counted.share
@@ -115,7 +109,7 @@ class Steering:
             step = self._follower.pursuit(own, tally, counted.reading.share)
             target = reference + step if step else last
         else:
-            target = reference + self.balance.correction(tally, counted.reading, own.round)
+            target = reference + self.balance.correction(tally, counted.reading)
             target = last + self._weight(tally, counted.share) * (target - last)
             target = self._follower.rejoin(own, tally, counted.share, last, target)
         self.target = self._leash.restrain(own.round, tally, counted.share, last, target)
@@ -129,6 +123,5 @@ class Steering:
         """
         if self._tally is None or tally.epoch - self._tally.epoch > _OVERLAP2:
             return 1.0
-        if not tally.majority and abs(share - tally.share) <= _FAR:
-            return _W0
-        return _W0 + (1.0 - _W0) * min(1.0, self.balance.upset.size / _WFULL)
+        to_mend = max(abs(share - tally.share), self.balance.upset.size if tally.majority else 0.0)
+        return 0.5 + 0.5 * min(1.0, to_mend / _WFULL)

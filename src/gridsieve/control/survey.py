@@ -14,8 +14,9 @@ from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import Windows
 
 # Of a change from one survey to the next, this much is averaged.
+_NOMINAL: Final = 1
 _VOLTAGE_STEP: Final = 0.004
-_SHARE_STEP: Final = 0.03
+_SHARE_STEP: Final = 0.08
 
 
 @final
@@ -65,25 +66,9 @@ class Surveys:
             tally, self._roster.lost_at(readings), self._roster.gained_at
         )
         until = min(dates) + OLDEST_TALLY
-        self.voltage.adopt(
-            Figure(
-                epoch,
-                until,
-                tally.voltage,
-                tally.low_voltage,
-                tally.high_voltage,
-                voltage_from,
-                tally.sure_voltage,
-            )
-        )
-        self.share.adopt(
-            Figure(
-                epoch,
-                until,
-                tally.share,
-                tally.low_share,
-                tally.high_share,
-                share_from,
-                tally.sure_share,
-            )
-        )
+        # A minority cannot know the island's mean, and is least wrong nearest to the nominal one.
+        mean = tally.voltage if tally.majority or tally.count == 1 or not _NOMINAL else 1.0
+        fence = tally.low_voltage, tally.high_voltage
+        self.voltage.adopt(Figure(epoch, until, mean, fence, voltage_from, tally.sure_voltage))
+        fence = tally.low_share, tally.high_share
+        self.share.adopt(Figure(epoch, until, tally.share, fence, share_from, tally.sure_share))

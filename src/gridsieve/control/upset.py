@@ -26,6 +26,10 @@ class Upset:
         self._rest = _REST + grid.accuracy.current_noise
         self._droop = grid.droop
 
+    def forget(self) -> None:
+        """After a time away. The others have long dealt with what changed meanwhile."""
+        self._latest = self.earlier = None
+
     def weigh(self, tally: Tally) -> None:
         """Take a new tally, or a new count of the last."""
         if self._latest is not None and self._latest.epoch != tally.epoch:
@@ -33,8 +37,7 @@ class Upset:
         self._latest = tally
         earlier = self.earlier
         if earlier is None:
-            error = abs(tally.voltage_error())
-            moved, left = error / self._droop if error >= GROSS_ERROR else 0.0, 0.0
+            moved, left = (abs(tally.voltage_error()) - GROSS_ERROR) / self._droop, 0.0
         else:
             moved = abs(tally.share - earlier.share) - _USUAL * earlier.scatter
             left = self._before * 0.5 ** (float(tally.epoch - earlier.epoch) / _HALF_LIFE)
