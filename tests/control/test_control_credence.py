@@ -3,63 +3,102 @@
 import pytest
 from control_rig import NAMES, Rig
 
-from gridsieve.control.credence import Credence
-from gridsieve.control.tally import UNVOUCHED, Tally
+from gridsieve.control.roster import Roster
+from gridsieve.control.survey import Surveys
+from gridsieve.control.windows import Windows
 
 QUIET = 200  # rounds after a cut, by which a piece must agree
 START = 96
 
 
 class Witness:
-    """Node a of nine, which has just counted a whole census of an island at rest."""
+    """Node a of nine in a chain, which has had a whole census of an island at rest."""
 
     def __init__(self):
-        self.rig = Rig(9)
-        self.credence = Credence(0)
-        self.count(0, 9)
+        self.rig = Rig(9, "ab bc cd de ef fg gh hi")
+        self.roster = Roster(9)
+        self.windows = Windows(self.rig.grid)
+        self.surveys = Surveys(self.rig["a"].site, self.roster, self.windows)
+        self.round = 0
+        self.hear(0, 9)
 
-    def count(self, epoch, nodes, voltage=1.0, share=0.5, others=8):
-        """A census of so many nodes. The ``others`` after a read this, and the rest as a does."""
-        readings = [None] * 9
-        for origin in range(nodes):
-            values = (voltage, share) if 0 < origin <= others else (1.0, 0.5)
-            readings[origin] = self.rig.reading(NAMES[origin], epoch, *values)
-        tally = Tally(self.rig.grid, epoch, readings, {})
-        self.credence.weigh(tally, epoch + 5, True)
-        return tally
+    def hear(self, until, nodes, voltage=1.0, share=0.5, others=8):
+        """Censuses of so many nodes. The ``others`` after a read this, and the rest as a does.
+
+        Returns the bounds that the surveys give the voltage and the share, in each round.
+        """
+        voltages, shares = {}, {}
+        for round in range(self.round, until + 1):
+            if round == 0 or self.windows.latest_epoch(round) == round:
+                for origin in range(nodes):
+                    values = (voltage, share) if 0 < origin <= others else (1.0, 0.5)
+                    self.roster.add(self.rig.reading(NAMES[origin], round, *values))
+            self.surveys.credence.watch(round, True)
+            if self.surveys.due(round):
+                self.surveys.close(round, None)
+            for anchor, bounds in (self.surveys.voltage, voltages), (self.surveys.share, shares):
+                anchor.advance(round)
+                bounds[round] = anchor.low, anchor.high
+        self.round = until + 1
+        return voltages, shares
 
 
-def test_a_whole_census_vouches_at_once_for_anything():
-    tally = Witness().count(START, 9, voltage=0.8, share=1.4)
-    assert tally.voltage_from == tally.share_from == START
+def first_reaching(bounds, value):
+    return min(round for round, (low, high) in bounds.items() if low - 1e-6 <= value <= high + 1e-6)
 
 
-def test_a_minority_vouches_at_once_only_for_a_voltage_that_fits_the_last_majority():
-    assert Witness().count(START, 3, voltage=1.002).voltage_from == START
-    assert START + 100 < Witness().count(START, 3, voltage=1.06).voltage_from < START + QUIET
+def long_at_rest():
+    witness = Witness()
+    witness.hear(START * 3, 9)
+    return witness, witness.round
+
+
+def test_a_whole_survey_vouches_at_once_for_anything():
+    witness, start = long_at_rest()
+    voltages, shares = witness.hear(start + QUIET, 9, voltage=0.8, share=1.4)
+    assert first_reaching(voltages, 0.8) == first_reaching(shares, 1.4) <= start + 12 + 30
+
+
+def test_a_minority_vouches_early_only_for_a_voltage_that_fits_the_last_majority():
+    rounds = []
+    for voltage in 1.002, 1.06:
+        witness, start = long_at_rest()
+        bounds = witness.hear(start + QUIET, 3, voltage=voltage)[0]
+        rounds.append(first_reaching(bounds, voltage) - start)
+    assert rounds[0] < 150 <= rounds[1] < QUIET - 20
 
 
 def test_its_shares_wait_from_the_first_such_census_and_no_longer():
-    witness = Witness()
-    first, later = (witness.count(epoch, 3, share=0.55) for epoch in (START, START + 96))
-    assert START + 100 < first.share_from == later.share_from < START + QUIET
+    witness, start = long_at_rest()
+    shares = witness.hear(start + 600, 3, share=0.55)[1]
+    ripe = first_reaching(shares, 0.55)
+    assert start + 150 <= ripe < start + QUIET - 20
+    assert all(shares[round][1] >= 0.55 for round in range(ripe, start + 600))
 
 
-def test_a_whole_census_starts_the_wait_afresh():
-    witness = Witness()
-    witness.count(START, 3)
-    witness.count(START + 96, 9)
-    assert witness.count(START + 192, 3).share_from > START + 292
+@pytest.mark.parametrize("between", [3, 9], ids=["a-merger", "a-second-cut"])
+def test_a_change_of_members_starts_the_wait_afresh(between):
+    witness, start = long_at_rest()
+    witness.hear(start + 200, 3)
+    witness.hear(start + 400, between)
+    shares = witness.hear(start + 700, 4, share=0.55)[1]
+    assert first_reaching(shares, 0.55) >= start + 400 + 150
 
 
 @pytest.mark.parametrize("nodes", [3, 5, 6, 7])
 @pytest.mark.parametrize("wild", [{"voltage": 1.3}, {"voltage": 0.7}, {"share": 1.4}])
-def test_a_census_that_may_be_half_liars_never_vouches_for_anything_wild(nodes, wild):
+def test_a_survey_that_may_be_half_liars_never_vouches_for_anything_wild(nodes, wild):
     """Four of nine may lie. From five on it is a majority of the island all the same."""
-    witness = Witness()
-    for epoch in range(START, 600, 96):
-        tally = witness.count(epoch, nodes, others=4, **wild)
-        assert tally.voltage_from == tally.share_from == UNVOUCHED
+    witness, start = long_at_rest()
+    voltages, shares = witness.hear(start + 600, nodes, others=4, **wild)
+    assert all(low >= 1.0 and high <= 1.0 for low, high in voltages.values())
+    assert all(low >= 0.5 and high <= 0.5 for low, high in shares.values())
+
+
+def test_the_readings_near_its_own_still_vouch_when_the_rest_are_wild():
+    witness, start = long_at_rest()
+    shares = witness.hear(start + 600, 6, share=1.4, others=4)[1]
+    assert shares[start + 600] == (0.5, 0.5)
 
 
 def stays_in_range(rig, name, rounds):
@@ -125,7 +164,10 @@ def test_a_liar_that_keeps_its_reading_back_does_not_prolong_its_neighbors_wait(
     rig.cut("de ed")
     rig.lie("dc", lambda packet: packet.readings.clear())
     rig.run(QUIET)
-    assert all(rig[name].controller.own.tally.share_from <= rig.round for name in "abc")
+    for name in "abc":
+        share = rig[name].controller.own.surveys.share
+        assert share.low <= share.value <= share.high
+        assert share.value == pytest.approx(rig.plant.share[0], abs=0.02)
 
 
 @pytest.mark.parametrize("delay", [3, 5])

@@ -11,12 +11,12 @@ from hypothesis import strategies as st
 from librt.vecs import vec
 from nacl.bindings import crypto_shorthash_siphash24
 
+from gridsieve.control.average import backed_mean
 from gridsieve.control.balance import Balance
 from gridsieve.control.fence import fence
 from gridsieve.control.physics import obeys_converter
 from gridsieve.control.ranks import widen
 from gridsieve.control.reading import PINNED, sign_reading
-from gridsieve.control.screened import backed_mean
 from gridsieve.control.seal import TAG_BYTES, seal, unseal
 from gridsieve.control.site import Accuracy, Grid
 from gridsieve.control.tally import Tally
@@ -92,13 +92,13 @@ def test_healthy_sensors_always_obey_the_converter_equation(share, voltage, shor
         assert not obeys_converter(grid, sensed_voltage, sensed_share - 0.15, reference)
 
 
-def census_of(rig, voltages, shares, pinned):
+def census_of(rig, voltages, shares, pinned, epoch=12):
     readings = [
         sign_reading(
             node.keys.signing,
             i,
             PINNED if i in pinned else 0,
-            12,
+            epoch,
             1,
             voltages[i],
             shares[i],
@@ -106,7 +106,7 @@ def census_of(rig, voltages, shares, pinned):
         )
         for i, node in enumerate(rig.nodes.values())
     ]
-    return Tally(rig.grid, 12, readings, {})
+    return Tally(rig.grid, epoch, readings, {})
 
 
 @given(st.integers(4, 9), st.integers(0, 2**32), st.booleans())
@@ -126,10 +126,10 @@ def test_the_balance_is_the_solution_of_the_grids_equations(size, seed, some_pin
 
     def corrections(voltage, shares, pinned):
         tally = census_of(rig, [voltage] * size, shares, pinned)
-        sites = [node.site for node in rig.nodes.values()]
-        return np.array(
-            [Balance(one).correction(tally, tally.readings[one.index]) for one in sites]
-        )
+        balances = [Balance(node.site) for node in rig.nodes.values()]
+        for balance in balances:  # just after a load step, so that no step is held back
+            balance.upset.weigh(census_of(rig, [1.0] * size, [0.0] * size, set(), epoch=0))
+        return np.array([one.correction(tally, tally.readings[one.site.index]) for one in balances])
 
     rise = 2**-7 if some_pinned else 2**-8  # a small error is left standing beside a pinned node
     lift = corrections(1 - rise, [0.5] * size, set()).mean()

@@ -12,8 +12,8 @@ FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart"
 
 
 def needs_no_excuse(trial):
-    """A piece may be outnumbered, but only what a disk fault excuses may have failed."""
-    assert trial.outside in ([], ["outnumbered"])
+    """Only what a disk fault excuses may have failed."""
+    assert trial.outside == []
     assert [kind for kind in trial.excused if not kind.startswith(FROZEN)] == []
 
 

@@ -6,9 +6,8 @@ voltage nominal. Lines are known only roughly, so one census removes most of an 
 next most of the rest. How fast that goes depends neither on the links nor on the island's length.
 
 That much gain also magnifies a lie: 0.001 of setpoint that one converter takes and the next
-does not is 0.02 of share. So the balance is bold only for a few censuses after a disturbance
-that no minority can fake. At rest it takes no share from outside the bulk, and trims the
-voltage in steps too small to matter.
+does not is 0.02 of share. So the balance is only as bold as the island is upset. At rest it
+takes no share from outside the bulk, and trims the voltage in steps too small to matter.
 """
 
 from typing import Final, final

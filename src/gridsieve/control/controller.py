@@ -29,7 +29,6 @@ _AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neigh
 _AWAIT_NOTICE: Final = 60  # ... for the next notice from one that it hears ...
 _AWAIT_AGREEMENT: Final = 120  # ... and for those and its disk, in all
 _AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
-_TREMOR: Final = 1e-12  # times a number below 65,536
 _VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
 
 
@@ -205,8 +204,6 @@ class Controller:
                 age = message.round - theirs.round
                 message.quote(neighbor.index, age, theirs.est_voltage, theirs.est_share)
         self.policy.prepare(own, message)
-        if self.links.screens:
-            _stir(message)
         _make_lawful(message)
         voltage, share = self.policy.rule(message)
         if self.links.screens and not (abs(voltage) <= LARGEST and abs(share) <= LARGEST):
@@ -247,20 +244,6 @@ class Controller:
         if not isnan(committed) and committed != self.own.setpoint:
             return True
         return round - self.own.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
-
-
-def _stir(message: Message) -> None:
-    """Keep the estimates from repeating to the bit, at a bound or with noiseless sensors too.
-
-    Neighbors can then take one that does for a fixed value, with no risk to an honest node.
-    """
-    tremor = _TREMOR * float(message.round % 65_536 * 40_503 % 65_536)
-    message.input_voltage += tremor
-    message.input_share += tremor
-    message.low_voltage -= tremor
-    message.low_share -= tremor
-    message.high_voltage += tremor
-    message.high_share += tremor
 
 
 def _make_lawful(message: Message) -> None:

@@ -1,7 +1,7 @@
 """What a node puts into its two estimates, and the bounds that they must stay in.
 
-An input is the census's figure, plus what the node's own sensors have seen since. The bounds span
-its own readings, what more than ``f`` neighbors read, and the recent fences of the census. Each
+An input is the surveys' figure, plus what the node's own sensors have seen since. The bounds span
+its own readings, what more than ``f`` neighbors read, and the recent fences of the surveys. Each
 end was sensed lately by some healthy node, so the range promise holds whatever the screen has or
 has not caught.
 """
@@ -18,7 +18,7 @@ from gridsieve.control.site import Grid
 from gridsieve.control.survey import Surveys
 
 # News up to these sizes is damped, since small moves of a quiet grid would part the estimates.
-BAND: Final = 0.04  # of share, plus the noise
+_SHARE_BAND: Final = 0.04  # of share, plus the noise
 _VOLTAGE_BAND: Final = 0.004
 _DAMPING: Final = 0.95
 
@@ -32,7 +32,7 @@ class Inputs:
     def __init__(self, grid: Grid) -> None:
         self.f = grid.f
         self.anchor = 0.0  # the voltage estimate, if nothing had happened since the census
-        self._band = BAND + 4.0 * grid.accuracy.current_noise
+        self._band = _SHARE_BAND + 4.0 * grid.accuracy.current_noise
 
     def fill(self, own: Own, message: Message) -> None:
         surveys = own.surveys
@@ -80,7 +80,7 @@ class Inputs:
         voltages = vec[float](capacity=len(message.quoted))
         shares = vec[float](capacity=len(message.quoted))
         for neighbor in own.neighbors:
-            if neighbor.usable:
+            if neighbor.trusted:
                 voltages = append(voltages, neighbor.message.voltage)
                 shares = append(shares, neighbor.message.share)
         voltage, share = surveys.voltage, surveys.share

@@ -275,9 +275,9 @@ class Links:
                 tally = self.own.tally
                 counted = tally is not None and tally.readings[neighbor.index] is not None
                 gone = not neighbor.linked or neighbor.accused()
-                if gone if counted else neighbor.usable:
+                if gone if counted else neighbor.trusted:
                     self.census.wanted = True
-            if neighbor.usable:
+            if neighbor.trusted:
                 self.usable += 1
             if neighbor.linked and not neighbor.accused():
                 self.linked += 1

@@ -68,11 +68,7 @@ class Message:
         self.quoted_shares = vec[float](capacity=quotes)
 
     def quote(self, node: i64, age: i64, voltage: float, share: float) -> None:
-        """Add the estimates that ``node`` sent ``age`` rounds before this message, if any."""
-        if voltage or share:
-            self._add(node, age, voltage, share)
-
-    def _add(self, node: i64, age: i64, voltage: float, share: float) -> None:
+        """Add the estimates that ``node`` sent ``age`` rounds before this message."""
         self.quoted = append(self.quoted, node)
         self.quoted_ages = append(self.quoted_ages, age)
         self.quoted_voltages = append(self.quoted_voltages, voltage)
@@ -163,6 +159,6 @@ def decode_message(data: bytes) -> Message:
         age: i64 = data[at + 1] - MOST_AHEAD
         if age > OLDEST_QUOTE:
             raise Malformed("the message quotes an estimate that is too old to use")
-        message._add(data[at], age, double(data, at + 2), double(data, at + 10))
+        message.quote(data[at], age, double(data, at + 2), double(data, at + 10))
         at += QUOTE_BYTES
     return message

@@ -96,7 +96,8 @@ class Neighbor:
         self.cleared_at: i64 = -1  # the round of its latest reinstatement
         self.holds = UNKNOWN
         self.linked = False  # messages pass in time, both ways
-        self.usable = False
+        self.trusted = False
+        self.usable = False  # it is trusted, and its newest message has its estimates
         self._arrivals: i64 = 0  # a bit for each of its last rounds
         self.sound = True  # its link has not failed, or has proved itself since
 
@@ -164,7 +165,8 @@ class Neighbor:
             self.heard_us_at = self.message.round
         found = self.read_off(round)
         self.linked = self.hears_us and self.sound and self.audible(round)
-        self.usable = found is _TRUSTED
+        self.trusted = found is _TRUSTED
+        self.usable = self.trusted and not self.message.flags
         if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):
             return False
         changed = found.verdict != self.holds.verdict

@@ -1,5 +1,6 @@
 """The interface of a control policy. The built-in ones and users' own all subclass this."""
 
+from math import inf
 from typing import Any
 
 from mypy_extensions import mypyc_attr
@@ -31,7 +32,7 @@ class Policy:
 
         It must be the same at every node: each works out its neighbors' gates with it.
         """
-        return 0.008, 0.06
+        return inf, inf
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
         """Look at ``neighbor.message``. None trusts it.

@@ -108,7 +108,7 @@ class Roll:
         if 2 * ballot.count > ballot.size or ballot.epoch - self.majority_at > _MEMBERSHIP:
             return False
         return any(
-            neighbor.usable
+            neighbor.trusted
             and ballot.readings[neighbor.index] is None
             and self.seen.get(neighbor.index) == self.majority_at
             for neighbor in self.neighbors

@@ -1,10 +1,4 @@
-"""Each origin's latest readings, from whichever census, and the surveys that are made of them.
-
-A census is counted when it looks complete, so two nodes can count different readings. Estimates
-cannot rest on that. A survey takes each origin's newest reading up to an epoch, however old the
-census that brought it, and is made for good in the same round at every node. A reading that
-comes late then changes one entry a little, where it would have changed who is counted.
-"""
+"""Each origin's latest readings, whichever census brought them."""
 
 from typing import Final, final
 

@@ -5,7 +5,6 @@ from typing import Any, Final
 from mypy_extensions import mypyc_attr
 
 from gridsieve.control.average import backed_mean
-from gridsieve.control.doubt import Doubt
 from gridsieve.control.inputs import Inputs
 from gridsieve.control.message import Message
 from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
@@ -15,6 +14,10 @@ from gridsieve.control.ranks import clip
 from gridsieve.control.site import Site
 from gridsieve.control.steering import Steering
 
+# Each is 0.4 of the least forgery that must be caught.
+_VOLTAGE_SLACK: Final = 0.008
+_SHARE_SLACK: Final = 0.06
+
 _REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
 
 
@@ -22,7 +25,6 @@ _REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage"
 class Screened(Policy):
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
-        self._doubts = [Doubt(site.grid) for _ in site.neighbors]
         self._inputs = Inputs(site.grid)
         self.steering = Steering(site)
 
@@ -30,13 +32,12 @@ class Screened(Policy):
         return True
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        doubt = self._doubts[neighbor.slot].weigh(own, neighbor)
-        if doubt is None and own.tally and own.tally.refutes(neighbor.index, self.site.index):
+        if own.tally and own.tally.refutes(neighbor.index, self.site.index):
             return _REFUTED
-        return doubt
+        return None
 
-    def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        return self._doubts[neighbor.slot].weigh(own, neighbor) or neighbor.doubt
+    def gate_slack(self) -> tuple[float, float]:
+        return _VOLTAGE_SLACK, _SHARE_SLACK
 
     def prepare(self, own: Own, message: Message) -> None:
         self._inputs.fill(own, message)

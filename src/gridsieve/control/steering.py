@@ -1,6 +1,6 @@
 """Where the setpoint goes: toward a target from the census, and with the neighbors in between."""
 
-from math import isnan, nan
+from math import nan
 from typing import Final
 
 from librt.vecs import append, vec
@@ -24,9 +24,9 @@ _SMALL: Final = 0.005  # that part, in share
 _SHARE_GAIN: Final = 0.6  # times the droop
 _VOLTAGE_GAIN: Final = 0.25
 _VOLTAGE_BAND: Final = 0.002  # smaller errors are left to the census
-_OVERLAP: Final = 24  # rounds between two epochs
-_OVERLAP2: Final = 60
-_WFULL: Final = 0.1
+_STRAY: Final = 24  # rounds after a majority's census, in which a wild minority's is ignored
+_OVERLAP: Final = 60  # rounds between two epochs, on slow links
+_MUCH: Final = 0.1  # of share
 _TARGET_LASTS: Final = 20  # rounds without steering
 _COMPOSURE: Final = 8  # rounds after a hold, before it moves again
 
@@ -38,7 +38,7 @@ class Steering:
         self.balance = Balance(site)
         self.target = nan
         self._tally: Tally | None = None  # that the target comes from
-        self._steered: i64 = -1
+        self._steered: i64 = NEVER
         self._majority_at: i64 = NEVER
         self._leash = Leash(site, self.balance.impedance)
         self._follower = Follower(self.balance)
@@ -47,9 +47,9 @@ class Steering:
     def setpoint(self, own: Own, message: Message, anchor: float) -> float:
         """``anchor`` is what the voltage estimate would be if nothing had happened since."""
         resuming = own.round - own.held_at <= _COMPOSURE
-        if resuming or isnan(self.target) or own.round - self._steered > _TARGET_LASTS:
-            self.target = own.setpoint
         resumed = own.round - self._steered > _TARGET_LASTS
+        if resuming or resumed:
+            self.target = own.setpoint
         if resumed:
             self.balance.upset.forget()
         self._leash.watch(message, resumed or own.sensor_fault, resuming or own.pinned)
@@ -64,7 +64,7 @@ class Steering:
         if tally is not None and tally is not self._tally:
             if tally.majority:
                 self._majority_at = tally.epoch
-            if tally.majority or tally.credible or tally.epoch - self._majority_at > _OVERLAP:
+            if tally.majority or tally.credible or tally.epoch - self._majority_at > _STRAY:
                 self._retarget(own, tally)
             self._tally = tally
         way = self.target - own.setpoint
@@ -119,9 +119,10 @@ class Steering:
         """Of the new target against the last, if its census was sampled before that took effect.
 
         Left apart, odd and even ones can settle on two levels, and setpoints flip between them.
-        A minority has no voltage to hold it to one level, so it flips even while bold.
+        So the new one counts in full only while there is much to mend. A minority has no voltage
+        to hold it to one level, so it flips even while it is upset.
         """
-        if self._tally is None or tally.epoch - self._tally.epoch > _OVERLAP2:
+        if self._tally is None or tally.epoch - self._tally.epoch > _OVERLAP:
             return 1.0
         to_mend = max(abs(share - tally.share), self.balance.upset.size if tally.majority else 0.0)
-        return 0.5 + 0.5 * min(1.0, to_mend / _WFULL)
+        return 0.5 + 0.5 * min(1.0, to_mend / _MUCH)

@@ -1,4 +1,9 @@
-"""The figures that estimates follow: a tally of the roster, with the same dates at every node."""
+"""What estimates follow: tallies of the roster, made on the same dates at every node.
+
+A census is counted when it looks complete, so two nodes can count different readings. A survey
+takes each origin's newest reading up to an epoch, and is made for good a fixed time after it. A
+reading that comes late then changes one entry a little, where it would have changed who is counted.
+"""
 
 from typing import Final, final
 
@@ -14,9 +19,8 @@ from gridsieve.control.tally import OLDEST_TALLY, Tally
 from gridsieve.control.windows import Windows
 
 # Of a change from one survey to the next, this much is averaged.
-_NOMINAL: Final = 1
 _VOLTAGE_STEP: Final = 0.004
-_SHARE_STEP: Final = 0.08
+_SHARE_STEP: Final = 0.05
 
 
 @final
@@ -67,7 +71,7 @@ class Surveys:
         )
         until = min(dates) + OLDEST_TALLY
         # A minority cannot know the island's mean, and is least wrong nearest to the nominal one.
-        mean = tally.voltage if tally.majority or tally.count == 1 or not _NOMINAL else 1.0
+        mean = tally.voltage if tally.majority or tally.count == 1 else 1.0
         fence = tally.low_voltage, tally.high_voltage
         self.voltage.adopt(Figure(epoch, until, mean, fence, voltage_from, tally.sure_voltage))
         fence = tally.low_share, tally.high_share

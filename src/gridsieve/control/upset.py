@@ -13,7 +13,6 @@ from gridsieve.control.tally import GROSS_ERROR, Tally
 _REST: Final = 0.004  # of share, on top of the noise
 _HALF_LIFE: Final = 20.0  # rounds
 _FULL: Final = 0.03  # from this size on, the balance is as bold as it gets
-_USUAL: Final = 1.0
 
 
 @final
@@ -39,7 +38,7 @@ class Upset:
         if earlier is None:
             moved, left = (abs(tally.voltage_error()) - GROSS_ERROR) / self._droop, 0.0
         else:
-            moved = abs(tally.share - earlier.share) - _USUAL * earlier.scatter
+            moved = abs(tally.share - earlier.share) - earlier.scatter
             left = self._before * 0.5 ** (float(tally.epoch - earlier.epoch) / _HALF_LIFE)
         self.size = max(left, max(moved, 2.0 * tally.scatter) - self._rest)
 

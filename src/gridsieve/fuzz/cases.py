@@ -136,7 +136,10 @@ class _Script:
         if "direction" in ATTACKS[attack]:
             keys["direction"] = random.choice((1, -1))
         count = random.choice((1, 1, 2, 3, 3 + len(self._nodes) // 12))
-        return self._event("hijack", start, count, 0.7, attack=attack, **keys)
+        event = self._event("hijack", start, count, 0.7, attack=attack, **keys)
+        if attack == "forge" and event.at % 2:
+            event.options = {"noise": 1e-6}
+        return event
 
     def _sensor(self, start: int) -> Event:
         random = self._random
