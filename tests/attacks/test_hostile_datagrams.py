@@ -10,6 +10,8 @@ from attack_bench import LIAR, Bench
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from gridsieve.control import seal
+
 EDITS = st.lists(
     st.tuples(st.integers(0, hostile.KINDS - 1), st.integers(0, 65535), st.binary(max_size=24)),
     max_size=4,
@@ -65,10 +67,9 @@ def test_memory_stays_flat_under_a_flood(kinds):
             ]
             hostile.inject(bench, [hostile.edited(bench, [edit]) for edit in edits])
             hostile.check_unharmed(bench)
+        seal._shared.cache_clear()  # what a virtual run remembers for all its controllers
         gc.collect()
-        # The controllers' share of the heap; signatures remembered for the bench are left out.
-        traces = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(False, "*seal.py")])
-        return sum(trace.size for trace in traces.traces)
+        return tracemalloc.get_traced_memory()[0]
 
     tracemalloc.start()
     try:

@@ -32,7 +32,7 @@ class Witness:
             if round == 0 or self.windows.latest_epoch(round) == round:
                 for origin in range(nodes):
                     values = (voltage, share) if 0 < origin <= others else (1.0, 0.5)
-                    self.roster.add(self.rig.reading(NAMES[origin], round, *values))
+                    self.roster.add(self.rig.reading(NAMES[origin], round, *values), round)
             self.surveys.credence.watch(round, True)
             if self.surveys.due(round):
                 self.surveys.close(round, None)

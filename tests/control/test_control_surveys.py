@@ -15,8 +15,8 @@ from gridsieve.control.windows import HEARTBEAT
 def test_a_late_reading_stands_in_until_its_origin_has_missed_a_heartbeat():
     rig, roster = Rig(), Roster(4)
     early, late = rig.reading("b", 12, 1.0, 0.5), rig.reading("b", 36, 1.0, 0.6)
-    roster.add(late)
-    roster.add(early)
+    roster.add(late, 40)
+    roster.add(early, 41)
     found = [roster.at(epoch)[1] for epoch in (0, 24, 36, 36 + HEARTBEAT, 48 + HEARTBEAT)]
     assert found == [None, early, late, late, None]
 

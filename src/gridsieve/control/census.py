@@ -100,7 +100,7 @@ class Census:
             ballot.returned = reading
         elif held is None:
             ballot.add(reading, round)
-            self.roster.add(reading)
+            self.roster.add(reading, round)
         else:
             self.twins.append((held, reading))
             ballot.twins.append(Twins(held, reading, round))
@@ -216,7 +216,7 @@ class Census:
                 list(window.lines),
             )
         ballot.add(window.reading, round)
-        self.roster.add(window.reading)
+        self.roster.add(window.reading, round)
         if ballot.epoch == self.closed:
             self.wanted = False
         if self.signed is None or self.signed.epoch < window.epoch:

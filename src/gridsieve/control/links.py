@@ -259,7 +259,7 @@ class Links:
         """Bring every verdict up to date."""
         self.heard = self.usable = self.linked = 0
         for neighbor in self.neighbors:
-            if self.own.round - neighbor.message.round <= TIMELY:
+            if self.own.round - neighbor.dated <= TIMELY:
                 neighbor.timely_at = self.own.round
                 self.heard += 1
             if neighbor.judged_at < self.own.round:

@@ -79,6 +79,7 @@ class Neighbor:
         self.slot = slot
         self.key = key
         self.message = Message(index, 0, 0, NEVER)  # its newest
+        self.dated: i64 = NEVER  # its round, unless it came before that
         self.previous = self.message  # the one before that
         self.trail = Trail()
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
@@ -108,6 +109,7 @@ class Neighbor:
         it would join and part two pieces of an island by turns, and shake both.
         """
         self.previous, self.message = self.message, message
+        self.dated = min(message.round, round)
         if message.incarnation != self.previous.incarnation:
             self._arrivals, self.sound = _ALL_ARRIVED, True
             self.heard_us_at = NEVER

@@ -16,7 +16,7 @@ class Roster:
     def __init__(self, size: i64) -> None:
         self._readings: list[list[Reading]] = [[] for _ in range(size)]  # by origin, oldest first
         self._struck: dict[int, int] = {}  # the last epoch for which each node signed twins
-        self.gained_at: i64 = NEVER  # the last epoch that brought a node which was long gone
+        self.gained_at: i64 = NEVER  # the last round that brought a node which was long gone
         self._epochs: list[int] = []  # of the recent censuses, in order
 
     def newest(self, origin: i64) -> i64:
@@ -24,10 +24,10 @@ class Roster:
         readings = self._readings[origin]
         return readings[-1].epoch if readings else NEVER
 
-    def add(self, reading: Reading) -> None:
+    def add(self, reading: Reading, round: i64) -> None:
         readings = self._readings[reading.origin]
         if reading.epoch - self.newest(reading.origin) > 2 * HEARTBEAT:
-            self.gained_at = max(self.gained_at, reading.epoch)
+            self.gained_at = round
         place = len(readings)
         while place and readings[place - 1].epoch > reading.epoch:
             place -= 1
