@@ -100,9 +100,12 @@ def test_no_wait_is_endless(shell, cluster, monkeypatch):
         attempt(notify=lambda text: cluster.scheduler.kill())
 
 
-def test_a_missing_scheduler_is_bad_input(shell):
+@pytest.mark.parametrize("listens", [False, True])
+def test_a_missing_scheduler_is_bad_input(shell, listens):
     with socket.socket() as silent:
         silent.bind(("127.0.0.1", 0))
+        if listens:
+            silent.listen()
         address = f"tcp://127.0.0.1:{silent.getsockname()[1]}"
         done = shell(
             "sweep", "small.toml", "--seeds=1", "--out=o", "--scheduler", address, expect=2

@@ -4,15 +4,19 @@ import shutil
 import socket
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from threading import Thread
+from typing import TYPE_CHECKING, NamedTuple
 
 from gridsieve import workers
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.sweep import trial
 from gridsieve.sweep.trial import Job, Outcome
+
+if TYPE_CHECKING:
+    from distributed import Client
 
 KNOCK_SECONDS = 1.2  # a lost first packet is sent again after one
 CONNECT_SECONDS = 5
@@ -49,7 +53,7 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
         ) from None
     try:
         _knock(address)
-        client = distributed.Client(address, timeout=CONNECT_SECONDS, set_as_default=False)
+        client = _connect(address)
     except (OSError, ValueError) as error:
         raise InputError(f"--scheduler {address}: {error}") from None
     executor = client.get_executor(pure=False)
@@ -89,6 +93,26 @@ def _knock(address: str) -> None:
             socket.create_connection(place, KNOCK_SECONDS).close()
         except OSError as error:
             raise OSError(f"no scheduler answers there ({error.strerror or error})") from None
+
+
+def _connect(address: str) -> "Client":
+    """Dask's timeout leaves out its greeting, for which it would wait without end."""
+    import distributed
+
+    made: Future[Client] = Future()
+
+    def connect() -> None:
+        try:
+            made.set_result(
+                distributed.Client(address, timeout=CONNECT_SECONDS, set_as_default=False)
+            )
+        except Exception as error:
+            made.set_exception(error)
+
+    Thread(target=connect, daemon=True).start()
+    if not wait([made], 2 * CONNECT_SECONDS).done:
+        raise OSError("something listens there, but it does not answer as a scheduler")
+    return made.result()
 
 
 def _on_worker(job: Job) -> Outcome:
