@@ -81,7 +81,41 @@ uses. Guests no longer import it and start their plants first, and the host was 
 wrong too: it took each node's return from its rows, but expected the plants back when the command was typed.
 The six runs in the manual hold under the old rule too.
 
-**What is left.** A single pair of machines still falls silent now and then, for up to 1.6 s, while both talk to all the
-others. It happened with two machines under a light load too, and TCP's counters of timeouts did not follow it. Sending a
-stalled cable's datagrams by way of a third machine should ride that out. It was not built. Nor does anything make up for one
-bad machine: the rehearsal measures its cores and not its network, and every machine gets an equal share.
+## How full a machine may be
+
+4,000 controllers for 1,000 rounds held in 8 of 18 runs. In the other 10 the plant link failed for over 60 rounds. The worst of
+three runs:
+
+| machines | commit | fleet | CPU | rounds missed | `late_ms`, p99 | rounds to isolation, p99 | longest lapse, rounds | all promises held |
+|---|---|---|---|---|---|---|---|---|
+| 27 | `8c56922` | even | 170 | 0.10% | 2.5 | 5 | 20 | 3 of 3 |
+| 27 | `8c56922` | uneven | 187 | 0.11% | 2.8 | 6 | 165 | **2 of 3** |
+| 27 | `984c7c6` | even | 167 | 0.04% | 2.1 | 5 | 62 | **2 of 3** |
+| 27 | `984c7c6` | uneven | 180 | 0.06% | 2.2 | 6 | 122 | **1 of 3** |
+| 25 | `b5769e1` | even | 160 | 0.27% | 3.1 | 151 | 401 | **0 of 3** |
+| 25 | `b5769e1` | uneven | 176 | 0.34% | 3.5 | 191 | 535 | **0 of 3** |
+
+On the 27 machines, single pairs fell silent now and then. The 25 were mostly other machines, and one of them was in
+328 of the 334 lapses, among them every one of over 44 rounds. In one of those runs, two liars in islands that used it
+were never isolated by one neighbor each.
+
+A single pair had also fallen silent with two machines under a light load, and TCP's counters of timeouts did not follow it.
+
+The suspects on our side were full socket buffers, fragments and bursts. So a separate program sent 100 numbered datagrams
+a second between the machines of each group, beside the runs. These machines were slower than those above.
+
+| controllers | on each machine | runs held | rounds missed | the probe's gaps of over 110 ms |
+|---|---|---|---|---|
+| 4,000 on 27 machines, uneven | 148 | 0 of 3 | up to 32% | 180 in 75 s |
+| the same, even | 148 | 0 of 1 | 2.3% | no probe |
+| 2,700 on the same 27, uneven | 100 | 3 of 3 | 0.49 to 0.59% | none in 130 s |
+| 4,000 on 40 others | 100 | 6 of 6 | 0.03 to 0.31% | no probe |
+
+In the first row, socket buffers dropped 142 of 34 million datagrams, and 0.1% of them were fragmented. The 30 longest gaps
+lost none: the datagrams came late, and the longest were those of one machine with all its peers. The rehearsal had asked for a slowdown of
+1.6 to 2.3. In the even run each tunnel took 0.6 to 0.8 of a core. So these machines were simply too full, and nothing in the engine was changed for it.
+
+The silence of a single pair did not come back, so its cause is still unknown. Sending a stalled cable's datagrams by way of
+a third machine was not built: it could not be tried against the real fault, and the controllers' own datagrams between that pair would still be
+lost, with no lapse left to tell the judge. Nor does anything make up for one bad machine. The rehearsal measures its
+cores and not its network, and every machine gets an equal share.
