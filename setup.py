@@ -17,6 +17,7 @@ COMPILED = [
     "records/logs.py",
     "records/spool.py",
     "engine/virtual/world.py",
+    "engine/live/dial.py",
     "engine/live/home.py",
     "engine/live/panel.py",
     "engine/live/relay.py",

@@ -67,6 +67,8 @@ also takes their page faults out of round 0. It took four tries to read the resu
    2 cores missed 3% to 5% of their first 150 rounds at the tightest fit, so a run that is slowed anyway
    now leaves a quarter of the cores spare. So does a short run in real time, since one of 120 rounds missed 4.4%.
 
+That is only the first slowdown. [It then follows the load](live-pace.md).
+
 ## A late plant must not see the future
 
 The plant first took each controller's newest setpoint. One that lagged then followed a setpoint before the

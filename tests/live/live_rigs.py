@@ -1,6 +1,7 @@
 """Start real runs, watch their processes from outside, and read what they leave."""
 
 import json
+import math
 import os
 import socket
 import subprocess
@@ -84,14 +85,14 @@ class Command:
     def reach(self, round: int) -> None:
         """Wait until this round is due."""
         self.says("started")
-        manifest = self.manifest
-        due = manifest["started_unix"] + round * 0.02 * manifest["slowdown"]
-        time.sleep(max(0.0, due - time.time()))
+        wait_for(lambda: self.round() >= round)
 
     def round(self) -> int:
         """The round that is due now."""
         manifest = self.manifest
-        return int((time.time() - manifest["started_unix"]) / (0.02 * manifest["slowdown"]))
+        pace = (manifest["paces"] or [manifest | {"round": 0, "seconds": 0}])[-1]
+        since = time.time() - manifest["started_unix"] - pace["seconds"]
+        return pace["round"] + math.floor(since / (0.02 * pace["slowdown"]))
 
     def ends(self, *statuses: int) -> None:
         assert self.process.wait(120) in statuses, self.text

@@ -100,6 +100,19 @@ def test_a_controller_leaves_its_core_only_while_it_is_late():
     assert os.sched_getaffinity(0) == everywhere
 
 
+def test_a_controller_is_not_pinned_beside_busy_programs():
+    def masks():
+        home = Home(min(everywhere))
+        for crowded in [True] * 10 + [False] * AWAY:
+            home.note(0.1, crowded)
+            yield os.sched_getaffinity(0)
+
+    everywhere = os.sched_getaffinity(0)
+    with ThreadPoolExecutor(1) as thread:
+        seen = thread.submit(list, masks()).result()
+    assert seen == [*[everywhere] * (9 + AWAY), {min(everywhere)}]
+
+
 def test_a_brief_holds_no_other_members_keys(tmp_path):
     hosts = Hosts(["127.0.0.1", "127.0.0.2"], index=1, spread=True)
     part = Part(scenarios.loads(scenario(10, controllers=6)), tmp_path, hosts, None, b"s" * 32)

@@ -149,7 +149,7 @@ def test_the_thread_writer_never_makes_its_caller_wait_for_the_disk():
     file, released = MemoryFile(), threading.Event()
     full = {"at": 10, "do": "disk", "nodes": [A], "fault": "full"}
     kit = outfit.kits(five(full), b"secret")[0]
-    writer = ThreadWriter(kit, Drive(file, MemoryFile(), MemoryFile()), slowdown=1.0)
+    writer = ThreadWriter(kit, Drive(file, MemoryFile(), MemoryFile()), lambda: 0.01)
     file.sync = released.wait
     writer.submit(5, 1.01, [b"notice"])
     assert writer.poll(6) is None

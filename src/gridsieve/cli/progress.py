@@ -75,7 +75,10 @@ class RunBar(Bar):
 
     def started(self, controllers: int, slowdown: float) -> None:
         fleet = terminal.count(controllers, "controller")
-        self.note(f"{self._name}: started {fleet}, {pace(self._engine, slowdown)}")
+        # Only the verdict can say that a run kept real time.
+        live = self._engine == "live"
+        how = f"live at slowdown {slowdown:g}" if live else pace(self._engine, slowdown)
+        self.note(f"{self._name}: started {fleet}, {how}")
 
     def advanced(self, round: int) -> None:
         self.count(round, self._rounds)

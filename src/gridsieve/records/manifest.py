@@ -14,12 +14,19 @@ if TYPE_CHECKING:
 FORMAT = 1
 
 
+class Pace(msgspec.Struct):
+    round: int
+    seconds: float  # from when round 0 was due until this one was
+    slowdown: float  # until the next change
+
+
 class Manifest(msgspec.Struct, kw_only=True):
     """As first written, it describes a run that died without a word."""
 
     format: int = FORMAT
     engine: str
-    slowdown: float = 1.0
+    slowdown: float = 1.0  # over the whole run
+    paces: list[Pace] = []  # empty if it never changed
     started_unix: float | None = None  # when round 0 of a live run was due
     rounds_run: int = 0
     cpu_seconds: float = 0.0

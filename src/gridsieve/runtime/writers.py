@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import errno
 import time
+from collections.abc import Callable
 from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import TYPE_CHECKING
@@ -65,11 +66,14 @@ class Writer:
 
 
 class ThreadWriter(Writer):
-    """Keeps wall-clock time, and writes and syncs on a thread of its own. Make it after a fork."""
+    """Keeps wall-clock time, and writes and syncs on a thread of its own. Make it after a fork.
 
-    def __init__(self, kit: Kit, drive: Drive, slowdown: float) -> None:
+    ``period`` says how many seconds a round lasts now.
+    """
+
+    def __init__(self, kit: Kit, drive: Drive, period: Callable[[], float]) -> None:
         super().__init__(kit, drive)
-        self.slowdown = slowdown
+        self._period = period
         self._writes: SimpleQueue[tuple[int, float, list[bytes]]] = SimpleQueue()
         self._results: SimpleQueue[bool] = SimpleQueue()
         Thread(target=self._serve, name="store", daemon=True).start()
@@ -90,5 +94,5 @@ class ThreadWriter(Writer):
             round, setpoint, notices = self._writes.get()
             written = self._write(round, setpoint, notices)
             if delay_ms := self._delay_ms(round):
-                time.sleep(delay_ms * self.slowdown / 1000)
+                time.sleep(delay_ms / self._round_ms * self._period())
             self._results.put(written and self._sync())

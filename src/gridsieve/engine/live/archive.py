@@ -10,10 +10,11 @@ from pathlib import Path
 from typing import Any
 
 from gridsieve.engine.live import news
+from gridsieve.engine.live.governor import rounded_up
 from gridsieve.engine.live.hosts import PART_FILE
 from gridsieve.engine.live.part import Part
 from gridsieve.records import logs, tables
-from gridsieve.records.manifest import Manifest
+from gridsieve.records.manifest import Manifest, Pace
 from gridsieve.records.series import Drain, block_rounds
 from gridsieve.records.tables import Hit
 from gridsieve.runtime import outfit, timeline
@@ -48,6 +49,27 @@ class Archive:
                 if time.monotonic() > deadline:
                     return
 
+    def change_pace(self, change: news.Paced) -> str:
+        """Put it on record, and say what it means."""
+        paces = self.manifest.paces = self.manifest.paces or [Pace(0, 0.0, self.manifest.slowdown)]
+        before = paces[-1].slowdown
+        paces.append(Pace(change.round, change.seconds, change.slowdown))
+        self.manifest.slowdown = self._mean_slowdown(self._part.scenario.rounds)
+        with suppress(OSError):  # the records will meet the same error, and end the run
+            self.manifest.save(self._part.out)
+        if change.slowdown == before:
+            return f"round {change.round}: this machine stalled, and the rounds waited"
+        cause = "fell behind" if change.slowdown > before else "has room again"
+        return f"round {change.round}: this machine {cause}, so the slowdown is {change.slowdown:g}"
+
+    def _mean_slowdown(self, rounds: int) -> float:
+        first, *later = self.manifest.paces
+        last = next((pace for pace in reversed(later) if pace.round <= rounds), None)
+        if last is None:
+            return first.slowdown
+        seconds = last.seconds + (rounds - last.round) * self._part.period(last.slowdown)
+        return rounded_up(seconds / (rounds * self._part.period(1.0)), 4)
+
     def _free(self, number: int, end: int) -> None:
         folder, count = logs.island_folder(self._part.folder, number), len(self._part.nodes[number])
         _punch(folder / "plant", end * logs.plant_size(count))
@@ -67,6 +89,8 @@ class Archive:
         told = [entry.text for entry in entries if isinstance(entry, news.Failed)]
         manifest = self.manifest
         manifest.rounds_run, manifest.interrupted = rounds_run, interrupted
+        if manifest.paces:
+            manifest.slowdown = self._mean_slowdown(rounds_run)
         manifest.cpu_seconds = sum(spent.values()) + time.process_time() - began
         manifest.failures = list(dict.fromkeys([*told, *failures]))
         manifest.hosts = self._hosts(entries, gathered=True)

@@ -13,12 +13,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 import gridsieve
-from gridsieve.engine.live import news, panel
+from gridsieve.engine.live import dial, news, panel
 from gridsieve.engine.live.briefs import Briefs
+from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, Fittings
 from gridsieve.engine.live.nursery import Child, Orders
-from gridsieve.engine.live.panel import DONE, EPOCH, PERIOD, STAGE, Panel
+from gridsieve.engine.live.panel import DONE, STAGE, Panel
 from gridsieve.engine.live.part import Part
 from gridsieve.records.spool import Spool
 
@@ -44,6 +45,9 @@ class Crew:
         with ExitStack() as handed:
             pages = panel.create(max(1, len(sockets)))
             handed.callback(os.close, pages)
+            face = dial.create()
+            handed.callback(os.close, face)
+            self.dial = Dial(face, True)
             handed.callback(os.close, writer)
             self._panel = Panel(pages, 0, max(1, len(sockets)))
             self._panel.wipe()
@@ -66,6 +70,7 @@ class Crew:
                 folder=part.folder,
                 children=children,
                 fittings=Fittings(
+                    face,
                     pages,
                     writer,
                     self._spool.descriptor,
@@ -77,6 +82,7 @@ class Crew:
                 briefs=told.fileno(),
                 keyring=keyring,
                 absence=absence,
+                elastic=part.alone and part.slowdown is None,
             )
             pickle.dump(orders, ordered)
             told.flush()
@@ -123,12 +129,12 @@ class Crew:
         self._open(self._start_gate, epoch, period)
 
     def set_epoch(self, epoch: float) -> None:
-        if self._panel.get(0, EPOCH) != epoch:
-            self._panel.fill(EPOCH, epoch)
+        """Follow another host's clock."""
+        if self.dial.epoch != epoch:
+            self.dial.set(epoch, self.dial.period)
 
     def _open(self, gate: int, epoch: float, period: float) -> None:
-        self._panel.fill(PERIOD, period)
-        self._panel.fill(EPOCH, epoch)
+        self.dial.set(epoch, period)
         os.eventfd_write(gate, 1)
 
     def listen(self, wait_s: float) -> list[news.News]:
@@ -167,6 +173,7 @@ class Crew:
 
     def close(self) -> None:
         self.dismiss()
+        self.dial.close()
         self._panel.close()
         self._spool.close()
         for descriptor in (*self._gates, self._news):

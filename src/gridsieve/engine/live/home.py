@@ -6,7 +6,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-CROWDED: Final = 0.4  # of a round
+LATE: Final = 0.4  # of a round
 AWAY: Final = 3  # rounds; a longer stay costs more than it saves
 
 
@@ -14,8 +14,9 @@ AWAY: Final = 3  # rounds; a longer stay costs more than it saves
 class Home:
     """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
 
-    A core that is slower than the rest, or that serves the disk or another program, makes some of
-    its controllers late. Those then run wherever there is room, until they have been on time again.
+    A core that is slower than the rest, or that serves the disk, makes some of its controllers
+    late. Those then run wherever there is room, until they have been on time again. Beside busy
+    programs all do, since the scheduler can keep one that is pinned waiting for many rounds.
     """
 
     def __init__(self, core: int | None) -> None:
@@ -24,9 +25,9 @@ class Home:
         self._away: i64 = 0  # rounds left
         self._move(self._core)
 
-    def note(self, lateness: float) -> None:
+    def note(self, lateness: float, crowded: bool = False) -> None:
         """Call this after each round, with the part of a round by which it was late."""
-        if lateness > CROWDED:
+        if lateness > LATE or crowded:
             if not self._away:
                 self._move(self._anywhere)
             self._away = AWAY

@@ -16,6 +16,7 @@ from gridsieve.engine.live.clock import boot_id
 from gridsieve.engine.live.courier import Courier
 from gridsieve.engine.live.crew import Crew
 from gridsieve.engine.live.hosts import Hosts
+from gridsieve.engine.live.lookout import Lookout
 from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, WARM_ROUNDS
 from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, SET, SPENT
 from gridsieve.engine.live.part import Part, Saved, Terms, sync_disk
@@ -236,20 +237,22 @@ class Launcher:
     def _watch(self, crew: Crew, terms: Terms) -> int:
         """Follow the run to its end, or until something stops it. Returns the rounds run."""
         part, rounds = self._part, self._part.scenario.rounds
-        period = part.period(terms.slowdown)
-        end = terms.epoch + (rounds + 1) * period + 0.05
-        margin = 2 + math.ceil(SETTLING_S / period)
+        margin = 2 + math.ceil(SETTLING_S / part.period(terms.slowdown))
+        left_s, lookout = TICK_S, Lookout()
         recorded, moved, accounted = 0, time.monotonic(), terms.epoch
         on_disk, flushed = 0, moved
         while True:
             before = self._clock.now()
-            heard = crew.listen(min(TICK_S, max(end - before, 0.01)))
+            heard = crew.listen(min(TICK_S, max(left_s, 0.01)))
             now = self._clock.now()
-            round = part.round_at(terms, now)
+            if not part.alone:
+                crew.set_epoch(terms.epoch - self._clock.offset)
+            round = max(0, min(math.ceil(crew.dial.position()), rounds))
+            left_s = crew.dial.due(rounds + 1) + 0.05 - time.monotonic()
             if now > before + TICK_S + STALL_S and not part.alone:
                 heard.append(news.Absent(part.host, part.round_at(terms, before), round, "stalled"))
                 self._peers.excuse()
-            crew.set_epoch(terms.epoch - self._clock.offset)
+            crew.dial.set_crowded(lookout.crowded())
             plants = crew.plant_rounds()
             if plants != recorded:
                 recorded, moved = plants or 0, time.monotonic()
@@ -266,9 +269,9 @@ class Launcher:
             if self._archive is not None:
                 self._archive.advance(settled)
             self._remotes.revive()
-            if now > end and reached == rounds:
+            if left_s < 0 and reached == rounds:
                 return rounds
-            if now > end and time.monotonic() > moved + part.hosts.wait_s:
+            if left_s < 0 and time.monotonic() > moved + part.hosts.wait_s:
                 self._record([news.Failed(f"a plant stopped after {reached} rounds", True)])
             if self._failure or self._patience.interrupted or self._peers.stop:
                 return min(reached, max(0, round - 1))  # a later phase has not run the newest
@@ -300,6 +303,9 @@ class Launcher:
             self._progress.isolated(item.round, item.observer, item.subject, item.reason)
         elif isinstance(item, news.Failed):
             self._progress.note(item.text)
+        elif isinstance(item, news.Paced):
+            assert self._archive is not None
+            self._progress.note(self._archive.change_pace(item))
         elif isinstance(item, news.Absent):
             span = "since round" if item.until is None else "from round"
             span += f" {item.round}" + ("" if item.until is None else f" to {item.until}")

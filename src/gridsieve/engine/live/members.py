@@ -24,18 +24,9 @@ from gridsieve.control.sample import Sample
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.control.site import Keys
 from gridsieve.engine.live import heap, news
+from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.home import Home
-from gridsieve.engine.live.panel import (
-    CALM_COST,
-    COST,
-    LATE,
-    PERIOD,
-    READY,
-    SET,
-    SPENT,
-    STAGE,
-    Panel,
-)
+from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, SET, SPENT, STAGE, Panel
 from gridsieve.engine.live.relay import TICKS, Drop, Relay
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
 from gridsieve.engine.live.udp import Port
@@ -59,6 +50,7 @@ Address = tuple[str, int]
 class Fittings(NamedTuple):
     """The descriptors that every member inherits. A gate is readable once it is open."""
 
+    dial: int
     panel: int
     news: int
     spool: int
@@ -68,7 +60,7 @@ class Fittings(NamedTuple):
 
     def descriptors(self) -> list[int]:
         gates = [*self.rehearsal_gates, self.set_gate, self.start_gate]
-        return [self.panel, self.news, self.spool, *gates]
+        return [self.dial, self.panel, self.news, self.spool, *gates]
 
 
 class Birth(NamedTuple):
@@ -103,7 +95,8 @@ class ControllerBrief(NamedTuple):
             self._limber_up(kit)
             self._map_tables()
             _wait(birth.gate)
-        page = Panel(fittings.panel, birth.member, 1)
+        dial, page = Dial(fittings.dial), Panel(fittings.panel, birth.member, 1)
+        os.close(fittings.dial)
         os.close(fittings.panel)
         port = Port(birth.socket, self.addresses)
         folder = logs.island_folder(birth.folder, self.island)
@@ -116,25 +109,27 @@ class ControllerBrief(NamedTuple):
             subject_name = kit.scenario.islands[0].nodes[subject]
             news.tell(fittings.news, news.Isolated(round, kit.name, subject_name, reason))
 
-        writer = ThreadWriter(kit, drive, 1.0)  # first, so that its thread may use any core
-        pacer = Pacer(page, port, Home(self.core), self.phase, self.lines)
+        writer = ThreadWriter(kit, drive, lambda: dial.period)  # first, to let it use any core
+        pacer = Pacer(dial, page, port, Home(self.core), self.phase, self.lines)
         if birth.first is None:
-            self._rehearse(kit, page, pacer, fittings)
+            self._rehearse(kit, dial, page, pacer, fittings)
             self._map_tables()
         gc.collect()
         node = Node(kit, secrets.randbits(62), writer, rounds, notes, announce)
         gc.freeze()
         page.set(0, STAGE, SET)
         _wait(fittings.start_gate)
-        writer.slowdown = page.get(0, PERIOD) * 1000 / kit.scenario.round_ms
         port.receive(0.0)  # what was sent while it was down is lost
         pacer.run(node, _watch(fittings, [kit.name]), birth.first or 0, kit.scenario.rounds)
-        time.sleep(2 * page.get(0, PERIOD))  # freeing all this would delay the others' last round
+        time.sleep(2 * dial.period)  # freeing all this would delay the others' last round
 
-    def _rehearse(self, kit: Kit, page: Panel, pacer: Pacer, fittings: Fittings) -> None:
+    def _rehearse(
+        self, kit: Kit, dial: Dial, page: Panel, pacer: Pacer, fittings: Fittings
+    ) -> None:
         for take in _takes(page, 0, fittings):
             node = self._understudy(kit, take)
-            _rehearse(page, 0, self.phase, take, partial(pacer.run, node, _watch(fittings, [])))
+            play = partial(pacer.run, node, _watch(fittings, []))
+            _rehearse(dial, page, 0, self.phase, take, play)
 
     def _limber_up(self, kit: Kit) -> None:
         """Take the page faults of a start, with a controller that hears and sends nothing."""
@@ -178,7 +173,7 @@ class BayBrief(NamedTuple):
         ]
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
-        panel = Panel(fittings.panel, 0, self.members)
+        dial, panel = Dial(fittings.dial), Panel(fittings.panel, 0, self.members)
         port = Port(birth.socket, [end.far for end, _ in self.cables])
         folders = [logs.island_folder(birth.folder, number) for number in self.parts]
         plant_logs = [PlantLog(fittings.spool, area) for area in birth.areas]
@@ -193,14 +188,14 @@ class BayBrief(NamedTuple):
                 (end.cable(rehearsal), [terminals[number] for number in numbers])
                 for end, numbers in self.cables
             ]
-            return Bay(panel, birth.member, port, self.phase, plants, terminals, cables)
+            return Bay(dial, panel, birth.member, port, self.phase, plants, terminals, cables)
 
         plants = [Plant(part, part.islands[0]) for part in parts]
         first = 0
         if birth.first is None:
             understudy = bay([Plant(_calm(part), part.islands[0]) for part in parts], True)
             for take in _takes(panel, birth.member, fittings):
-                _rehearse(panel, birth.member, self.phase, take, partial(understudy.run, []))
+                _rehearse(dial, panel, birth.member, self.phase, take, partial(understudy.run, []))
         else:
             first = _replay(plants, folders)
         panel.set(birth.member, STAGE, SET)
@@ -233,17 +228,17 @@ class RelayBrief(NamedTuple):
         return []
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
-        panel = Panel(fittings.panel, 0, self.members)
+        dial, panel = Dial(fittings.dial), Panel(fittings.panel, 0, self.members)
         port = Port(birth.socket, [brief.end.far for brief in self.drops])
 
         def relay(rehearsal: bool) -> Relay:
             drops = [brief.drop(fittings, rehearsal) for brief in self.drops]
-            return Relay(panel, birth.member, port, drops)
+            return Relay(dial, panel, birth.member, port, drops)
 
         if birth.first is None:
             understudy = relay(True)
             for take in _takes(panel, birth.member, fittings):
-                _rehearse(panel, birth.member, 1 - 1 / TICKS, take, understudy.run)
+                _rehearse(dial, panel, birth.member, 1 - 1 / TICKS, take, understudy.run)
         panel.set(birth.member, STAGE, SET)
         _wait(fittings.start_gate)
         relay(False).run(birth.first or 0, self.rounds)
@@ -275,7 +270,7 @@ def _takes(panel: Panel, member: int, fittings: Fittings) -> Iterator[int]:
 
 
 def _rehearse(
-    panel: Panel, member: int, phase: float, take: int, play: Callable[[int, int], int]
+    dial: Dial, panel: Panel, member: int, phase: float, take: int, play: Callable[[int, int], int]
 ) -> None:
     """``play`` runs a range of rounds, and says how many it did not skip."""
     costs: dict[int, float] = {}
@@ -284,7 +279,7 @@ def _rehearse(
         round, before = take * REHEARSED_ROUNDS + turn, time.process_time()
         if play(round, round + 1):
             costs[turn] = time.process_time() - before
-        delays.append(time.monotonic() - panel.due(member, round + phase))
+        delays.append(time.monotonic() - dial.due(round + phase))
     warm = [cost for turn, cost in costs.items() if turn >= WARM_ROUNDS]
     known = sorted(warm or costs.values()) or [0.0]
     panel.set(member, SPENT, sum(warm))

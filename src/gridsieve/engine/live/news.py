@@ -59,13 +59,21 @@ class Lapse(msgspec.Struct, tag=True, frozen=True):
     until: int  # so far
 
 
+class Paced(msgspec.Struct, tag=True, frozen=True):
+    """The rounds have changed their length, or have stood still for a while."""
+
+    round: int
+    seconds: float  # from round 0 to that one
+    slowdown: float  # from then on
+
+
 class Gathered(msgspec.Struct, tag=True, frozen=True):
     """Host 0 has all of this host's records and stores."""
 
     host: int
 
 
-News = Isolated | Applied | Failed | Spent | Absent | Lapse | Gathered
+News = Isolated | Applied | Failed | Spent | Absent | Lapse | Paced | Gathered
 _decoder: msgspec.json.Decoder[News] = msgspec.json.Decoder(News)
 
 

@@ -5,6 +5,7 @@ its own brief after the fork. It holds every member's socket, so that a crash do
 """
 
 import gc
+import math
 import os
 import pickle
 import select
@@ -21,8 +22,10 @@ from msgspec.structs import replace
 
 from gridsieve import plugins
 from gridsieve.engine.live import news
+from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.members import Birth, Fittings
+from gridsieve.engine.live.metronome import Metronome
 from gridsieve.engine.live.panel import DONE, Panel
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.records.spool import Area
@@ -69,12 +72,14 @@ class Orders(NamedTuple):
     briefs: int
     keyring: Keyring
     absence: news.Absent | None  # that this start ends, if the host is rejoining
+    elastic: bool  # the pace may change
 
 
 class Nursery:
     def __init__(self, orders: Orders, members: range) -> None:
         self._orders = orders
         self._children = {member: orders.children[member] for member in members}
+        self._dial = Dial(orders.fittings.dial)
         self._panel = Panel(orders.fittings.panel, 0, len(orders.children))
         self._pids: dict[int, int] = {}  # by member, until it is reaped
         self._spares: dict[int, Spare] = {}  # by member
@@ -98,7 +103,7 @@ class Nursery:
         unprovided = deque(sorted(starts, key=lambda item: self._fork_due(*item)))
         accounted = time.monotonic()
         while True:
-            while agenda and self._due(*agenda[0]) <= time.monotonic():
+            while agenda and self._position(*agenda[0]) <= self._dial.position():
                 self._apply(*agenda.popleft())
             self._reap()
             if time.monotonic() > accounted + ACCOUNT_S:
@@ -129,7 +134,7 @@ class Nursery:
         for member, child in sorted(self._children.items(), key=lambda item: not item[1].vital):
             steps = child.steps
             if self._orders.absence is not None:
-                now = max(0, self._panel.round(member, child.phase))
+                now = max(0, self._round(child))
                 past = [step for step in steps if step.round <= now]
                 steps = steps[len(past) :]
                 if not past or past[-1].action in ("start", "wake"):
@@ -137,11 +142,18 @@ class Nursery:
                 else:
                     self._tell(news.Applied(child.name, past[-1].round, past[-1].round))
             agenda += [(member, step) for step in steps]
-        return deque(sorted(agenda, key=lambda item: self._due(*item)))
+        return deque(sorted(agenda, key=lambda item: self._position(*item)))
+
+    def _round(self, child: Child) -> int:
+        """The latest one that is due for it."""
+        return math.floor(self._dial.position() - child.phase)
+
+    def _position(self, member: int, step: Step) -> float:
+        lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
+        return step.round + self._children[member].phase - lead
 
     def _due(self, member: int, step: Step) -> float:
-        lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
-        return self._panel.due(member, step.round + self._children[member].phase - lead)
+        return self._dial.due(self._position(member, step))
 
     def _fork_due(self, member: int, step: Step) -> float:
         return self._due(member, step) - SPARE_LEAD_S * (1 + member / len(self._orders.children))
@@ -162,7 +174,7 @@ class Nursery:
     def _signal(self, member: int, step: Step) -> None:
         child, pid = self._children[member], self._pids.get(member)
         if step.action == "wake":
-            number, first = signal.SIGCONT, self._panel.round(member, child.phase)
+            number, first = signal.SIGCONT, self._round(child)
         else:
             number = signal.SIGKILL if step.action == "kill" else signal.SIGSTOP
             first = int(self._panel.get(member, DONE))
@@ -191,7 +203,7 @@ class Nursery:
             os.eventfd_write(spare.gate, 1)
             os.close(spare.gate)
             self._pids[member] = spare.pid
-            now = self._panel.round(member, child.phase)
+            now = self._round(child)
             self._tell(news.Applied(child.name, step.round, max(step.round, now)))
         return True
 
@@ -252,6 +264,7 @@ class Nursery:
             die_with(parent)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             brief = pickle.loads(os.pread(orders.briefs, *child.brief))
+            self._dial.close()
             self._panel.close()
             _close_all_but([child.socket, birth.gate, *orders.fittings.descriptors()])
             gc.enable()
@@ -264,6 +277,7 @@ class Nursery:
             os._exit(_TOLD)
 
 
+_PEEK = os.WEXITED | os.WNOHANG | os.WNOWAIT
 _TOLD = 70  # the exit status of a member that has told the launcher why it ends
 
 
@@ -300,6 +314,7 @@ def main() -> None:
     gc.disable()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
     with open(int(sys.argv[2]), "rb") as file:
         orders: Orders = pickle.load(file)
     with suppress(Exception):  # to share what it imports; each member reports its own failure
@@ -316,18 +331,38 @@ def main() -> None:
             _nurse(orders, range(first, members, count))
     for child in orders.children:
         os.close(child.socket)
+    if orders.elastic:
+        _keep_time(orders)
     for _ in range(count):
         if os.wait()[1] != 0:
             os._exit(1)
     os._exit(0)
 
 
+def _keep_time(orders: Orders) -> None:
+    """Beat from the start until the last round, or until a nursery ends."""
+    fittings = orders.fittings
+
+    def rest(gates: list[int], wait_s: float) -> bool:
+        return _is_open(gates, wait_s) or bool(os.waitid(os.P_ALL, 0, _PEEK))
+
+    while not rest([fittings.start_gate, orders.end_gate], LOOK_S):
+        pass
+    if not _is_open([fittings.start_gate], 0.0):
+        return
+    panel, before = Panel(fittings.panel, 0, len(orders.children)), time.process_time()
+    metronome = Metronome(Dial(fittings.dial, True), panel, orders.scenario, fittings.news)
+    while (wait_s := metronome.beat()) and not rest([orders.end_gate], wait_s):
+        pass
+    news.tell(fittings.news, news.Spent("metronome", time.process_time() - before))
+
+
 def _announce_return(orders: Orders, absence: news.Absent) -> None:
     while not _is_open([orders.fittings.start_gate, orders.end_gate], LOOK_S):
         pass
     if _is_open([orders.fittings.start_gate], 0.0):
-        with closing(Panel(orders.fittings.panel, 0, 1)) as page:
-            until = max(absence.round, min(page.round(0, 1.0), orders.scenario.rounds))
+        with closing(Dial(orders.fittings.dial)) as dial:
+            until = max(absence.round, min(math.floor(dial.position()) - 1, orders.scenario.rounds))
         news.tell(orders.fittings.news, replace(absence, until=until))
 
 

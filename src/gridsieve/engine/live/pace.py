@@ -1,12 +1,12 @@
 """Choose the slowdown from what the rehearsal measured."""
 
-import math
 import os
 import statistics
 import time
 from typing import NamedTuple
 
-import psutil
+from gridsieve.engine.live.governor import rounded_up
+from gridsieve.engine.live.lookout import idle_seconds
 
 # The most of the cores that a calm round and a round of the first census may take. Real time is
 # worth a tight fit, and in a long run even some rounds missed at its start. A slowed run is not.
@@ -31,15 +31,11 @@ class Meter:
 
     def __init__(self) -> None:
         self.cores = os.sched_getaffinity(0)
-        self.seconds, self.idle_seconds = time.monotonic(), self._idle()
+        self.seconds, self.idle_seconds = time.monotonic(), sum(idle_seconds(self.cores))
 
     def stop(self) -> None:
         self.seconds = time.monotonic() - self.seconds
-        self.idle_seconds = self._idle() - self.idle_seconds
-
-    def _idle(self) -> float:
-        times = enumerate(psutil.cpu_times(percpu=True))
-        return sum(spent.idle + spent.iowait for core, spent in times if core in self.cores)
+        self.idle_seconds = sum(idle_seconds(self.cores)) - self.idle_seconds
 
 
 def least_slowdown(
@@ -59,6 +55,4 @@ def least_slowdown(
     start_share = _LONG_START if rounds >= _LONG_ROUNDS else _START
     if calm <= _REAL_CALM and start <= start_share and waits <= 1:
         return 1.0
-    needed = max(calm / _CALM, start / _START, waits)
-    digits = 1 - math.floor(math.log10(needed))
-    return round(math.ceil(needed * 10.0**digits - 1e-9) / 10.0**digits, digits)
+    return rounded_up(max(calm / _CALM, start / _START, waits))

@@ -1,18 +1,17 @@
 """Shared memory: one page for each member of a machine.
 
-A controller maps its own page and no other. Through it the launcher sets the member's clock and
-reads its progress, and the plant stands in for the wires to its converter.
+A controller maps its own page and no other. Through it the launcher reads the member's progress,
+and the plant stands in for the wires to its converter.
 """
 
 import math
 import mmap
 import os
-import time
 from typing import Final, final
 
 PAGE: Final = mmap.ALLOCATIONGRANULARITY
 
-# The doubles at the start of a page. The member writes the first seven, the launcher the others.
+# The doubles at the start of a page. The member writes them.
 SETPOINT: Final = 0  # for the converter; NaN commands nothing
 DONE: Final = 1  # its last round, plus one
 STAGE: Final = 2
@@ -20,9 +19,8 @@ SPENT: Final = 3  # CPU seconds in the measured rounds of the rehearsal
 COST: Final = 4  # the same for a round, on average
 CALM_COST: Final = 5  # the same for one of the lighter rounds
 LATE: Final = 6  # seconds by which it was late in the worst of them but one
-EPOCH: Final = 7  # when round 0 is due at phase 0, on the monotonic clock
-PERIOD: Final = 8  # seconds
-FRAMES: Final = 72  # the byte at which the converter's last two samples lie
+BEHIND: Final = 7  # the most rounds by which it was late, since the metronome took the cell
+FRAMES: Final = 64  # the byte at which the converter's last two samples lie
 
 # A member's stage is READY plus the rehearsals that it has finished, and at last SET.
 READY: Final = 1.0
@@ -46,23 +44,20 @@ class Panel:
     def column(self, cell: int) -> list[float]:
         return list(self._cells[cell :: PAGE // 8])
 
-    def fill(self, cell: int, value: float) -> None:
-        for place in range(cell, len(self._cells), PAGE // 8):
-            self._cells[place] = value
+    def take(self, cell: int) -> list[float]:
+        """The column, which is left blank."""
+        values = self.column(cell)
+        if any(values):
+            for member, value in enumerate(values):
+                if value:
+                    self.set(member, cell, 0.0)
+        return values
 
     def wipe(self) -> None:
         """Forget all that the members have written."""
         for start in range(0, len(self.memory), PAGE):
             self.memory[start : start + PAGE] = bytes(PAGE)
-        self.fill(SETPOINT, math.nan)
-
-    def due(self, member: int, round: float) -> float:
-        return self.get(member, EPOCH) + round * self.get(member, PERIOD)
-
-    def round(self, member: int, phase: float) -> int:
-        """The latest round that is due at this phase. It is negative before the start."""
-        since = time.monotonic() - self.get(member, EPOCH)
-        return math.floor(since / self.get(member, PERIOD) - phase)
+            self.set(start // PAGE, SETPOINT, math.nan)
 
     def close(self) -> None:
         self._cells.release()

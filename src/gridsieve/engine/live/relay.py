@@ -12,6 +12,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.engine.live import wires
+from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.panel import DONE, FRAMES, PAGE, Panel
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
@@ -39,7 +40,10 @@ class Drop:
 class Relay:
     """A drop's place in the list is also the index of its bay's address."""
 
-    def __init__(self, panel: Panel, member: int, port: Port, drops: list[Drop]) -> None:
+    def __init__(
+        self, dial: Dial, panel: Panel, member: int, port: Port, drops: list[Drop]
+    ) -> None:
+        self._dial = dial
         self._panel = panel
         self._member = member
         self._port = port
@@ -48,15 +52,15 @@ class Relay:
 
     def run(self, first: i64, end: i64) -> int:
         """Serve the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
-        panel, member = self._panel, self._member
+        dial, panel, member = self._dial, self._panel, self._member
         round = first
         count: i64 = 0
         while round < end:
             for tick in range(TICKS):
-                self._deliver(self._port.receive(panel.due(member, float(round) + tick / TICKS)))
+                self._deliver(self._port.receive(dial.due(float(round) + tick / TICKS)))
                 self._collect(round, tick)
             count += 1
-            round = min(max(round + 1, panel.round(member, 0.0)), end)
+            round = min(max(round + 1, math.floor(dial.position())), end)
             panel.set(member, DONE, float(round))
         panel.set(member, DONE, float(end))
         return count

@@ -1,12 +1,13 @@
 """The loops that run every round: a controller's, and a bay's.
 
-Both follow the clock in their page and wait for nobody. A late controller skips to the round
+Both follow the dial and wait for nobody. A late controller skips to the round
 that is due. A late bay steps through every round, because physics has no gaps.
 """
 
 from __future__ import annotations
 
 import math
+import signal
 import time
 from typing import Any, Final, final
 
@@ -15,8 +16,9 @@ from mypy_extensions import i64
 
 from gridsieve.control.sample import Sample
 from gridsieve.engine.live import heap, wires
+from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.home import Home
-from gridsieve.engine.live.panel import DONE, EPOCH, FRAMES, PAGE, PERIOD, Panel
+from gridsieve.engine.live.panel import BEHIND, DONE, FRAMES, PAGE, Panel
 from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
 from gridsieve.plant.grid import Plant
@@ -32,12 +34,34 @@ _warm: Final = heap.warm
 
 
 @final
+class Lag:
+    """Tells the metronome how late a member is, unless a start or a SIGSTOP made it so."""
+
+    def __init__(self, panel: Panel, member: int) -> None:
+        self._panel = panel
+        self._member = member
+        self._excused = True
+
+    def note(self, rounds: i64) -> None:
+        """Call this in each round, with the whole rounds by which it begins late."""
+        if rounds <= 0:
+            self._excused = False
+        elif signal.sigtimedwait([signal.SIGCONT], 0):  # the nursery has blocked it
+            self._excused = True
+        elif not self._excused and float(rounds) > self._panel.get(self._member, BEHIND):
+            self._panel.set(self._member, BEHIND, float(rounds))
+
+
+@final
 class Pacer:
     """Runs one controller."""
 
-    def __init__(self, page: Panel, port: Port, home: Home, phase: float, lines: int) -> None:
+    def __init__(
+        self, dial: Dial, page: Panel, port: Port, home: Home, phase: float, lines: int
+    ) -> None:
+        self._dial = dial
         self._home = home
-        self._page = page
+        self._lag = Lag(page, 0)
         self._memory = page.memory
         self._receive = port.receive
         self._send = port.send
@@ -50,30 +74,29 @@ class Pacer:
     def run(self, node: Node, watch: Watch, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
         memory: Any = self._memory
-        period = self._page.get(0, PERIOD)
-        lag = self._phase * period
-        origin = self._page.get(0, EPOCH) + lag
+        dial, phase = self._dial, self._phase
+        dial.read()
         sample: Sample | None = None
         round = first
         count: i64 = 0
         while round < end:
-            inbox = self._receive(origin + float(round) * period)
+            inbox = dial.wait(float(round) + phase, self._receive)
             _warm()
-            head: bytes = memory[self._head]
-            origin = read_f64_le(head, 8 * EPOCH) + lag
-            latest = i64((_now() - origin) / period)
-            if latest > round:
-                if latest >= end:
+            skipped = max(0, i64(dial.reached - phase) - round)
+            self._lag.note(skipped)
+            if skipped:
+                round, inbox = round + skipped, inbox[-_BACKLOG:]
+                if round >= end:
                     break
-                round, inbox = latest, inbox[-_BACKLOG:]
-            sample = self._newest(head, round, sample)
+            sample = self._newest(memory[self._head], round, sample)
 
             self._send(node.step(round, sample, inbox))
             memory[self._command] = wires.command(node.setpoint, round)
-            due = origin + float(round) * period
+            period = dial.period
+            due = dial.epoch + (float(round) + phase) * period
             late = max(0.0, _now() - due)
             node.finish(round, late * 1000.0)
-            self._home.note(late / period)
+            self._home.note(float(skipped) + late / period, dial.crowded)
             watch.see(round, -1 if sample is None else sample.round)
             if node.isolating:
                 node.confirm(round, max(0.0, due + period - _now()))
@@ -121,6 +144,7 @@ class Bay:
 
     def __init__(
         self,
+        dial: Dial,
         panel: Panel,
         member: int,
         port: Port,
@@ -129,6 +153,8 @@ class Bay:
         terminals: list[Terminal],
         cables: list[tuple[Cable, list[Terminal]]],
     ) -> None:
+        self._dial = dial
+        self._lag = Lag(panel, member)
         self._panel = panel
         self._member = member
         self._port = port
@@ -140,14 +166,16 @@ class Bay:
 
     def run(self, logs: list[PlantLog], first: i64, end: i64) -> int:
         """Step through the rounds from ``first`` up to ``end``, and return their number."""
-        panel = self._panel
+        dial, panel = self._dial, self._panel
+        dial.read()
         for round in range(first, end):
-            due = panel.due(self._member, float(round) + self._phase)
-            self._take_commands(self._port.receive(due))
+            due = float(round) + self._phase
+            self._take_commands(dial.wait(due, self._port.receive))
+            self._lag.note(i64(dial.reached - due))
             self._obey(round)
             for plant in self._plants:
                 plant.step(round)
-            if _now() < due + 2.0 * panel.get(self._member, PERIOD) or round & 15 == 0:
+            if dial.position() < due + 2.0 or round & 15 == 0:
                 self._give_samples(round)  # while catching up, a few are enough
             for number, log in enumerate(logs):
                 log.write(round, self._plants[number])

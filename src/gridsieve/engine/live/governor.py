@@ -1,0 +1,58 @@
+"""Choose the slowdown as a run goes, from how far its members fall behind."""
+
+import math
+
+_FORGIVEN = 0.01  # of a round, in each
+_MOST_DEBT, _MOST_REAL_DEBT = 3.0, 10.0  # rounds; real time is worth more of them
+_DEBT_SHARE = 0.01  # of a short run
+_HARMLESS_GAP = 3  # rounds
+_GAP_WEIGHT = 0.5
+_MOST_AT_ONCE = 8  # rounds, so that no single mishap ends real time
+_SLOWER, _MUCH_SLOWER, _FASTER = 1.6, 2.5, 1.25
+_SOON = 30  # rounds; if slowing has not helped by then, the next is larger
+_SETTLING = 4  # rounds for which members still report the pace before
+_CALM_ROUNDS = 150
+_CALM_DEBT = 0.5
+_SLOWEST = 20  # times the first slowdown
+
+
+class Governor:
+    """Chooses the slowdown. It is never less than the first, which allows for the busiest rounds.
+
+    The *debt* is the rounds that the average member has lately missed. A long gap of a single
+    member adds to it too, since that alone can leave a promise in doubt.
+    """
+
+    def __init__(self, slowdown: float, rounds: int) -> None:
+        self.slowdown = self._first = slowdown
+        self._affordable = _DEBT_SHARE * rounds
+        self._debt = 0.0
+        self._round = self._calm_since = 0.0
+        self._changed = self._slowed = -math.inf
+
+    def see(self, round: float, behind: list[float]) -> None:
+        """``behind`` has the most rounds by which each member was late since the last call."""
+        passed, self._round = round - self._round, round
+        if round < self._changed + _SETTLING:
+            return
+        gap = _GAP_WEIGHT * min(max(behind) - _HARMLESS_GAP, _MOST_AT_ONCE)
+        missed = max(min(sum(behind) / len(behind), _MOST_AT_ONCE), gap)
+        self._debt = max(0.0, self._debt + missed - _FORGIVEN * passed)
+        if self._debt > _CALM_DEBT and missed > _FORGIVEN * passed:
+            self._calm_since = round
+        most = _MOST_REAL_DEBT if self.slowdown == 1 else _MOST_DEBT
+        if self._debt > min(most, self._affordable):
+            factor = _MUCH_SLOWER if round < self._slowed + _SOON else _SLOWER
+            self._slowed = round
+            self._change(min(self.slowdown * factor, self._first * _SLOWEST))
+        elif round > self._calm_since + _CALM_ROUNDS and self.slowdown > self._first:
+            self._change(max(self.slowdown / _FASTER, self._first))
+
+    def _change(self, slowdown: float) -> None:
+        self.slowdown, self._debt = rounded_up(slowdown), 0.0
+        self._changed = self._calm_since = self._round
+
+
+def rounded_up(slowdown: float, digits: int = 2) -> float:
+    places = digits - 1 - math.floor(math.log10(slowdown))
+    return round(math.ceil(slowdown * 10.0**places - 1e-9) / 10.0**places, places)
