@@ -44,7 +44,9 @@ took turns. The later one also had a few commits on the screen. *Late* is three 
 | frozen twice for 0.3 s | 96 | 0, **9** of 10 | 6.2%, 1.5% | 1.2 |
 | 2 cores, and a run of 320 that starts later | 48 | 0, 6 of 6 | 37%, 2.4% | 1.7 to 2.3 |
 
-The two that still did not hold were inconclusive, for a reason that was not recorded. The new clock costs up to 3% of a round's CPU.
+The run under the quota that did not hold was inconclusive, and **the frozen one was `broken`.** Their records were not kept, and
+ten more runs of that seed, stopped twice each, all held. The guess is that 7 skipped rounds and bad weather left a node without a neighbor.
+The new clock costs up to 3% of a round's CPU.
 
 Tarnvale for 1,500 rounds, on 32 cores where a controller took 163 to 213 µs, missed 1.4 to 4.3% of its rounds before and 0.7 to 1.0% after,
 in four runs each. It paid with a mean slowdown of 1.10 to 1.13: the first census ended real time in every run.
