@@ -19,8 +19,6 @@ from gridsieve.control.tally import Tally
 
 _SMOOTHING: Final = 0.05
 _SUDDEN: Final = 60  # rounds after its last census; a later overload in a calm grid is a drift
-_STEP: Final = 0.04  # of share, the most that it moves for one census ...
-_UPSETS: Final = 2.0  # ... plus so many times the disturbance
 _SANE: Final = 0.3  # from the others' share, in a calm grid
 _GROWN: Final = 0.03  # a true overload shrinks while the node backs off
 _MOST_BACKED_OFF: Final = 0.3  # of share, on the word of a sensor that may be the broken one
@@ -88,8 +86,7 @@ class Blind:
         elif isnan(self._place):
             self._place = last
         place = self._place - self._droop * clip(backed_off, -_MOST_BACKED_OFF, _MOST_BACKED_OFF)
-        most = self._droop * (_STEP + _UPSETS * upset.size)
-        return last + clip(self._balance.counted(tally) * (place - last), -most, most)
+        return last + self._balance.counted(tally) * (place - last)
 
     def _level(self, tally: Tally) -> float:
         return 1.0 + self._droop * tally.share

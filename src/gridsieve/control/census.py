@@ -104,7 +104,7 @@ class Census:
         else:
             self.twins.append((held, reading))
             ballot.twins.append(Twins(held, reading, round))
-            self.roll.strike(ballot, reading.origin)
+            self.roll.strike(ballot, reading.origin, round)
         return True
 
     def start_over(self, slot: i64) -> None:
@@ -194,7 +194,8 @@ class Census:
             return True
         if tally is None:
             return False
-        if abs(tally.voltage_error()) > self.voltage_step / 2.0:
+        # Others will open it. If this node waited to hear of that, it would take twice as long.
+        if abs(tally.voltage_error()) > self.voltage_step / 2.0 or tally.scatter > self.share_step:
             return True
         off = mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step
         return off and not now.pinned

@@ -45,7 +45,7 @@ class Leash:
         self._widest = 0.0  # gap since that shock
         self._stirred_until: i64 = NEVER
         self._shocked_until: i64 = NEVER
-        self._most: i64 = 0  # readings in a recent census
+        self._most: i64 = 0  # nodes that could move, in a recent census
         self._most_at: i64 = NEVER
         self._merged_at: i64 = NEVER
         self._share = self._reference = 0.0  # as last sensed
@@ -63,12 +63,16 @@ class Leash:
 
     def view(self, round: i64, tally: Tally, share: float) -> Tally:
         """What to steer by. ``share`` is this node's."""
-        if tally.count > self._most:
-            if round - self._merged_at > 2 * HEARTBEAT:  # liars can come and go
-                self._shock(round)
+        if tally.free > self._most:
+            if round <= self._merged_at + HEARTBEAT:  # liars can come and go, so this one waits
+                return self._sight(round, tally, share)
             self._merged_at = round
-        if tally.count >= self._most or self._most_at < tally.epoch - _AWAY:
-            self._most, self._most_at = tally.count, tally.epoch
+            self._shock(round)
+        if tally.free >= self._most or self._most_at < tally.epoch - _AWAY:
+            self._most, self._most_at = tally.free, tally.epoch
+        return self._sight(round, tally, share)
+
+    def _sight(self, round: i64, tally: Tally, share: float) -> Tally:
         if round <= self._shocked_until:
             gap = _gap(tally, share)
             if _FELT + gap < _CLOSING * self._widest:
@@ -82,7 +86,7 @@ class Leash:
         agreed = _gap(tally, share) <= _AGREED
         if tally.secure_shares or agreed or isnan(self._rest):
             self._rest = share
-        if tally.secure_shares or (agreed and tally.majority):
+        if tally.secure_shares or (tally.majority and (agreed or tally.united)):
             return target
         step = (target - last) / self._impedance
         # It may always go back, and as far as some healthy node is sure to be.

@@ -2,6 +2,7 @@
 
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.neighbor import NEVER
@@ -11,12 +12,21 @@ from gridsieve.control.windows import HEARTBEAT, MEMORY
 _STRIKE: Final = 48  # rounds for which a node that signed twins is left out
 
 
+def _place(readings: list[Reading], epoch: i64) -> i64:
+    """How many are of that epoch or older."""
+    place: i64 = len(readings)
+    while place and readings[place - 1].epoch > epoch:
+        place -= 1
+    return place
+
+
 @final
 class Roster:
     def __init__(self, size: i64) -> None:
         self._readings: list[list[Reading]] = [[] for _ in range(size)]  # by origin, oldest first
-        self._struck: dict[int, int] = {}  # the last epoch for which each node signed twins
+        self._struck = vec[i64]([NEVER] * size)  # the last epoch for which each node signed twins
         self.gained_at: i64 = NEVER  # the last round that brought a node which was long gone
+        self.changed_at: i64 = NEVER  # a survey of this epoch or a later one has seen it all
         self._epochs: list[int] = []  # of the recent censuses, in order
 
     def newest(self, origin: i64) -> i64:
@@ -28,27 +38,28 @@ class Roster:
         readings = self._readings[reading.origin]
         if reading.epoch - self.newest(reading.origin) > 2 * HEARTBEAT:
             self.gained_at = round
-        place = len(readings)
-        while place and readings[place - 1].epoch > reading.epoch:
-            place -= 1
-        readings.insert(place, reading)
+        readings.insert(_place(readings, reading.epoch), reading)
+        self.changed_at = max(round, self.changed_at, reading.epoch)
         if reading.epoch not in self._epochs:
             self._epochs = sorted([*self._epochs, int(reading.epoch)])
 
-    def strike(self, origin: i64, epoch: i64) -> None:
+    def strike(self, origin: i64, epoch: i64, round: i64) -> None:
         """Leave out a node that shows two faces, so that all who hear of it count alike."""
-        self._struck[origin] = max(epoch, self._struck.get(origin, 0))
+        self._struck[origin] = max(epoch, self._struck[origin])
+        self.changed_at = max(round, self.changed_at)
 
     def is_struck(self, origin: i64, epoch: i64) -> bool:
-        return origin in self._struck and self._struck[origin] >= epoch - _STRIKE
+        return self._struck[origin] >= max(epoch - _STRIKE, 0)
 
     def at(self, epoch: i64) -> list[Reading | None]:
         """Each origin's newest reading up to that epoch, unless it has missed a heartbeat."""
         found: list[Reading | None] = [None] * len(self._readings)
         for origin, readings in enumerate(self._readings):
-            for reading in readings:
-                if epoch - HEARTBEAT <= reading.epoch <= epoch:
-                    found[origin] = None if self.is_struck(origin, reading.epoch) else reading
+            place = _place(readings, epoch)
+            if place:
+                reading = readings[place - 1]
+                if reading.epoch >= epoch - HEARTBEAT and not self.is_struck(origin, reading.epoch):
+                    found[origin] = reading
         return found
 
     def forget(self, epoch: i64) -> None:

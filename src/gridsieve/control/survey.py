@@ -16,7 +16,7 @@ from gridsieve.control.reading import Reading
 from gridsieve.control.roster import Roster
 from gridsieve.control.site import Site
 from gridsieve.control.tally import OLDEST_TALLY, Tally
-from gridsieve.control.windows import Windows
+from gridsieve.control.windows import HEARTBEAT, Windows
 
 # Of a change from one survey to the next, this much is averaged.
 _VOLTAGE_STEP: Final = 0.004
@@ -34,6 +34,7 @@ class Surveys:
         self._windows = windows
         self.credence = Credence(site)
         self._closed: i64 = NEVER  # the last epoch whose survey is final
+        self._oldest: i64 = NEVER  # the epoch of the oldest reading in the latest
         self._made: list[tuple[int, list[Reading | None]]] = []  # since then, and that one
 
     def preview(self, tally: Tally) -> None:
@@ -45,7 +46,9 @@ class Surveys:
 
     def close(self, round: i64, tally: Tally | None) -> None:
         """Survey for good the epoch whose blending begins."""
-        self._closed = self._windows.latest_epoch(round - DELAY)
+        before, self._closed = self._closed, self._windows.latest_epoch(round - DELAY)
+        if self._roster.changed_at < before and self._closed <= self._oldest + HEARTBEAT:
+            return  # it would be the last one again
         self._make(self._closed, tally)
         self._roster.forget(self._closed)
         while len(self._made) > 1 and self._made[1][0] <= self._closed:
@@ -64,12 +67,12 @@ class Surveys:
         if tally is None or not tally.complete or tally.readings != readings:
             tally = Tally(self._grid, epoch, readings, {})
         tally = self.credence.view(tally)
-        if not later:
-            self.count = tally.count
         voltage_from, share_from = self.credence.weigh(
             tally, self._roster.lost_at(readings), self._roster.gained_at
         )
         until = min(dates) + OLDEST_TALLY
+        if not later:
+            self.count, self._oldest = tally.count, min(dates)
         # A minority cannot know the island's mean, and is least wrong nearest to the nominal one.
         mean = tally.voltage if tally.majority or tally.count == 1 else 1.0
         fence = tally.low_voltage, tally.high_voltage

@@ -77,6 +77,7 @@ class Tally:
         # The shares that can still move: their median, half their spread by a measure that no
         # minority can inflate, and their bulk, which is wider than the fence of a sparse graph.
         free = [reading for reading in held if not reading.flags & PINNED]
+        self.free = len(free)
         self.all_free = len(free) == len(held)
         movers = sorted([reading.share for reading in free or held])
         middle = (len(movers) - 1) // 2
