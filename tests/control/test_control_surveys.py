@@ -51,10 +51,10 @@ def test_an_estimate_on_a_ramp_does_not_trail_whatever_its_links(ages):
     assert estimate == pytest.approx(slope * 99, abs=1e-6)
 
 
-@pytest.mark.parametrize(("shrinking", "stubborn"), [(1.0, [36, 48, 60]), (0.8, [])])
+@pytest.mark.parametrize(("shrinking", "stubborn"), [(1.0, [72, 84]), (0.8, [])])
 def test_an_outlier_is_stubborn_only_if_it_comes_no_nearer(shrinking, stubborn):
     rig, outliers, found = Rig(5), Outliers(5), []
-    for count, epoch in enumerate(range(0, 72, 12)):
+    for count, epoch in enumerate(range(0, 96, 12)):
         shares = [0.5 + 0.4 * shrinking**count, 0.5, 0.5, 0.5, 0.5]
         readings = [rig.reading(NAMES[i], epoch, 1.0, share) for i, share in enumerate(shares)]
         tally = Tally(rig.grid, epoch, readings, {})

@@ -194,8 +194,7 @@ class Census:
             return True
         if tally is None:
             return False
-        # Others will open it. If this node waited to hear of that, it would take twice as long.
-        if abs(tally.voltage_error()) > self.voltage_step / 2.0 or tally.scatter > self.share_step:
+        if abs(tally.voltage_error()) > self.voltage_step / 2.0:
             return True
         off = mine is None or abs(mine.share - tally.share) > 1.5 * self.share_step
         return off and not now.pinned

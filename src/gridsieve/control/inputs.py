@@ -18,7 +18,7 @@ from gridsieve.control.site import Grid
 from gridsieve.control.survey import Surveys
 
 # News up to these sizes is damped, since small moves of a quiet grid would part the estimates.
-_SHARE_BAND: Final = 0.04  # of share, plus the noise
+_SHARE_BAND: Final = 0.06  # of share, plus the noise
 _VOLTAGE_BAND: Final = 0.004
 _DAMPING: Final = 0.95
 

@@ -1,6 +1,6 @@
 """Readings that stay far from the others' for census after census.
 
-Whoever is that far off mends it within two or three. So such a node lies, or does not follow, and
+Whoever is that far off mends it within a few. So such a node lies, or does not follow, and
 the others must not keep making room for a move that never comes.
 """
 
@@ -16,7 +16,7 @@ from gridsieve.control.windows import epoch_spacing
 _LEAST: Final = 0.02  # of share, outside the core ...
 _SCATTERS: Final = 2.0  # ... or so many times the scatter
 _PROGRESS: Final = 0.7  # a distance that shrinks to this part starts the count again
-_PATIENCE: Final = 3  # censuses
+_PATIENCE: Final = 6  # censuses
 
 
 @final

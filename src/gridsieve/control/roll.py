@@ -14,7 +14,7 @@ from gridsieve.control.tally import Tally
 
 # Rounds without a new reading, after which a census is counted ...
 _ALL_IN: Final = 2  # ... if every member's is in, and they are a majority
-_MOST_IN: Final = 14  # ... if three in four are: latecomers cannot stall the island
+_MOST_IN: Final = 13  # ... if three in four are: latecomers cannot stall the island
 _GIVE_UP: Final = 24  # ... in any case: the missing are cut off
 _DEADLINE: Final = 78  # rounds after its epoch, so that it is counted before the last one expires
 _MEMBERSHIP: Final = 110  # rounds; a little over a heartbeat
