@@ -12,7 +12,7 @@ from judge_rigs import ROUNDS, broken, event, island, record
 
 from gridsieve import judge
 from gridsieve.errors import InputError
-from gridsieve.judge import chunks, fleet
+from gridsieve.judge import chunks, fleet, manifest
 
 TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
 FILES = [f"{table}.parquet" for table in TABLES]
@@ -302,6 +302,17 @@ def test_lateness_and_cost(run):
     assert verdict.hosts_absent == ["b: stalled from round 5 to the end"]
     run.manifest(slowdown=1)
     assert run.judge().real_time
+
+
+def test_a_round_is_overrun_by_its_own_length_when_the_pace_changes(run):
+    run.set("rounds", "round >= 0", late_ms=15.0)
+    paces = [{"round": 0, "seconds": 0, "slowdown": 1}, {"round": 100, "seconds": 3, "slowdown": 2}]
+    run.manifest(engine="live", slowdown=2.1, paces=paces)
+    verdict = run.judge()
+    assert verdict.missed_round_fraction == pytest.approx(100 / verdict.rounds, rel=0.01)
+    told = manifest.read(run.path, [])
+    rounds = [told.round_at(seconds, 10) for seconds in (-1, 0.5, 2, 4)]
+    assert rounds == pytest.approx([-100, 50, 100, 150])
 
 
 def test_settling_lasts_until_the_last_bad_round(run):

@@ -1,5 +1,6 @@
 """Check a run folder's form and figures, and compare its verdict with the promises' own words."""
 
+import json
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -112,7 +113,10 @@ def figures(folder: Folder) -> Iterator[str]:
                 uncaught += 1
             elif near := [time for i, time in times.items() if able[: time + 1, i].all()]:
                 took.append(max(near))
-        late = isle.grid["late_ms"] > folder.scenario["round_ms"] * summary["slowdown"]
+        slowdown = np.full_like(isle.grid["late_ms"], summary["slowdown"])
+        for pace in json.loads((folder.path / "run.json").read_text()).get("paces", []):
+            slowdown[max(pace["round"], 0) :] = pace["slowdown"]
+        late = isle.grid["late_ms"] > folder.scenario["round_ms"] * slowdown
         owed += isle.running.sum()
         missed += (isle.running & (late | ~isle.ran)).sum()
     late = folder.tables["rounds"]["late_ms"].to_numpy()

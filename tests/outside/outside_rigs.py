@@ -63,7 +63,9 @@ class Run:
 
     def now(self) -> int:
         manifest = self.read("run")
-        return int((time.time() - manifest["started_unix"]) * 100 / manifest["slowdown"])
+        pace = (manifest["paces"] or [manifest | {"round": 0, "seconds": 0}])[-1]
+        since = time.time() - manifest["started_unix"] - pace["seconds"]
+        return pace["round"] + int(since * 100 / pace["slowdown"])
 
     def reach(self, round: int) -> None:
         wait_for(lambda: "started" in self.text or self.process.poll() is not None)

@@ -7,6 +7,7 @@ import numpy as np
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Lateness
 
 # Lateness is counted in bins, which keeps memory flat. Each is 0.1% wider than the last.
@@ -76,11 +77,21 @@ class Attendance:
         roll.link_rounds += int(watching.sum(axis=0) @ self._setting.graph.degree)
 
         late = np.fmin(np.fmax(chunk.late_ms[chunk.new][present], 0), _LATEST_MS)
-        roll.overrun += int((late > self._setting.case.round_ms).sum())
+        roll.overrun += int((chunk.late_ms[chunk.new] > self._lengths_ms(chunk))[present].sum())
         roll.latest_ms = float(late.max(initial=roll.latest_ms))
         counts = np.bincount(np.rint(np.log1p(late / _UNIT_MS) * _BINS_PER_E).astype(np.int64))
         used = np.flatnonzero(counts)
         roll.bins.update(dict(zip(used.tolist(), counts[used].tolist(), strict=True)))
+
+    def _lengths_ms(self, chunk: Chunk) -> Array:
+        """How long each new round lasted on the wall clock, as a column."""
+        case = self._setting.case
+        changes = np.searchsorted(
+            [p.round for p in case.paces[1:]], chunk.rounds[chunk.new], "right"
+        )
+        slowdowns = np.array([pace.slowdown for pace in case.paces])
+        result: Array = case.settings.round_ms * slowdowns[changes, None]
+        return result
 
     def problems(self) -> list[str]:
         """What a fleet's totals would hide."""

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from gridsieve.judge import stores, tables
-from gridsieve.judge.manifest import Manifest
+from gridsieve.judge.manifest import Manifest, Pace
 from gridsieve.judge.outside import Placed
 from gridsieve.judge.tables import Group
 from gridsieve.judge.terms import NEVER
@@ -45,7 +45,7 @@ class Case:
     island: Island
     settings: Scenario  # without islands and events
     live: bool
-    round_ms: float  # on the wall clock
+    paces: list[Pace]
     rounds: int
     outside: list[Placed]
     groups: dict[str, list[Group]]
@@ -80,7 +80,7 @@ def split(
             island=island,
             settings=settings,
             live=manifest.live,
-            round_ms=scenario.round_ms * manifest.slowdown,
+            paces=manifest.schedule(),
             rounds=rounds,
             outside=outside,
             groups={table: found[island.name] for table, found in groups.items()},

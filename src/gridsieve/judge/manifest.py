@@ -1,5 +1,6 @@
 """``run.json``: what the engine says of how the run went."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -46,10 +47,17 @@ class Host(msgspec.Struct):
         ]
 
 
+class Pace(msgspec.Struct):
+    round: int
+    seconds: float  # from when round 0 was due until this one was
+    slowdown: Annotated[float, msgspec.Meta(gt=0)]
+
+
 class Manifest(msgspec.Struct, kw_only=True):
     format: int = _FORMAT
     engine: str
     slowdown: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    paces: list[Pace] = []  # empty if it never changed
     rounds_run: Annotated[int, msgspec.Meta(ge=0)] = 0
     cpu_seconds: float = 0.0
     started_unix: float | None = None  # when round 0 was due
@@ -61,6 +69,17 @@ class Manifest(msgspec.Struct, kw_only=True):
     def live(self) -> bool:
         """Whether rounds followed a wall clock, so that kills and starts are not exact."""
         return self.engine != "virtual"
+
+    def schedule(self) -> list[Pace]:
+        return self.paces or [Pace(0, 0.0, self.slowdown)]
+
+    def round_at(self, seconds: float, round_ms: float) -> float:
+        """The round at this time after round 0. While the machine stalled, none passed."""
+        paces = self.schedule()
+        begun = max(1, sum(pace.seconds <= seconds for pace in paces))
+        pace = paces[begun - 1]
+        round = pace.round + (seconds - pace.seconds) / (round_ms * pace.slowdown / 1000)
+        return min(round, paces[begun].round if begun < len(paces) else math.inf)
 
 
 def read(folder: Path, problems: list[str]) -> Manifest:

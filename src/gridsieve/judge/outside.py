@@ -66,8 +66,8 @@ def _place(fault: OutsideFault, scenario: Scenario, manifest: Manifest) -> Place
     if unknown := set(fault.nodes).difference(*(island.nodes for island in scenario.islands)):
         raise InputError(f"nodes: the run has no node {min(unknown)!r}")
     hosts = [_host(name, manifest) for name in fault.hosts]
-    round_s = scenario.round_ms * manifest.slowdown / 1000
-    start, until = _rounds(fault, manifest, round_s)
+    round_s = scenario.round_ms * min(pace.slowdown for pace in manifest.schedule()) / 1000
+    start, until = _rounds(fault, manifest, scenario.round_ms)
     slack_s = fault.slack_s
     if slack_s is None:
         slack_s = 0.0 if fault.at_unix is None else _UNIX_SLACK_S
@@ -108,7 +108,7 @@ def _host(name: str | int, manifest: Manifest) -> Host:
     raise InputError(f"hosts: the run has no host {name!r}; it has {known}")
 
 
-def _rounds(fault: OutsideFault, manifest: Manifest, round_s: float) -> tuple[int, int | None]:
+def _rounds(fault: OutsideFault, manifest: Manifest, round_ms: float) -> tuple[int, int | None]:
     if fault.at is not None and fault.at_unix is None and fault.until_unix is None:
         if fault.until is not None and fault.until <= fault.at:
             raise InputError("until: must come after at")
@@ -117,9 +117,9 @@ def _rounds(fault: OutsideFault, manifest: Manifest, round_s: float) -> tuple[in
         raise InputError("at: give at and until, or at_unix and until_unix")
     if manifest.started_unix is None:
         raise InputError("at_unix: run.json does not say when round 0 was; give rounds")
-    start = math.floor((fault.at_unix - manifest.started_unix) / round_s)
+    start = math.floor(manifest.round_at(fault.at_unix - manifest.started_unix, round_ms))
     if fault.until_unix is None:
         return start, None
     if fault.until_unix <= fault.at_unix:
         raise InputError("until_unix: must come after at_unix")
-    return start, math.ceil((fault.until_unix - manifest.started_unix) / round_s)
+    return start, math.ceil(manifest.round_at(fault.until_unix - manifest.started_unix, round_ms))
