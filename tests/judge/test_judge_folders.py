@@ -313,6 +313,7 @@ def test_a_round_is_overrun_by_its_own_length_when_the_pace_changes(run):
     told = manifest.read(run.path, [])
     rounds = [told.round_at(seconds, 10) for seconds in (-1, 0.5, 2, 4)]
     assert rounds == pytest.approx([-100, 50, 100, 150])
+    assert told.stalls(10) == [100] and told.stalls(30) == []
 
 
 def test_settling_lasts_until_the_last_bad_round(run):

@@ -16,7 +16,7 @@ from gridsieve.judge.island import Outcome, judge_island
 from gridsieve.judge.lapses import Lapses
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
-from gridsieve.judge.terms import MISSING
+from gridsieve.judge.terms import MISSING, QUIET, TIMELY
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
@@ -58,6 +58,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     lapses = Lapses(run, placed)
     for one in cases:
         one.lapses = lapses.around(one.island)
+        one.lapses += [(at - TIMELY, at + QUIET) for at in run.stalls(scenario.round_ms)]
     controllers = sum(len(island.converters) for island in scenario.islands)
     rounds = cases[0].rounds if cases else run.rounds_run
     count = min(workers or cores(), max(controllers * rounds // _ROWS_PER_WORKER, 1))

@@ -1,6 +1,7 @@
 """``run.json``: what the engine says of how the run went."""
 
 import math
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -72,6 +73,15 @@ class Manifest(msgspec.Struct, kw_only=True):
 
     def schedule(self) -> list[Pace]:
         return self.paces or [Pace(0, 0.0, self.slowdown)]
+
+    def stalls(self, round_ms: float) -> list[int]:
+        """The rounds at which time waited for the machine. All skipped some before each."""
+        return [
+            new.round
+            for old, new in pairwise(self.paces)
+            if (new.seconds - old.seconds) * 1000 / round_ms
+            > (new.round - old.round) * old.slowdown + abs(new.slowdown - old.slowdown)
+        ]
 
     def round_at(self, seconds: float, round_ms: float) -> float:
         """The round at this time after round 0. While the machine stalled, none passed."""
