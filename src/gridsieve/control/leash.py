@@ -83,10 +83,13 @@ class Leash:
 
     def restrain(self, round: i64, tally: Tally, share: float, last: float, target: float) -> float:
         """The new target, as far from the last as is allowed."""
-        agreed = _gap(tally, share) <= _AGREED
+        gap = _gap(tally, share)
+        agreed = gap <= _AGREED
         if tally.secure_shares or agreed or isnan(self._rest):
             self._rest = share
-        if tally.secure_shares or (tally.majority and (agreed or tally.united)):
+        if tally.secure_shares or (
+            tally.majority and (agreed or (tally.united and gap <= _LENGTH))
+        ):
             return target
         step = (target - last) / self._impedance
         # It may always go back, and as far as some healthy node is sure to be.
