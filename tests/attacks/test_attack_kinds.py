@@ -110,6 +110,15 @@ def test_a_forgery_is_isolated_at_once_with_noise_or_without(options):
     assert bench.slandered() == []
 
 
+@pytest.mark.parametrize("options", every_variant("forge"), ids=str)
+def test_every_forgery_keeps_to_its_value_and_gets_no_other_node_isolated(options):
+    event = {"attack": "forge", "at": 20, "until": 80, "voltage": 1.03, "options": options}
+    bench = Bench(island_with(event, controllers=4))
+    sent = {lie.est_voltage for _ in bench.rounds(20, 80) for _, lie in bench.pairs()}
+    assert max(abs(voltage - 1.03) for voltage in sent) <= options["noise"]
+    assert bench.slandered() == []
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_forgery_has_no_noise_unless_that_is_asked_for(seed):
     bench = Bench(island_with({"attack": "forge", "share": 0.0}, seed=seed)).run_until(62)

@@ -65,7 +65,8 @@ def test_a_minority_vouches_early_only_for_a_voltage_that_fits_the_last_majority
         witness, start = long_at_rest()
         bounds = witness.hear(start + QUIET, 3, voltage=voltage)[0]
         rounds.append(first_reaching(bounds, voltage) - start)
-    assert rounds[0] < 150 <= rounds[1] < QUIET - 20
+    assert rounds[0] <= 96 + 12 + 30  # the absent stay for a heartbeat
+    assert 150 <= rounds[1] < QUIET - 20
 
 
 def test_its_shares_wait_from_the_first_such_census_and_no_longer():

@@ -10,7 +10,8 @@ from gridsieve.attacks.disguise import _pinch
 from gridsieve.control import proof
 from gridsieve.control.fields import Malformed
 from gridsieve.control.gate import OPEN, SHUT, Gate, Gates, gate_of
-from gridsieve.control.message import WITHHELD, decode_message
+from gridsieve.control.leaps import leaps
+from gridsieve.control.message import WITHHELD, Message, decode_message
 from gridsieve.control.packet import REGARDLESS
 
 ISOLATED = {("b", "a", proof.OUTSIDE_GATE)}
@@ -137,6 +138,26 @@ def test_a_single_message_that_passes_a_wide_gate_is_doubted_if_it_leaps(cover, 
     rig.lie("ab", covered)
     rig.run(1).mend()
     assert rig.run(20).story("b", "a") == story
+
+
+def test_a_step_and_a_restart_are_no_leaps():
+    def message(incarnation, serial, round, share):
+        made = Message(0, incarnation, serial, round)
+        made.est_share = made.input_share = made.low_share = made.high_share = share
+        return made
+
+    before, slack = message(1, 100, 100, 0.5), (0.008, 0.06)
+    for incarnation, serial, leapt in (1, 102, False), (2, 1, False), (1, 50, True), (2, 50, True):
+        after = message(incarnation, serial, 102, 0.8)
+        assert leaps(before, after, slack) == leaps(after, before, slack) == leapt
+
+
+def test_doubt_is_not_raised_while_a_neighbor_is_silent():
+    for lasting in range(1, 60, 3):
+        rig = Rig(3).settle()
+        forge(rig, lambda round: 0.8, ANOTHER_LIFE)
+        rig.run(lasting).cut("ab")
+        assert rig.run(80).story("b", "a") == "suspect stale"
 
 
 def test_honest_nodes_that_are_far_apart_withhold_their_estimates_and_stay_trusted():

@@ -126,8 +126,8 @@ def test_forgeries_dated_before_a_reinstatement_do_not_use_up_the_signature_chec
     assert set("bcd") <= set(counted(rig, "b"))
 
 
-@pytest.mark.parametrize("echo", [5, REGARDLESS])
-def test_no_echo_lets_a_neighbor_misquote_and_stay_in_use(echo):
+@pytest.mark.parametrize(("echo", "reason"), [(5, MISQUOTE), (REGARDLESS, OUTSIDE_GATE)])
+def test_no_echo_lets_a_neighbor_misquote_and_stay_in_use(echo, reason):
     rig = Rig().settle()
     said = [rig.packet("ab").message.est_share]
 
@@ -140,4 +140,4 @@ def test_no_echo_lets_a_neighbor_misquote_and_stay_in_use(echo):
 
     rig.lie("ab", edit)
     assert not rig.run(20).uses("b", "a")
-    assert rig.isolations() <= {("b", "a", MISQUOTE), ("b", "a", OUTSIDE_GATE)}
+    assert rig.isolations() <= {("b", "a", reason)}

@@ -236,6 +236,33 @@ def test_a_failure_right_after_a_stall_is_neither_held_nor_broken(run):
     assert verdict.promises["range"] == "held"
 
 
+def stall(run, round):
+    paces = [(0, 0), (round, round / 100 + 1)]
+    run.manifest(paces=[{"round": r, "seconds": seconds, "slowdown": 1} for r, seconds in paces])
+
+
+@pytest.mark.parametrize(("waited", "status"), [(900, 1), (901, 3), (1110, 3), (1111, 1)])
+def test_time_that_waited_leaves_just_the_failures_around_it_in_doubt(run, waited, status):
+    stall(run, waited)
+    assert run.judge().exit_code == 0
+    run.set("rounds", "node == 'isle/5' and round == 1100", status="sensor_fault")
+    assert run.judge().exit_code == status
+
+
+def test_time_that_waited_explains_no_false_or_lost_isolation_and_no_range(run):
+    stall(run, 580)
+    run.mark(600, "isle/5", "isle/6", "hijacked")
+    run.drop("verdicts", "observer == 'isle/1' and subject == 'isle/0' and round >= 590")
+    run.drop("verdicts", "observer == 'isle/2' and subject == 'isle/0' and round >= 660")
+    run.set("rounds", "node == 'isle/5' and round == 600", est_share=9.0)
+    assert broken(run.judge()) >= {
+        ("stale", "no honest node is isolated"),
+        ("durable", "a restart reloads isolations"),
+        ("durable", "isolations come back"),
+        ("range", "share estimate outside the range"),
+    }
+
+
 def test_a_second_row_cannot_hide_the_first(run):
     frame = run.read("rounds")
     run.write("rounds", pd.concat([frame.query("round == 300").assign(est_share=9.0), frame]))

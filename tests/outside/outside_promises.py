@@ -22,6 +22,7 @@ from outside_store import isolations_in
 
 PLAIN_LIES = {"constant", "offset", "ramp", "random", "replay", "two_faced", "garbage"}
 FAR = {"voltage": 0.02, "share": 0.15}
+MOST_DROPPED = 8  # a link that connects loses more in a row less than once in a million
 
 
 def first(isle: Island, wrong: np.ndarray, what: str, size=None) -> Iterator[str]:
@@ -184,6 +185,15 @@ def deadline(
             yield f"{what}: {isle.nodes[i]} of {isle.nodes[j]} from round {start}, {took}"
 
 
+def all_dropped(isle: Island, hijack: dict, i: int, rounds: int) -> bool:
+    """The run's word that no lie reached node i counts only if its link could lose them all."""
+    j, start = hijack["i"], hijack["first_lie"]
+    end = min(hijack["until"] or isle.rounds, start + rounds)
+    lies = slice(start, end, hijack["spec"].get("every", 1))
+    lossless = isle.lossless[lies, j, i]
+    return isle.lied_to(j, i) is None and len(lossless) <= MOST_DROPPED and not lossless.any()
+
+
 def caught(isle: Island) -> Iterator[str]:
     for event in isle.of("hijack"):
         j, start, spec = event["i"], event["first_lie"], event["spec"]
@@ -192,7 +202,7 @@ def caught(isle: Island) -> Iterator[str]:
         every = spec.get("every", 1)
         if event["kind"] in PLAIN_LIES:
             rounds = 20 + (5 * every if every > 1 else 0)
-            told = [i for i in isle.neighbors(j) if isle.lied_to(j, i) is not None]
+            told = [i for i in isle.neighbors(j) if not all_dropped(isle, event, i, rounds)]
             what = f"{event['kind']} uncaught"
             yield from deadline(isle, j, start, rounds, [HIJACKED], what, told)
         truth = {name: isle.grid[name][start, j] for name in FAR if name in spec}

@@ -170,6 +170,13 @@ def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
     assert verdict["promises"][promise] == "broken"
 
 
+def test_a_run_that_says_it_dropped_a_stream_of_lies_is_not_believed(shell, sound):
+    folder = shutil.copytree(sound, shell.folder / "run")
+    rewrite(folder, "verdicts", lambda f: f.query(f"not ({SPOILS['caught'][1]})"))
+    rewrite(folder, "lies", lambda f: f.query("to != 'w/2'"))
+    assert any(text.startswith("caught (called held)") for text in check(folder, 0))
+
+
 @pytest.mark.parametrize("spoil", chosen(["share"], UNTRUE))
 def test_a_run_that_departs_from_its_scenario_is_noticed(shell, sound, spoil):
     name, rows, value, words = UNTRUE[spoil]
