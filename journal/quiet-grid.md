@@ -66,3 +66,5 @@ removed one kind of failure and brought another, and only the fresh sets showed 
 Most remaining failures have stealth colluders in a split island, where the true mean is still moving at round 200, or
 liars that hand connected nodes different readings just before a count. Counting each census once, at a fixed age,
 would end the second kind, which also broke `agreement` by 0.0001 in 2 of 144 runs with colluders on a ladder. It would also cost a third of the settling speed, by my estimate, and was not built.
+
+Both kinds were taken up later, in surveys.md and consistent-steps.md.

@@ -38,3 +38,23 @@ have not traced the seven.
 
 I first charged every step toward such a census against the leash. Restoring the voltage is worth 0.6 of share in setpoint,
 so it used the leash up, and in islands of five to eleven with one isolated node an honest outlier stopped for good.
+
+## Leaving out readings, not the census
+
+With surveys in place (surveys.md), 14 of 33 remaining failures that I plotted were one thing. Stealth liars hid the island
+and claimed a share higher by 1.0. Their victims followed for 0.7, dragged the rest of the grid along, and snapped back.
+
+| rule | outcome |
+|---|---|
+| Follow only for 120 rounds after the node felt a jump (2dbe314). | Victims' moves are jumps to each other, so the window never closed. |
+| Drop the far readings and use the rest (fc57b49). | Most such runs became calm, and honest piece-mates still agree. But an honest node 0.4 to 1.0 from its piece now stayed there for good, in 4 of 9,000 seeds. |
+| Also show far readings for four censuses after a shock, and for as long as the gap closes. | Shipped. A shock is a start, a jump of 0.05, or more nodes that can move. |
+
+The leash counted commanded steps, and ran out on an honest node that others had pushed away. It now measures the node's own
+share from where it last rested, so going back is always free.
+
+No threshold is right. At 0.5 for "far", liars take estimates further out of range; at 0.3, honest nodes are stranded.
+Either fails about as many hard seeds (47 and 45 of 153), and 0.35 is a guess between them.
+
+Letting a node follow five agreeing readings of a majority freely mended one seed, and let five liars of eleven lead their
+victim to 1.4. A kept test caught it. It now applies only within 0.25.
