@@ -63,16 +63,7 @@ class Leash:
 
     def view(self, round: i64, tally: Tally, share: float) -> Tally:
         """What to steer by. ``share`` is this node's."""
-        if tally.free > self._most:
-            if round <= self._merged_at + HEARTBEAT:  # liars can come and go, so this one waits
-                return self._sight(round, tally, share)
-            self._merged_at = round
-            self._shock(round)
-        if tally.free >= self._most or self._most_at < tally.epoch - _AWAY:
-            self._most, self._most_at = tally.free, tally.epoch
-        return self._sight(round, tally, share)
-
-    def _sight(self, round: i64, tally: Tally, share: float) -> Tally:
+        self._note_merger(round, tally)
         if round <= self._shocked_until:
             gap = _gap(tally, share)
             if _FELT + gap < _CLOSING * self._widest:
@@ -87,9 +78,8 @@ class Leash:
         agreed = gap <= _AGREED
         if tally.secure_shares or agreed or isnan(self._rest):
             self._rest = share
-        if tally.secure_shares or (
-            tally.majority and (agreed or (tally.united and gap <= _LENGTH))
-        ):
+        harmless = agreed or (tally.united and gap <= _LENGTH)
+        if tally.secure_shares or (tally.majority and harmless):
             return target
         step = (target - last) / self._impedance
         # It may always go back, and as far as some healthy node is sure to be.
@@ -101,11 +91,19 @@ class Leash:
         if not tally.united:
             length = _LENGTH_AT_REST if resting else _LENGTH
             low, high = min(low, self._rest - length), max(high, self._rest + length)
-            wanted = (
-                toward(step, tally.share - share) if tally.majority else step
-            )  # not the voltage
+            # A majority's step for the voltage is no part of it.
+            wanted = toward(step, tally.share - share) if tally.majority else step
             step += clip(wanted, min(low - share, 0.0), max(high - share, 0.0)) - wanted
         return last + step * self._impedance
+
+    def _note_merger(self, round: i64, tally: Tally) -> None:
+        if tally.free > self._most:
+            if round <= self._merged_at + HEARTBEAT:
+                return  # liars can come and go, so this one has to wait
+            self._merged_at = round
+            self._shock(round)
+        if tally.free >= self._most or self._most_at < tally.epoch - _AWAY:
+            self._most, self._most_at = tally.free, tally.epoch
 
     def _shock(self, round: i64) -> None:
         self._stirred_until = round + _STIRRED
