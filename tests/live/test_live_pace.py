@@ -39,7 +39,7 @@ def test_repeated_long_gaps_of_one_member_slow_the_run():
 
 
 @pytest.mark.parametrize(
-    ("needed", "rounds"), [(1.3, 300), (3, 300), (9, 500), (1.3, 9000), (9, 9000)]
+    ("needed", "rounds"), [(1.3, 300), (3, 300), (9, 300), (1.3, 9000), (9, 9000)]
 )
 def test_a_run_slows_down_before_it_has_missed_a_twentieth(needed, rounds):
     missed = []

@@ -57,7 +57,7 @@ class Anchor:
     def adopt(self, figure: Figure) -> None:
         """It takes the place of one of the same epoch."""
         self._figures = [
-            *[other for other in self._figures if other.epoch < figure.epoch],
+            *[other for other in self._figures if other.epoch < figure.epoch <= other.until],
             figure,
             *[other for other in self._figures if other.epoch > figure.epoch],
         ]

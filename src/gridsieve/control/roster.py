@@ -60,12 +60,27 @@ class Roster:
                 reading = readings[place - 1]
                 if reading.epoch >= epoch - HEARTBEAT and not self.is_struck(origin, reading.epoch):
                     found[origin] = reading
+        dates = {int(reading.epoch) for reading in found if reading is not None}
+        for date in sorted(dates)[:-1]:
+            if self._all_took_part(found, date):
+                break
+            found = [None if one is None or one.epoch == date else one for one in found]
         return found
+
+    def _all_took_part(self, found: list[Reading | None], epoch: i64) -> bool:
+        """Liars are a minority only of nodes that were in reach together, as in one census."""
+        for reading in found:
+            if reading is not None:
+                readings = self._readings[reading.origin]
+                place = _place(readings, epoch)
+                if not place or readings[place - 1].epoch != epoch:
+                    return False
+        return True
 
     def forget(self, epoch: i64) -> None:
         """Drop what no survey from that epoch on can need."""
         for readings in self._readings:
-            while len(readings) > 1 and readings[1].epoch <= epoch:
+            while len(readings) > 1 and readings[1].epoch <= epoch - HEARTBEAT:
                 del readings[0]
         while len(self._epochs) > 1 and self._epochs[1] < epoch - MEMORY:
             del self._epochs[0]

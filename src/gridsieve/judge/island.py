@@ -43,7 +43,11 @@ class Outcome:
 
     def _obstacle(self, round: int) -> str:
         lapsed = any(start <= round < until for start, until in self.lapses)
-        return "the simulator's plant link had failed" if lapsed else "records are missing"
+        return (
+            "the machine had stalled or the plant link had failed"
+            if lapsed
+            else "records are missing"
+        )
 
 
 def judge_island(case: Case) -> Outcome:

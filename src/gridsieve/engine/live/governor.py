@@ -9,7 +9,7 @@ _HARMLESS_GAP = 3  # rounds
 _GAP_WEIGHT = 0.5
 _MOST_AT_ONCE = 8  # rounds, so that no single mishap ends real time
 _SLOWER, _MUCH_SLOWER, _FASTER = 1.6, 2.5, 1.25
-_SOON = 30  # rounds; if slowing has not helped by then, the next is larger
+_SOON = 30  # rounds; if slowing has not helped by then, the next is sooner and larger
 _SETTLING = 4  # rounds for which members still report the pace before
 _CALM_ROUNDS = 150
 _CALM_DEBT = 0.5
@@ -41,8 +41,9 @@ class Governor:
         if self._debt > _CALM_DEBT and missed > _FORGIVEN * passed:
             self._calm_since = round
         most = _MOST_REAL_DEBT if self.slowdown == 1 else _MOST_DEBT
-        if self._debt > min(most, self._affordable):
-            factor = _MUCH_SLOWER if round < self._slowed + _SOON else _SLOWER
+        again = round < self._slowed + _SOON
+        if self._debt > min(most, self._affordable) / (2.0 if again else 1.0):
+            factor = _MUCH_SLOWER if again else _SLOWER
             self._slowed = round
             self._change(min(self.slowdown * factor, self._first * _SLOWEST))
         elif round > self._calm_since + _CALM_ROUNDS and self.slowdown > self._first:
