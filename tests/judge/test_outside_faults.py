@@ -50,6 +50,25 @@ def test_a_partition_counts_as_an_event(run, fault):
     assert run.judge() == verdict
 
 
+@pytest.mark.parametrize(
+    ("times", "quiet", "upset"),
+    [
+        ("at = 960; slack_s = 0.2", 1180, 1179),  # it may have begun as late as 980
+        ("at = 700; until = 1100; slack_s = 0.2", 1079, 1080),  # or ended as early as 1080
+        ("at = 980; slack_s = 1.8", None, 1100),  # a margin longer than the wait for quiet
+    ],
+)
+def test_no_round_is_quiet_that_may_be_soon_after_a_start_or_an_end(run, times, quiet, upset):
+    fault = f"do = 'clock'; nodes = ['isle/5']; {times}"
+    apart = ("agreement", "share estimates apart")
+    run.set("rounds", f"node == 'isle/5' and round == {upset}", est_share=lambda old: old + 0.01)
+    assert apart in broken(run.judge())
+    assert apart not in broken(told(run, fault))
+    if quiet:
+        run.set("rounds", f"node == 'isle/5' and round == {quiet}", est_share=lambda x: x + 0.01)
+        assert apart in broken(told(run, fault))
+
+
 def test_it_makes_demands_too(run):
     forget(run, 4)
     run.drop("verdicts", "observer == 'isle/5' and subject == 'isle/4' and round > 700")

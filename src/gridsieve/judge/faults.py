@@ -9,7 +9,7 @@ from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.outside import Placed
 from gridsieve.judge.tables import Cursor
-from gridsieve.judge.terms import NEVER, Array
+from gridsieve.judge.terms import NEVER, QUIET, Array
 
 _SLOW_DISK_MS = 500.0
 _SEARCH = 4096  # rounds read at a time in the search for an outage
@@ -112,12 +112,13 @@ class Faults:
         has_plant = self._case.island.name in placed.plants
         if not inside.any() and not has_plant:
             return
-        self._marks |= {start, until}
+        margin = 2 * placed.slack
+        for earliest in (start, until - margin):  # it began, and ended, somewhere in a margin
+            self._marks |= {*range(earliest, earliest + margin, QUIET), earliest + margin}
 
         def add(what: str, where: Array, amount: float = 0.0) -> None:
             self.effects.append(Effect(what, start, until, where, amount, sure=False))
             if what in ("down", "cut"):
-                margin = 2 * placed.slack
                 self.effects.append(Effect(what, start + margin, until - margin, where))
 
         match fault.do:
