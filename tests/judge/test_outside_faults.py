@@ -54,6 +54,8 @@ def test_a_partition_counts_as_an_event(run, fault):
     ("times", "quiet", "upset"),
     [
         ("at = 960; slack_s = 0.2", 1180, 1179),  # it may have begun as late as 980
+        ("at = 1100; slack_s = 0.2", 1079, 1080),  # or as early as 1080
+        ("at = 900; until = 950; slack_s = 0.2", 1170, 1169),  # or ended as late as 970
         ("at = 700; until = 1100; slack_s = 0.2", 1079, 1080),  # or ended as early as 1080
         ("at = 980; slack_s = 1.8", None, 1100),  # a margin longer than the wait for quiet
     ],
