@@ -119,3 +119,70 @@ The silence of a single pair did not come back, so its cause is still unknown. S
 a third machine was not built: it could not be tried against the real fault, and the controllers' own datagrams between that pair would still be
 lost, with no lapse left to tell the judge. Nor does anything make up for one bad machine. The rehearsal measures its
 cores and not its network, and every machine gets an equal share.
+
+## Slow, shared machines
+
+The manual's runs, at `a565fda`, on machines of the same type whose cores were shared with other work: one busy loop took from
+0.3 to 1.0 s. The worst of three runs:
+
+| machines | controllers | fleet | CPU | rounds missed | `late_ms`, p99 | rounds to isolation, p99 | all promises held | the other runs |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 250 | even | 270 | 1.8% | 7.7 | 8.3 | 3 of 3 | |
+| 2 | 250 | uneven | 378 | 11% | 22 | 7.7 | **1 of 3** | over 5% of rounds missing |
+| 4 | 500 | even | 259 | 1.3% | 7.6 | 7.1 | 3 of 3 | |
+| 4 | 500 | uneven | 667 | 38% | 68 | 29 | **0 of 3** | the same |
+| 8 | 1,000 | even | 272 | 2.2% | 8.9 | 13 | **2 of 3** | `caught` inconclusive |
+| 8 | 1,000 | uneven | 710 | 45% | 80 | 56 | **0 of 3** | over 5% of rounds missing |
+| 40 | 4,000 | even | 275 | 0.39% | 5.3 | 17 | **2 of 3** | **`caught` broken** |
+| 40 | 4,000 | uneven | 347 | 2.8% | 10 | 12 | **2 of 3** | `agreement` inconclusive, after a lapse |
+
+Left to choose its slowdown, the worst fleet of 500 took 1.6 and 338 µs, missed 0.36% of its rounds and held. The gap to
+faster machines was mostly not the code. There, at `b5769e1`, 1,000 controllers had taken at most 163 µs and held in 12 of 12 runs, half of
+them under faults. Here, on one uneven fleet, an older build took 351 µs and missed 7% of its rounds, and this one 383 µs and 10%.
+
+In the broken run, two of 250 liars were isolated by their last neighbor after 22 rounds, where 20 are due. Six others that began
+between rounds 432 and 456 took 10 to 17 rounds, though no lapse was recorded then. Slow syncs would look like that, but the run's
+tables were not kept, so the cause is not known. It did not come back in the six runs of 4,000 at `935ade5`, where a separate
+program synced ten times a second on each machine, and never waited over 7.5 ms.
+
+Under faults from outside:
+
+| fleet | all promises held | liars uncaught, in all | false or lost isolations | rounds to isolation: median, most | rounds missed | CPU |
+|---|---|---|---|---|---|---|
+| even | **1 of 3** | 0 of 189 | 0 | 3, 209 | 1.9% | 270 |
+| uneven | **0 of 3** | 0 of 132 | 0 | 9, 181 | 40% | 633 |
+
+The uneven runs lacked 26 to 31% of their rounds. Of the even ones, one had `agreement` broken and one had it inconclusive, and the judge
+was wrong both times. It ended the quiet only at the outer edges of a fault's slack, so it took a round for quiet that was about 30 after the paused machine
+woke. With the quiet ended throughout the slack, as it is since `935ade5`, the same records held in 3 of 3.
+
+## Stalls with cores to spare
+
+The manual's 30 runs at `935ade5` have the seeds 9700001 to 9700030, odd for even fleets. No run missed over 0.006% of its rounds, yet
+six were inconclusive. From seed 9700019 on, a separate program sent 100 numbered datagrams a second between the machines of each group.
+
+| seed | run | lapses, by host | the probe's longest gap | what failed |
+|---|---|---|---|---|
+| 9700011 | 500 | 0 and 3, rounds 481 to 535 | no probe | A node on host 3 isolated a liar on host 0 after 33 rounds. Two nodes were `degraded`. |
+| 9700017 | 1,000 | 4 with 2, 5 and 6, rounds 1109 to 1165 | no probe | A node on host 5 isolated a liar on host 4 after 23 rounds. |
+| 9700020 | 1,000, faults | 0 with 1, 6 and 7, rounds 2959 to 3065 | 1.01 s | No clause, but the lapse is over 60 rounds. |
+| 9700021 | 1,000, faults | 4 with 0, 5 and 6, rounds 3368 to 3483 | 1.01 s | The same. |
+| 9700026 | 4,000 | 37 with 17, 22 and 32, rounds 481 to 592 | 1.01 s | Nodes on hosts 17 and 32 isolated a liar on host 37 after 49 rounds. Nodes were `joining`. |
+| 9700027 | 4,000 | 32 with 7, 12 and 27, rounds 781 to 886 | 1.01 s | Nodes were `degraded` or `joining`. |
+
+Those gaps lost no datagram: all came late. Most gaps lasted about 0.13, 0.26, 0.51 or 1.01 s, which looks like a timer that doubles,
+somewhere beneath the sockets. In the first two runs, the machines that were looked at had about half of their cores idle during the lapse,
+and no sync took over 3 ms. Nor was it one bad machine.
+
+The suspect on our side was bursts, of records or of controllers that wake together. So the 8 machines ran the probe for 150 s without gridsieve, twice:
+
+| other traffic from each machine | stalls | the probe's gaps of over 80 ms |
+|---|---|---|
+| none | 0 | none |
+| 50,000 datagrams of 300 bytes a second, evenly paced | 5 | 13, of 0.13 to 0.51 s, with none lost |
+
+So an even load of the same rate is enough, and nothing in the engine was changed. This is probably the silence of single pairs that
+was [seen before](#how-full-a-machine-may-be). Bundling the controllers' own datagrams between machines would lower the rate, but would put a process between
+controllers, and was not tried.
+
+Seed 9700020 reached round 0 two to three seconds later than the others, so its faults came that much earlier in the run, and its partition began before round 0.
