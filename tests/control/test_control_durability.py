@@ -150,6 +150,19 @@ def test_a_long_notice_comes_back_in_pieces_from_a_keeper_that_restarted():
     assert rig.run(30)["b"].disk.notices == [signed]
 
 
+@pytest.mark.parametrize(("link", "rounds"), [("cb", 25), ("bc", 50)], ids=["silent", "deaf"])
+def test_a_restarted_node_waits_out_a_gap_on_the_link_to_its_only_keeper(link, rounds):
+    rig = with_liar(3)
+    rig.cut(link)
+    rig.start("b", Disk(1.0))
+    for _ in rig.each(rounds):
+        assert rig["b"].status == "joining"
+    rig.mend()
+    for _ in rig.each(30):
+        assert not rig.uses("b", "a")
+    assert (rig["b"].status, rig.transcript("b", "a")[-1].verdict) == ("ok", "hijacked")
+
+
 def test_an_isolation_comes_back_when_its_only_keeper_does():
     rig = with_liar(3)
     rig["c"].running = False

@@ -1,8 +1,9 @@
 """Where setpoints go when a node is cut out, half blind, or led by a liar."""
 
 import pytest
-from control_rig import NAMES, Rig, with_liar
+from control_rig import NAMES, Rig, false_share, with_liar
 
+from gridsieve.control.packet import REGARDLESS
 from gridsieve.control.reading import WHOLE
 from gridsieve.control.tally import Tally
 
@@ -24,6 +25,22 @@ def test_an_isolated_node_keeps_still_while_it_is_near_the_others():
     rig = with_liar(5, events=[load(150, "bcde", 1.03)]).run(200)
     before = rig["a"].controller.setpoint
     assert rig.run(200)["a"].controller.setpoint == pytest.approx(before, abs=1e-9)
+
+
+def test_isolated_nodes_do_not_take_each_others_receipts_for_being_counted():
+    rig = Rig(7).settle()
+    rig.lie(" ".join(liar + other for liar in "ab" for other in "cdefg"), false_share)
+    rig.run(2).mend()
+    rig.run(100)
+    assert rig.uses("a", "b")
+    assert [name for name in rig.nodes if rig[name].controller.own.cut_out] == ["a", "b"]
+
+
+def test_one_neighbors_word_that_it_has_isolated_a_node_does_not_cut_that_out():
+    rig = Rig(3).settle()
+    rig.lie("ab", lambda packet: setattr(packet, "echo", REGARDLESS))
+    assert not any(rig["b"].controller.own.cut_out for _ in rig.each(100))
+    assert rig["b"].controller.own.neighbors[0].shuns_us
 
 
 @pytest.mark.parametrize("lead", [0.1, -0.1])

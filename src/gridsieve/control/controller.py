@@ -25,7 +25,8 @@ _DEGRADED: Final = 1
 _JOINING: Final = 2
 _SENSOR_FAULT: Final = 3
 
-_AWAIT_ALL: Final = 14  # rounds for which a joining node waits for silent neighbors
+_BRIEFLY: Final = 14  # rounds of joining, for which the others may count on a node to move
+_AWAIT_ALL: Final = 30  # rounds for which a joining node waits for silent neighbors ...
 _AWAIT_NOTICE: Final = 60  # ... for the next notice from one that it hears ...
 _AWAIT_AGREEMENT: Final = 120  # ... and for those and its disk, in all
 _AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
@@ -108,14 +109,14 @@ class Controller:
         if links.screens:
             self.census.advance(round, self.sample.round, links.usable > 0)
             own.tally, own.counted = self.census.tally, self.census.mine
-            own.cut_out = self.census.cut_out
+            own.cut_out = self.census.cut_out or links.outcast()
 
         message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
         message.flags = SENSOR_FAULT if own.sensor_fault else 0
         if not own.joined and not self._join(round):
             message.flags |= JOINING
-            own.pinned = round - self.joining_since > _AWAIT_ALL  # so that nobody counts on it
+            own.pinned = round - self.joining_since > _BRIEFLY
         else:
             self._estimate(message)
             self._drive(message)
@@ -177,7 +178,7 @@ class Controller:
         if self.linked_since < 0:
             self.linked_since = round
         stored = self.ledger.settled() or self.ledger.failing
-        ready = stored and links.caught_up(round - self.joining_since < _AWAIT_ALL)
+        ready = stored and links.caught_up(round, round - self.joining_since < _AWAIT_ALL)
         if not stored:
             self.storing_at = round
         # A neighbor that has anything to hand back does so within some rounds.

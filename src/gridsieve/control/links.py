@@ -282,14 +282,25 @@ class Links:
             if neighbor.linked and not neighbor.accused():
                 self.linked += 1
 
-    def caught_up(self, patient: bool) -> bool:
-        """Whether the neighbors have handed back all they keep; if ``patient``, all of them."""
+    def caught_up(self, round: i64, patient: bool) -> bool:
+        """Whether the neighbors have handed back all they keep; if ``patient``, silent ones too."""
         for neighbor in self.neighbors:
             if neighbor.accused() or neighbor.shuns_us:
                 continue
-            if not (self.couriers[neighbor.slot].agreed() if neighbor.linked else not patient):
+            if neighbor.linked:
+                if not self.couriers[neighbor.slot].agreed():
+                    return False
+            elif neighbor.holds.verdict != SUSPECT and (patient or neighbor.audible(round)):
                 return False
         return True
+
+    def outcast(self) -> bool:
+        """Whether a healthy neighbor has isolated this node, or each that it trusts says so."""
+        shunning: i64 = 0
+        for neighbor in self.neighbors:
+            if neighbor.trusted and neighbor.shuns_us:
+                shunning += 1
+        return shunning > self.site.grid.f or 0 < shunning == self.usable
 
     def awaits_joiner(self) -> bool:
         return any(
