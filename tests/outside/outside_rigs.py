@@ -12,7 +12,7 @@ import psutil
 from outside_check import check
 from outside_parts import SCENARIOS
 
-for family in ("scenarios", "limits", "grids", "sensors", "marathons", "beyond"):
+for family in ("scenarios", "limits", "grids", "sensors", "marathons", "beyond", "waits"):
     import_module(f"outside_{family}")  # each adds to SCENARIOS
 
 EVERYTHING = os.environ.get("OUTSIDE") == "all"

@@ -22,7 +22,9 @@ LIVE = """overlap garbage forge stealth frame offset-tiny-every replay two_faced
     each-round-keep each-round-unsynced-stirred each-round-empty-stirred crash-unsynced-again
     crash-old-again crash-damaged-paused behind-a-liar-1 patchy-0.7-witness flapping-25
     limit-both-empty limit-delay-forge most-2-stealth full-uneven-crash broken-current-blackout
-    beyond-ringed-frame-reborn row-rolling-stealth row-wipes-offset"""
+    beyond-ringed-frame-reborn row-rolling-stealth row-wipes-offset
+    wait-keep-dead wait-unsynced-paused wait-old-slow wait-empty-deaf wait-damaged-unheard
+    echo-shun echo-shun-true-pair half-isolated"""
 
 
 def kept(shell, run) -> None:

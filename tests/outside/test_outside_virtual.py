@@ -12,10 +12,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from outside_check import check
-from outside_folder import COLUMNS, Folder
+from outside_folder import COLUMNS, HIJACKED, JOINING, Folder
 from outside_parts import SCENARIOS
 from outside_rigs import VIRTUAL, chosen, running
 from outside_scenarios import PUBLISHED
+from outside_waits import BACK, KEEPERS
 
 QUICK = """overlap split-2 prism-forge most-3-stealth grid-giant-liar-forge
     barely-share-down-forge-0 hidden-pair-stealth beyond-most-frame"""
@@ -44,6 +45,17 @@ def test_case_a_lands_on_the_published_values(shell, f):
     grids, volts = Folder(run.path).grids, np.mean(PUBLISHED)
     assert grids["voltage"][-1] * volts == pytest.approx(PUBLISHED, abs=1e-3)
     assert grids["share"][-1] * 500 / volts == pytest.approx([4.8671] * 6, rel=1e-3)
+
+
+@pytest.mark.parametrize("keeper", chosen(["silent"], KEEPERS))
+def test_a_lost_isolation_is_back_before_the_node_acts(shell, keeper):
+    with running(shell, f"beyond-keeper-{keeper}", *VIRTUAL) as run:
+        assert run.wrong() == []
+    (isle,) = Folder(run.path).islands
+    acts = BACK + np.flatnonzero(isle.status[BACK:, 1] != JOINING)[0]
+    since = [row for row in isle.verdicts if BACK <= row["round"] <= acts]
+    assert "hijacked" in {row["verdict"] for row in since if (row["i"], row["j"]) == (1, 0)}
+    assert (isle.holds[acts:, 1, 0] == HIJACKED).all()
 
 
 def test_overrides_are_saved_and_the_saved_scenario_gives_the_same_tables(shell):
