@@ -110,6 +110,14 @@ def test_on_a_full_disk_the_setpoint_goes_back_to_the_committed_one():
     assert a.status == "ok"
 
 
+def test_on_a_disk_that_is_full_and_old_the_setpoint_stays_where_the_converter_had_it():
+    rig = Rig().run(200)
+    before = rig["a"].controller.setpoint
+    rig.start("a", Disk(1.0, full=True))
+    assert rig.run(200)["a"].controller.setpoint == pytest.approx(before, abs=1e-4)
+    assert rig["a"].status == "ok"
+
+
 @pytest.mark.parametrize("lost", ["empty", "old", "damaged", "slow and empty"])
 def test_a_lost_isolation_is_handed_back_before_the_liar_is_used(lost):
     rig = with_liar()

@@ -87,9 +87,9 @@ class Ballot:
                     self.delivered(slot, origin)
         return left
 
-    def acknowledged(self, origin: i64) -> bool:
-        """Whether any neighbor is known to hold that reading."""
-        return any(self.due[at] == _DELIVERED for at in range(origin, len(self.due), self.size))
+    def acknowledged(self, slot: i64, origin: i64) -> bool:
+        """Whether that neighbor is known to hold that reading."""
+        return self.due[slot * self.size + origin] == _DELIVERED
 
     def accept_receipt(self, slot: i64, origins: bytes) -> None:
         for origin in range(self.size):

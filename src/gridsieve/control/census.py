@@ -68,11 +68,7 @@ class Census:
                 if ballot.epoch == receipt.epoch:
                     ballot.accept_receipt(slot, receipt.origins)
                     me = self.site.index
-                    if (
-                        self.cut_out
-                        and ballot.acknowledged(me)
-                        and not self._overtaken(ballot.epoch)
-                    ):
+                    if self.cut_out and self._taken(ballot) and not self._overtaken(ballot.epoch):
                         self.cut_out = self.tally is not None and self.tally.readings[me] is None
 
     def accept(self, slot: i64, reading: Reading, round: i64) -> bool:
@@ -160,6 +156,17 @@ class Census:
     def _overtaken(self, epoch: i64) -> bool:
         return self.tally is not None and epoch < self.tally.epoch
 
+    def _taken(self, ballot: Ballot) -> bool:
+        """Whether a neighbor holds this node's reading.
+
+        If more than ``f`` say that they have isolated it, a healthy one has. Then only their
+        receipts count, since the others may be as cut out as it is.
+        """
+        neighbors = self.roll.neighbors
+        shunning = [each for each in neighbors if each.trusted and each.shuns_us]
+        witnesses = shunning if len(shunning) > self.site.grid.f else neighbors
+        return any(ballot.acknowledged(each.slot, self.site.index) for each in witnesses)
+
     def _ballot(self, epoch: i64, round: i64, news: bool) -> Ballot | None:
         """The ballot of this epoch, opened if need be; None if no census can be held for it."""
         place = 0
@@ -231,7 +238,7 @@ class Census:
             for other in self.ballots
             if other.tallied > 1 and other.readings[me] and not self._overtaken(other.epoch)
         ]
-        if any(other.acknowledged(me) for other in shared):
+        if any(self._taken(other) for other in shared):
             self.cut_out = False
         elif len(shared) > 1 and any(each.trail.flow > _GOOD_LINK for each in self.roll.neighbors):
             self.cut_out = True

@@ -109,7 +109,7 @@ class Controller:
         if links.screens:
             self.census.advance(round, self.sample.round, links.usable > 0)
             own.tally, own.counted = self.census.tally, self.census.mine
-            own.cut_out = self.census.cut_out or links.outcast()
+            own.cut_out = self.census.cut_out
 
         message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
         self.serial += 1
@@ -224,8 +224,10 @@ class Controller:
         frozen = own.blind or overdue
         if self.holding:
             own.held_at = round
-        # On a failing disk it falls back now, or any later hold would jolt the island.
-        if self.holding or (overdue and self.ledger.failing and not own.blind):
+        # On a failing disk it falls back now, or any later hold would jolt the island. But one
+        # that has failed since the start may be old, and its setpoint far off.
+        failed = overdue and self.ledger.failing and self.ledger.confirmed_at >= 0
+        if self.holding or (failed and not own.blind):
             if not isnan(self.ledger.committed):
                 own.setpoint = self.ledger.committed
         elif not frozen:

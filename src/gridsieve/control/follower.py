@@ -17,7 +17,7 @@ from gridsieve.control.tally import GROSS_ERROR, Tally
 from gridsieve.control.windows import epoch_spacing
 
 _LATELY: Final = 130  # rounds; lost receipts make an honest node think itself cut out for fewer
-_LEARNING: Final = 60  # rounds after a reinstatement, in which it may still think so
+_LEARNING: Final = 60  # rounds after a reinstatement or a cut, in which it may still think so
 
 # Cut out, it leaves a gap of a third of what is spare below a heavy load, and at least ...
 _HEAVY: Final = 0.9
@@ -73,7 +73,7 @@ class Follower:
             self._cut_out_at = NEVER
         if self._balance.upset.bold():
             return target
-        if self._cut_out_at > max(own.joined_at + _LEARNING, own.held_at):
+        if self._cut_out_at > max(own.joined_at, own.reunited_at) + _LEARNING:
             most = _RETURNING * self._spacing * self._balance.site.grid.droop
         elif blinded:  # a sensor at the edge of its tolerance passes now and then
             most = _PURSUING * self._spacing * self._balance.impedance

@@ -277,6 +277,8 @@ class Links:
                 gone = not neighbor.linked or neighbor.accused()
                 if gone if counted else neighbor.trusted:
                     self.census.wanted = True
+                if neighbor.trusted:
+                    self.own.reunited_at = round
             if neighbor.trusted:
                 self.usable += 1
             if neighbor.linked and not neighbor.accused():
@@ -287,20 +289,10 @@ class Links:
         for neighbor in self.neighbors:
             if neighbor.accused() or neighbor.shuns_us:
                 continue
-            if neighbor.linked:
-                if not self.couriers[neighbor.slot].agreed():
-                    return False
-            elif neighbor.holds.verdict != SUSPECT and (patient or neighbor.audible(round)):
+            heard = neighbor.audible(round)  # then its digest tells, whether or not it hears us
+            if not (self.couriers[neighbor.slot].agreed() if heard else not patient):
                 return False
         return True
-
-    def outcast(self) -> bool:
-        """Whether a healthy neighbor has isolated this node, or each that it trusts says so."""
-        shunning: i64 = 0
-        for neighbor in self.neighbors:
-            if neighbor.trusted and neighbor.shuns_us:
-                shunning += 1
-        return shunning > self.site.grid.f or 0 < shunning == self.usable
 
     def awaits_joiner(self) -> bool:
         return any(

@@ -29,6 +29,7 @@ class Own:
         self.pinned = False  # the converter cannot follow the others just now
         self.cut_out = False  # no neighbor takes its readings into the census
         self.held_at: i64 = NEVER  # the last round in which it had no usable neighbor
+        self.reunited_at: i64 = NEVER  # the last round in which a neighbor became trusted
         self.tally: Tally | None = None  # the latest census
         self.counted: Window | None = None  # this node's part in it
         self.surveys: Surveys | None = None  # what the estimates follow
