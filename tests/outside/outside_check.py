@@ -111,7 +111,9 @@ def figures(folder: Folder) -> Iterator[str]:
             times = {i: isolated[i, j] - start for i in isle.neighbors(j) if (i, j) in isolated}
             if set(np.flatnonzero(able.any(axis=0))) - set(times):
                 uncaught += 1
-            elif near := [time for i, time in times.items() if able[: time + 1, i].all()]:
+                continue
+            near = [time for i, time in times.items() if able[: time + 1, i].all()]
+            if near and max(near) >= 0:  # else an earlier hijack of this node has its figure
                 took.append(max(near))
         slowdown = np.full_like(isle.grid["late_ms"], summary["slowdown"])
         for pace in json.loads((folder.path / "run.json").read_text()).get("paces", []):

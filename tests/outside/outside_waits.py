@@ -37,6 +37,7 @@ TURNS = {"shun": 1, "deaf": 1, "wrong": 1, "owes": 1, "shun true": 1, "shun deaf
 for says, rounds in TURNS.items():
     name, liar = "echo-" + says.replace(" ", "-"), echoes([0], says, rounds)
     add(name, liar, STEP, islands=RING12, rounds=700)
+    add(f"{name}-forgotten", LIAR, liar, reborn("empty"), STEP, islands=RING12, rounds=700)
     pair = echoes([0, 2], says, rounds)
     add(f"{name}-pair", pair, reborn("old"), STEP, islands=RING12, rounds=700, control={"f": 2})
 

@@ -24,7 +24,7 @@ LIVE = """overlap garbage forge stealth frame offset-tiny-every replay two_faced
     limit-both-empty limit-delay-forge most-2-stealth full-uneven-crash broken-current-blackout
     beyond-ringed-frame-reborn row-rolling-stealth row-wipes-offset
     wait-keep-dead wait-unsynced-paused wait-old-slow wait-empty-deaf wait-damaged-unheard
-    echo-shun echo-shun-true-pair half-isolated"""
+    echo-shun echo-shun-true-pair echo-deaf-forgotten echo-shun-deaf-mute-forgotten half-isolated"""
 
 
 def kept(shell, run) -> None:
