@@ -26,7 +26,7 @@ Failures in those 600, and in a plainer set of 466 without liars or broken senso
 | the same, averaging overlapping targets, with no voltage term between censuses | | 5 |
 
 The shipped controller keeps that term at 0.1, where it was 0.25, so that the voltage estimate still acts. With a local sag
-it pushes the overloaded end further. Six seeds of the plain set and two hand-written scenarios still fail.
+it pushes the overloaded end further. With it, 10 of 469 plain seeds and three written scenarios still fail.
 
 ## Wrong guesses
 

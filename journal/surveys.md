@@ -26,6 +26,12 @@ seeds it gave 17 such failures where the old code gave 21. The rest were a grid 
 A stale reading has a price. The fence that holds it expires 180 rounds after *that* reading, so a member may be at most
 96 rounds stale. Surveys cost about 8% more CPU in the virtual engine, before those that repeat the last were skipped.
 
+Mixing dates also broke the fence's premise, as a reviewer showed. Two liars that were never in reach together could be half of
+one survey (`two-liars-take-turns`). Since bdf33cc an old reading stands in only if everybody else in the survey took part in its census.
+
+Over 12,000 fresh seeds, all of this work together took the failures from 57 (980cc96) to 47 (a565fda), under the same judge.
+Without the runs of long delay spikes that is 39 to 30.
+
 ## Two fences
 
 The old rule asked whether a census was close enough to secure, and then believed all of it. Now each survey has a fence
@@ -34,6 +40,8 @@ change of members. Dating a return by the reading's epoch was wrong, since the f
 
 ## What failed
 
+- **No hopeful fence of the share for a node with at most `f` trusted neighbors.** Most breaks of `range` are of such a node, alone with
+  a liar. In 5,000 seeds it ended the two such breaks, and took all failures from 16 to 67: honest leaves of small pieces need that fence.
 - **A longer delay for wide islands,** 8 rounds a hop. No gain (47 against 48 of 600), and at 64 rounds a fence could expire
   before the next survey was final.
 - **Taking a large change at once only as far as the node's own share had moved.** 29 against 30 of 133 hard seeds.
