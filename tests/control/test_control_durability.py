@@ -165,6 +165,7 @@ def test_a_restarted_node_waits_out_a_gap_on_the_link_to_its_only_keeper(link, r
     rig.start("b", Disk(1.0))
     for _ in rig.each(rounds):
         assert rig["b"].status == "joining"
+    assert rig["b"].controller.own.pinned
     rig.mend()
     for _ in rig.each(30):
         assert not rig.uses("b", "a")

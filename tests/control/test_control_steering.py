@@ -38,9 +38,18 @@ def test_isolated_nodes_do_not_take_each_others_receipts_for_being_counted():
 
 def test_one_neighbors_word_that_it_has_isolated_a_node_does_not_cut_that_out():
     rig = Rig(3).settle()
-    rig.lie("ab", lambda packet: setattr(packet, "echo", REGARDLESS))
-    assert not any(rig["b"].controller.own.cut_out for _ in rig.each(100))
-    assert rig["b"].controller.own.neighbors[0].shuns_us
+
+    def shun(packet):
+        packet.echo, packet.message = REGARDLESS, packet.message.withheld()
+        packet.receipts, packet.readings = [], []
+
+    rig.lie("ab", shun)
+    for _ in rig.each(100):
+        rig["c"].controller.census.wanted = True
+        assert not rig["b"].controller.own.cut_out
+    liar = rig["b"].controller.own.neighbors[0]
+    assert liar.shuns_us
+    assert liar.trusted
 
 
 @pytest.mark.parametrize("lead", [0.1, -0.1])
