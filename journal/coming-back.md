@@ -47,3 +47,8 @@ tree they also heard every piece, saw a majority that no healthy node saw, and r
   the node stood 0.24 of share off for good (9462627). It now goes back only to a disk that has answered since the start.
 
 Limiting the return after a short absence too, to 0.002 a round, took the worst stealth run from 0.0067 of added spread to 0.0063. It was not kept.
+
+## In all
+
+Over the 25,000 seeds from 9430000, 11c22bf fails 111, a36ac09 107 and 44d84b2 111 again. So the count did not move. The break of `durable`
+and those two returns are gone, and marginal cases of `agreement` came and went.
