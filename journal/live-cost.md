@@ -94,3 +94,24 @@ What was kept, from profiles of single rounds:
 | signature tables and the heap mapped before round 0: page faults in each of rounds 8 to 40 | 18 to 24 µs | 5 |
 
 What is left of a calm round is about half system calls and waking, which the floor pays too.
+
+## Before and after, on one machine
+
+The two commits ran in turn on one machine, on the same three seeds. The table gives ranges. Tarnvale is
+`gridsieve run tarnvale --seed N --out DIR`: 640 processes at slowdown 1, where all seven promises held every time.
+
+| | `c892c94` | `984c7c6` |
+|---|---|---|
+| Tarnvale: CPU | 159 to 165 | 102 to 112 |
+| Tarnvale: rounds missed | 0.020 to 0.086% | 0.005 to 0.007% |
+| Tarnvale: `late_ms`, p99 | 1.6 to 2.0 | 1.6 to 1.7 |
+| Tarnvale: rounds to isolation, p99 (the median is 1) | 2.9 to 4.9 | 2.0 to 4.9 |
+| the floor's CPU | 67 to 81 | 80 to 86 |
+| 1,000, even: CPU | 162 to 187 | 109 to 116 |
+| 1,000, uneven: CPU | 215 to 282 | 122 to 126 |
+| 1,000, even: rounds missed | 0.49 to 1.9% | 0.029 to 0.033% |
+| 1,000, uneven: rounds missed | 5.4 to 15% | 0.051 to 0.075% |
+| storm, both fleets: rounds from a restart to `ok` | 23 to 305 | 10 to 19 |
+
+The floor is the same code in both, so its range shows the noise. It was a Zen 3 with 32 cores.
+The older commit's worst figures are from minutes in which the host was busy.

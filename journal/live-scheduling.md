@@ -86,3 +86,10 @@ Forking at the kill would have put 100 forks into the height of the storm. The r
 seconds before it is due, each at its own time. It runs a throwaway controller for 12 rounds, and touches
 neither the store nor the socket until its round. The first runs after that gave 6 and 11 rounds, and `ok`
 after 10 and 15. A node that restarts again within those seconds gets a plain fork.
+
+## Misses come one core at a time
+
+In a calm run of 1,000 that missed 0.044%, nearly every round with a miss had at most 30, which is one core's controllers, and
+the rounds were scattered. When the same machine later ran at half the speed, misses were eight times as many. My guess was that the host stops
+single cores. A pinned process on each core that was busy for 4 ms of every 10 then missed none of 192,000 rounds, so that guess has
+no support. The probe made no system calls but its sleep. Disk writes and their interrupts are the next suspect, and are not tested.
