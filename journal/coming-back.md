@@ -2,8 +2,8 @@
 
 ## The problem
 
-Campaigns of 5,000 fuzz seeds had shown only `agreement` and `range`. Two of 25,000 each (9400000 and 9430000 on, at 11c22bf) also
-broke `durable` once each, which I had thought true by construction. A node on an old disk gave up on the only neighbor that
+The last campaigns of 5,000 fuzz seeds had no break of `durable`. Two of 25,000 each (9400000 and 9430000 on, at 11c22bf)
+broke it once each, which I had thought true by construction. A node on an old disk gave up on the only neighbor that
 kept its isolation after 14 rounds, and trusted the liar for 4 to 7. In seed 9403212 it heard that keeper, but a delay spike
 kept the keeper from hearing it. In 9448578 a spike hid the keeper for 19 rounds.
 
@@ -27,8 +27,8 @@ sure, for a dead keeper and a delayed one look the same.
 
 ## Isolated nodes that vouch for each other
 
-In about ten of the 92 failures of the first campaign, isolated colluders swung their converters by 0.35 of share every 45 rounds, and
-shook the healthy ones. The controllers underneath were honest. They took each other's receipts for proof of being counted. In a
+Of the 92 failures of the first campaign I traced three (9409477, 9415841, 9415997) to isolated colluders that swung their converters,
+by 0.35 of share every 45 rounds in the first, and shook the healthy ones. Several more looked alike. The controllers underneath were honest. They took each other's receipts for proof of being counted. In a
 tree they also heard every piece, saw a majority that no healthy node saw, and restored the voltage alone.
 
 | a node is cut out if | outcome |
