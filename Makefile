@@ -1,28 +1,34 @@
 # Every target sets up what it needs in .venv. The package is installed there compiled, not
-# editable, so that the tests see what a user gets and src/ never holds a stale binary.
+# editable, so that the tests see what a user gets. Only `make dev` differs: .venv-dev runs src/
+# as it is, uncompiled.
 
 PYTHON ?= python3
 JOBS ?= $(shell nproc)
 VENV := .venv
 BIN := $(VENV)/bin
+DEV := .venv-dev
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 SOURCES := pyproject.toml setup.py MANIFEST.in \
 	$(shell find src/gridsieve -name __pycache__ -prune -o -type f -print | sort)
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
 INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
 
-.PHONY: help install tools demo test lint bench clean
+.PHONY: help install dev tools demo test lint bench clean
 .NOTPARALLEL:
 
 help:
 	@echo "make demo     run the Tarnvale fleet into a new folder under runs/"
 	@echo "make install  install the gridsieve command into $(BIN)"
+	@echo "make dev      install it uncompiled into $(DEV), where an edit counts at once"
 	@echo "make test     run the tests"
 	@echo "make lint     check style, types and the rules on imports"
 	@echo "make bench    run the benchmarks; pass options in ARGS"
 	@echo "make clean    remove $(VENV) and build products, but no runs"
 
 install: $(INSTALLED)
+
+dev:
+	@$(MAKE) --no-print-directory VENV=$(DEV) tools $(DEV)/editable
 
 demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
@@ -43,7 +49,7 @@ bench: $(INSTALLED) $(VENV)/group-bench
 	$(BIN)/python -m bench $(ARGS)
 
 clean:
-	rm -rf $(VENV) build dist src/*.egg-info
+	rm -rf $(VENV) $(DEV) build dist src/*.egg-info src/gridsieve/_native/*.so
 
 $(VENV)/ready:
 	$(PYTHON) -m venv $(VENV)
@@ -54,6 +60,10 @@ $(INSTALLED): $(VENV)/ready
 	@echo "Compiling and installing gridsieve into $(VENV). This takes a few minutes."
 	@rm -rf build src/*.egg-info $(VENV)/installed-*
 	$(INSTALL) .
+	@touch $@
+
+$(DEV)/editable: $(DEV)/libraries setup.py $(wildcard src/gridsieve/_native/*.c)
+	GRIDSIEVE_INTERPRETED=1 $(INSTALL) --no-deps --editable .
 	@touch $@
 
 $(VENV)/libraries: pyproject.toml $(VENV)/ready

@@ -1,7 +1,9 @@
 """Compile the modules that run every round. They are plain typed Python, and work uncompiled."""
 
+import os
 import sys
 from glob import glob
+from pathlib import Path
 
 from mypyc.build import mypycify
 from setuptools import Extension, setup
@@ -9,13 +11,13 @@ from setuptools import Extension, setup
 COMPILED = [
     "plant/[!_]*.py",
     "control/[!_]*.py",
-    "runtime/drive.py",
-    "runtime/node.py",
-    "runtime/store.py",
-    "runtime/weather.py",
-    "runtime/writers.py",
-    "records/logs.py",
-    "records/spool.py",
+    "engine/node/drive.py",
+    "engine/node/node.py",
+    "engine/node/store.py",
+    "engine/node/weather.py",
+    "engine/node/writers.py",
+    "runfolder/logs.py",
+    "runfolder/spool.py",
     "engine/virtual/world.py",
     "engine/live/dial.py",
     "engine/live/home.py",
@@ -39,13 +41,15 @@ def compiled() -> list[Extension]:
     return extensions
 
 
+def native() -> list[Extension]:
+    sources = sorted(Path("src/gridsieve/_native").glob("*.c"))
+    return [Extension(f"gridsieve._native.{path.stem}", [str(path)]) for path in sources]
+
+
 # pip runs this file twice for metadata before it builds, and translating to C is slow.
 only_metadata = {"egg_info", "dist_info", "sdist"} & set(sys.argv) and "bdist_wheel" not in sys.argv
-heap = Extension("gridsieve.engine.live.heap", ["src/gridsieve/engine/live/heap.c"])
-udp = Extension("gridsieve.engine.live.udp", ["src/gridsieve/engine/live/udp.c"])
-curve = Extension("gridsieve.control.curve", ["src/gridsieve/control/curve.c"])
-siphash = Extension("gridsieve.control.siphash", ["src/gridsieve/control/siphash.c"])
+interpreted = only_metadata or os.environ.get("GRIDSIEVE_INTERPRETED")  # as `make dev` wants it
 setup(
-    ext_modules=[*([] if only_metadata else compiled()), curve, heap, siphash, udp],
+    ext_modules=[*([] if interpreted else compiled()), *native()],
     options={"build_ext": {"parallel": True}},
 )

@@ -18,9 +18,9 @@ from random import Random
 
 from msgspec import structs
 
-from gridsieve.fuzz import cases, grids
-from gridsieve.fuzz.trial import attempt
 from gridsieve.scenario.model import Scenario
+from gridsieve.tools.fuzz import cases, grids
+from gridsieve.tools.fuzz.trial import attempt
 from gridsieve.workers import each
 
 LIARS = {

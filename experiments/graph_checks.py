@@ -9,8 +9,8 @@ import networkx as nx
 import numpy as np
 
 from gridsieve import scenario
-from gridsieve.check import cuts, robustness
 from gridsieve.scenario.graph import mask
+from gridsieve.tools.check import cuts, robustness
 
 SEEDS = 10
 

@@ -1,7 +1,7 @@
 """The first live row log: a window of a file on the disk, mapped into the controller.
 
 It is cheap and safe from SIGKILL, but a page fault waits for the file system's journal, so a
-slow disk stalls rounds. gridsieve.records.spool replaced it; see journal/records.md.
+slow disk stalls rounds. gridsieve.runfolder.spool replaced it; see journal/records.md.
 """
 
 import mmap

@@ -18,9 +18,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from mapped_log import MappedLog
 
-from gridsieve.records.spool import Spool, node_logs
-from gridsieve.runtime.files import RealFile
-from gridsieve.runtime.store import Store
+from gridsieve.engine.node.files import RealFile
+from gridsieve.engine.node.store import Store
+from gridsieve.runfolder.spool import Spool, node_logs
 
 
 def database(path, synchronous):

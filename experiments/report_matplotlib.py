@@ -11,10 +11,10 @@ from pathlib import Path
 
 import numpy as np
 
-from gridsieve.archive import Archive
 from gridsieve.judge.setting import Setting
-from gridsieve.report import charts
-from gridsieve.report.thinning import HEALTH, LIMITS, QUANTITIES, Thinned
+from gridsieve.runfolder.archive import Archive
+from gridsieve.tools.report import charts
+from gridsieve.tools.report.thinning import HEALTH, LIMITS, QUANTITIES, Thinned
 
 ISLANDS = 8
 COLUMNS = 280

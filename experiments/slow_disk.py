@@ -16,9 +16,9 @@ from pathlib import Path
 
 from mapped_log import MappedLog
 
-from gridsieve.records.spool import Spool, node_logs
-from gridsieve.runtime.files import RealFile
-from gridsieve.runtime.store import Store
+from gridsieve.engine.node.files import RealFile
+from gridsieve.engine.node.store import Store
+from gridsieve.runfolder.spool import Spool, node_logs
 
 ROW = (0, 1.0, 0.5, 1.0, 1.0, 3, 0.0)
 

@@ -14,9 +14,9 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 import msgspec
 
-from gridsieve import folders
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
 from gridsieve.scenario import from_dict as build
 from gridsieve.scenario import load
 from gridsieve.scenario.files import Options
@@ -83,7 +83,7 @@ class Run:
         workers: int | None = None,
     ) -> Path:
         """Write ``report.html``, and the figures as files of their own if a folder is named."""
-        from gridsieve import report
+        from gridsieve.tools import report
 
         target = None if figures is None else Path(figures)
         return report.write(

@@ -6,8 +6,8 @@ from itertools import combinations
 import networkx as nx
 import pytest
 
-from gridsieve.check import cuts, mending, robustness, span
 from gridsieve.scenario.graph import from_edges, members
+from gridsieve.tools.check import cuts, mending, robustness, span
 
 TWO_CLIQUES = nx.cartesian_product(nx.complete_graph(5), nx.path_graph(2))
 KNOWN = {

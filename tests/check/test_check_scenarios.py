@@ -5,9 +5,10 @@ import networkx as nx
 import numpy as np
 import pytest
 
-from gridsieve import check, scenario
+from gridsieve import scenario
 from gridsieve.plant import Plant
 from gridsieve.scenario.model import Bus, Control, Event, Island, Line, Scenario
+from gridsieve.tools import check
 
 LADDER = nx.circular_ladder_graph(8)  # rungs join i and i + 8
 

@@ -13,7 +13,7 @@ FLEET = {"rounds": 60, "island": [{"name": "isle", "count": 11, "controllers": 4
 SCRIPT = f"""
 import asyncio
 import gridsieve
-from gridsieve import sweep
+from gridsieve.tools import sweep
 
 print("top of the script")
 scenario = gridsieve.build({FLEET}, overrides={{"island.count": 2}})

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from gridsieve import folders
 from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
 
 REFUSED = {
     "run missing.toml --out a/b": "missing.toml",
@@ -70,7 +70,7 @@ def test_a_refusal_is_json_too(shell):
 
 
 def test_refusing_a_file_needs_none_of_the_heavy_libraries():
-    probe = "import sys, gridsieve.cli, gridsieve.sweep; print(*sys.modules)"
+    probe = "import sys, gridsieve.cli, gridsieve.tools.sweep; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", probe], text=True).split()
     assert not {"scipy", "pyarrow", "matplotlib", "pandas", "distributed"} & set(loaded)
 

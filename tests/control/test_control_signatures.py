@@ -11,7 +11,7 @@ import pytest
 from nacl.bindings import crypto_sign_open, crypto_sign_seed_keypair
 from nacl.exceptions import BadSignatureError
 
-from gridsieve.control import curve
+from gridsieve._native import curve
 from gridsieve.control.seal import sign, verify_signature
 
 P = 2**255 - 19

@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 
 from gridsieve import api
-from gridsieve.explain import explain
-from gridsieve.records import manifest
-from gridsieve.runtime import store
-from gridsieve.runtime.files import MemoryFile
+from gridsieve.engine.node import store
+from gridsieve.engine.node.files import MemoryFile
+from gridsieve.runfolder import manifest
+from gridsieve.tools.explain import explain
 
 HERE = Path(__file__).parent
 NOTICES = [b"a short notice", b"a notice of two pages. " * 200]

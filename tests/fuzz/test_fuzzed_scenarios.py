@@ -4,8 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from gridsieve import fuzz, scenario
-from gridsieve.fuzz.trial import attempt
+from gridsieve import scenario
+from gridsieve.tools import fuzz
+from gridsieve.tools.fuzz.trial import attempt
 
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")

@@ -6,12 +6,13 @@ from pathlib import Path
 import networkx as nx
 import pytest
 
-from gridsieve import fuzz, scenario
+from gridsieve import scenario
 from gridsieve.errors import InputError
-from gridsieve.fuzz import bounds, campaign
-from gridsieve.fuzz.shrink import shrink
-from gridsieve.fuzz.trial import Failure, Trial, attempt
 from gridsieve.scenario import events
+from gridsieve.tools import fuzz
+from gridsieve.tools.fuzz import bounds, campaign
+from gridsieve.tools.fuzz.shrink import shrink
+from gridsieve.tools.fuzz.trial import Failure, Trial, attempt
 
 
 @pytest.fixture(scope="module")

@@ -5,8 +5,8 @@ import math
 import pytest
 from judge_spoiling import ISOLATION, fails, holds, pair, rows
 
-from gridsieve.runtime import store
-from gridsieve.runtime.files import RealFile
+from gridsieve.engine.node import store
+from gridsieve.engine.node.files import RealFile
 
 
 @pytest.mark.parametrize("synced", [lambda old: old + 1, math.nan], ids=["later", "never"])

@@ -13,7 +13,7 @@ from live_rigs import ENDLESS, SECRET, alive, free_port, hijack, scenario, wait_
 
 import gridsieve
 from gridsieve.control.message import OLDEST_SAMPLE
-from gridsieve.runtime import store
+from gridsieve.engine.node import store
 
 pytestmark = pytest.mark.serial
 

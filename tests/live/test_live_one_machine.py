@@ -9,7 +9,7 @@ import pytest
 from live_rigs import ENDLESS, alive, hijack, scenario, wait_for
 
 import gridsieve
-from gridsieve.runtime import store
+from gridsieve.engine.node import store
 
 pytestmark = pytest.mark.serial
 

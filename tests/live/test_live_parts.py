@@ -19,8 +19,9 @@ from hypothesis import strategies as st
 from live_rigs import scenario
 
 from gridsieve import scenario as scenarios
+from gridsieve._native import udp
 from gridsieve.control import seal
-from gridsieve.engine.live import Hosts, limits, news, pace, udp, wires
+from gridsieve.engine.live import Hosts, limits, news, pace, wires
 from gridsieve.engine.live.briefs import Briefs
 from gridsieve.engine.live.home import AWAY, Home
 from gridsieve.engine.live.keyring import Keyring
@@ -285,7 +286,7 @@ def test_a_port_passes_any_size_in_order_and_survives_one_that_cannot_leave():
 
 HEAP_TRIAL = """
 import random
-from gridsieve.engine.live import heap
+from gridsieve._native import heap
 
 def churn(held, seed):
     draw = random.Random(seed)

@@ -17,7 +17,7 @@ from gridsieve.engine.live.mirror import Files, Outbox
 from gridsieve.engine.live.part import Part, Saved, Terms
 from gridsieve.engine.live.patience import Patience
 from gridsieve.engine.live.protocol import Channel, Piece, Ping, WrongSecret
-from gridsieve.records.logs import ROW_SIZE
+from gridsieve.runfolder.logs import ROW_SIZE
 
 ROUNDS = 20
 

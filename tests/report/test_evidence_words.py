@@ -12,7 +12,7 @@ from gridsieve.control.message import Message
 from gridsieve.control.notice import sign_notice
 from gridsieve.control.reading import sign_reading
 from gridsieve.control.screened import Screened
-from gridsieve.explain.evidence import Examiner
+from gridsieve.tools.explain.evidence import Examiner
 
 SCENARIO = api.build({"island": [island()]})
 ISLAND = SCENARIO.islands[0]

@@ -7,9 +7,9 @@ from report_rigs import HIJACK, LIAR, copy, edit_table, first_notice, put_record
 from gridsieve import api, commission
 from gridsieve.control.message import decode_message
 from gridsieve.control.notice import Notice, sign_notice
+from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.explain import explain
-from gridsieve.runtime import store
+from gridsieve.tools.explain import explain
 
 OBSERVERS = {"isle/b", "isle/d", "isle/f"}
 

@@ -7,8 +7,8 @@ import pytest
 from report_rigs import HIJACK, LIAR, copy, island, run
 
 from gridsieve.errors import InputError
-from gridsieve.export import export, write_csv
-from gridsieve.records.logs import CLAIM_ROUNDS
+from gridsieve.runfolder.logs import CLAIM_ROUNDS
+from gridsieve.tools.export import export, write_csv
 
 
 def read(path) -> pd.DataFrame:

@@ -12,10 +12,10 @@ from report_rigs import HIJACK, LIAR, copy, edit_table, island, run, store_of
 
 from gridsieve import api
 from gridsieve.errors import InputError
-from gridsieve.explain import explain
-from gridsieve.report import page as pages
-from gridsieve.report import svg
-from gridsieve.report.thinning import Band, Columns
+from gridsieve.tools.explain import explain
+from gridsieve.tools.report import page as pages
+from gridsieve.tools.report import svg
+from gridsieve.tools.report.thinning import Band, Columns
 
 SVG = "{http://www.w3.org/2000/svg}"
 

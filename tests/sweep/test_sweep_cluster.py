@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import gridsieve
-from gridsieve import sweep
-from gridsieve.sweep import crews, trial
+from gridsieve.tools import sweep
+from gridsieve.tools.sweep import crews, trial
 
 # The first worker to make a controller says who it is, and hangs there until it is killed.
 STALLING = """

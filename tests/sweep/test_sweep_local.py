@@ -12,8 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import gridsieve
-from gridsieve import sweep
-from gridsieve.sweep import figures, tables
+from gridsieve.tools import sweep
+from gridsieve.tools.sweep import figures, tables
 
 COMPARE = shlex.split(
     "sweep small.toml --seeds 3 --seed 5 --workers 2 "

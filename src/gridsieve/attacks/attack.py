@@ -9,7 +9,7 @@ from gridsieve.control.fields import Malformed
 from gridsieve.control.message import Message, decode_message
 from gridsieve.control.packet import LARGEST_BODY, Packet, decode_packet
 from gridsieve.control.seal import seal, unseal
-from gridsieve.runtime.seeds import derive
+from gridsieve.engine.node.seeds import derive
 
 if TYPE_CHECKING:
     from gridsieve.control.controller import Controller

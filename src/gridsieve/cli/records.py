@@ -17,7 +17,7 @@ def explain(folder: Path, node: str) -> Answer:
 
     Checks that evidence again, and exits with status 1 if it does not stand.
     """
-    from gridsieve import explain
+    from gridsieve.tools import explain
 
     result = explain.explain(folder, node)
     return Answer(result, result.text, 0 if result.intact else 1)
@@ -49,7 +49,7 @@ def report(
 @click.option("--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default: DIR/export]")
 def export(folder: Path, out: Path | None) -> Answer:
     """Write a run's tables as CSV, and a labelled data set."""
-    from gridsieve import export
+    from gridsieve.tools import export
 
     files = export.export(folder, out or folder / "export")
     return Answer({"files": files}, "\n".join(f"Wrote {file}" for file in files))

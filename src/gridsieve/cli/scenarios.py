@@ -4,10 +4,11 @@ from pathlib import Path
 
 import click
 
-from gridsieve import api, folders
+from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.cli import shell, terminal
 from gridsieve.cli.shell import Answer
+from gridsieve.runfolder import folders
 
 
 @shell.command
@@ -40,7 +41,7 @@ def check(source: str, overrides: dict[str, object]) -> Answer:
     """Validate a scenario, and say what each island can withstand."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     api.precheck(scenario, source, plug_ins=False)
-    from gridsieve import check
+    from gridsieve.tools import check
 
     result = check.analyse(scenario)
     return Answer(result, check.describe(result))

@@ -17,7 +17,7 @@ from gridsieve.cli.progress import Bar
 from gridsieve.cli.shell import Answer
 
 if TYPE_CHECKING:
-    from gridsieve.sweep import Sweep
+    from gridsieve.tools.sweep import Sweep
 
 PRINTED = {  # each column of the means, and its heading in two lines
     "isolation_median": ("isolation", "rounds"),
@@ -65,7 +65,7 @@ def sweep(
     figures: bool,
 ) -> Answer:
     """Compare many virtual runs over seeds and varied keys."""
-    from gridsieve import sweep
+    from gridsieve.tools import sweep
 
     with Bar("run") as bar:
         result = sweep.run(
@@ -153,7 +153,7 @@ def fuzz(
     seeds: int, start: int, out: Path | None, policy: str | None, workers: int | None
 ) -> Answer:
     """Look for a broken promise in seeded random scenarios."""
-    from gridsieve import fuzz
+    from gridsieve.tools import fuzz
 
     done = itertools.count(1)
     with Bar("scenario") as bar:

@@ -7,7 +7,7 @@ from typing import Final
 
 from nacl.bindings import crypto_sign
 
-from gridsieve.control import curve, siphash
+from gridsieve._native import curve, siphash
 
 TAG_BYTES: Final = 8
 SIGNATURE_BYTES: Final = 64

@@ -13,11 +13,11 @@ from gridsieve.engine.live import news
 from gridsieve.engine.live.governor import rounded_up
 from gridsieve.engine.live.hosts import PART_FILE
 from gridsieve.engine.live.part import Part
-from gridsieve.records import logs, tables
-from gridsieve.records.manifest import Manifest, Pace
-from gridsieve.records.series import Drain, block_rounds
-from gridsieve.records.tables import Hit
-from gridsieve.runtime import outfit, timeline
+from gridsieve.engine.node import outfit, timeline
+from gridsieve.runfolder import logs, tables
+from gridsieve.runfolder.manifest import Manifest, Pace
+from gridsieve.runfolder.series import Drain, block_rounds
+from gridsieve.runfolder.tables import Hit
 from gridsieve.workers import cores
 
 _BUDGET_S = 0.01  # of conversion at a time

@@ -17,9 +17,9 @@ from gridsieve.engine.live.members import (
     RelayBrief,
 )
 from gridsieve.engine.live.part import Part
-from gridsieve.records.manifest import PublicKeys
-from gridsieve.runtime import outfit, timeline
-from gridsieve.runtime.timeline import Step
+from gridsieve.engine.node import outfit, timeline
+from gridsieve.engine.node.timeline import Step
+from gridsieve.runfolder.manifest import PublicKeys
 
 Briefing = tuple[
     str, ControllerBrief | BayBrief | RelayBrief, list[Step]

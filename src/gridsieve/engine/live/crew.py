@@ -21,7 +21,7 @@ from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, Fit
 from gridsieve.engine.live.nursery import Child, Orders
 from gridsieve.engine.live.panel import DONE, STAGE, Panel
 from gridsieve.engine.live.part import Part
-from gridsieve.records.spool import Spool
+from gridsieve.runfolder.spool import Spool
 
 ENDING_S = 3.0
 _PIPE_BYTES = 1 << 20

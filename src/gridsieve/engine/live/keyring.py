@@ -7,7 +7,8 @@ import mmap
 import os
 from typing import NamedTuple
 
-from gridsieve.control import curve, seal
+from gridsieve._native import curve
+from gridsieve.control import seal
 
 
 class Keyring(NamedTuple):

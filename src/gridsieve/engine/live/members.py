@@ -20,24 +20,25 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gridsieve._native import heap
+from gridsieve._native.udp import Port
 from gridsieve.control.sample import Sample
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.control.site import Keys
-from gridsieve.engine.live import heap, news
+from gridsieve.engine.live import news
 from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.home import Home
 from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, SET, SPENT, STAGE, Panel
 from gridsieve.engine.live.relay import TICKS, Drop, Relay
 from gridsieve.engine.live.rounds import Bay, Pacer, Terminal
-from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import Cable, Watch, frame_size
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.kit import Kit
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import ThreadWriter, Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.records import logs
-from gridsieve.records.spool import Area, PlantLog, Spool, node_logs
-from gridsieve.runtime.drive import Drive
-from gridsieve.runtime.kit import Kit
-from gridsieve.runtime.node import Node
-from gridsieve.runtime.writers import ThreadWriter, Writer
+from gridsieve.runfolder import logs
+from gridsieve.runfolder.spool import Area, PlantLog, Spool, node_logs
 from gridsieve.scenario.model import Scenario
 
 WARM_ROUNDS = 12

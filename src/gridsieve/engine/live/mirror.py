@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from gridsieve.engine.live import news
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.protocol import Piece
-from gridsieve.records import logs
-from gridsieve.runtime import store
+from gridsieve.engine.node import store
+from gridsieve.runfolder import logs
 
 PIECE_BYTES = 1 << 18
 

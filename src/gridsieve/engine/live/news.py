@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from gridsieve.records.logs import FOLDER
+from gridsieve.runfolder.logs import FOLDER
 
 _LONGEST_TEXT = 3000
 

@@ -27,9 +27,9 @@ from gridsieve.engine.live.keyring import Keyring
 from gridsieve.engine.live.members import Birth, Fittings
 from gridsieve.engine.live.metronome import Metronome
 from gridsieve.engine.live.panel import DONE, Panel
+from gridsieve.engine.node.timeline import Step
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.records.spool import Area
-from gridsieve.runtime.timeline import Step
+from gridsieve.runfolder.spool import Area
 from gridsieve.scenario.model import Scenario
 from gridsieve.workers import cores, die_with
 

@@ -19,7 +19,7 @@ from gridsieve.engine.live import limits
 from gridsieve.engine.live.hosts import PART_FILE, Hosts
 from gridsieve.engine.live.layout import Layout
 from gridsieve.errors import InputError
-from gridsieve.records import logs
+from gridsieve.runfolder import logs
 from gridsieve.scenario.model import Scenario
 
 RECEIVE_BUFFER = 1 << 20  # so that oversized garbage cannot crowd out honest datagrams

@@ -11,10 +11,10 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
+from gridsieve._native.udp import Port
 from gridsieve.engine.live import wires
 from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.panel import DONE, FRAMES, PAGE, Panel
-from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
 
 TICKS: Final = 10  # in a round; a sample waits up to one of them

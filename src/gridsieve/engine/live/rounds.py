@@ -14,16 +14,17 @@ from typing import Any, Final, final
 from librt.strings import read_f64_le
 from mypy_extensions import i64
 
+from gridsieve._native import heap
+from gridsieve._native.udp import Port
 from gridsieve.control.sample import Sample
-from gridsieve.engine.live import heap, wires
+from gridsieve.engine.live import wires
 from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.home import Home
 from gridsieve.engine.live.panel import BEHIND, DONE, FRAMES, PAGE, Panel
-from gridsieve.engine.live.udp import Port
 from gridsieve.engine.live.wires import COMMAND_SIZE, Cable, Watch
+from gridsieve.engine.node.node import Node
 from gridsieve.plant.grid import Plant
-from gridsieve.records.spool import PlantLog
-from gridsieve.runtime.node import Node
+from gridsieve.runfolder.spool import PlantLog
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause

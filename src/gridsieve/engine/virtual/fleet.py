@@ -11,12 +11,12 @@ from types import FrameType
 from typing import Any
 
 from gridsieve import workers as pools
+from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.engine.virtual.island import Job, Outcome, run_island
 from gridsieve.errors import SimulatorError
-from gridsieve.records import tables
-from gridsieve.records.manifest import Manifest, PublicKeys
-from gridsieve.runtime import outfit
+from gridsieve.runfolder import tables
+from gridsieve.runfolder.manifest import Manifest, PublicKeys
 from gridsieve.scenario.model import Scenario
 
 

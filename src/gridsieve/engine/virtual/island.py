@@ -9,12 +9,12 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from gridsieve.control import seal
+from gridsieve.engine.node import outfit, store
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
-from gridsieve.records.logs import Notes, island_folder
-from gridsieve.records.manifest import PublicKeys
-from gridsieve.records.series import Series, block_rounds
-from gridsieve.runtime import outfit, store
+from gridsieve.runfolder.logs import Notes, island_folder
+from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.runfolder.series import Series, block_rounds
 from gridsieve.scenario.model import Scenario
 
 _STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop

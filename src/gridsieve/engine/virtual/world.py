@@ -12,16 +12,16 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.engine.node import timeline
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.seeds import derive
+from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.records.logs import Notes, RoundLog, plant_row
-from gridsieve.runtime import timeline
-from gridsieve.runtime.drive import Drive
-from gridsieve.runtime.node import Node
-from gridsieve.runtime.seeds import derive
-from gridsieve.runtime.writers import Writer
+from gridsieve.runfolder.logs import Notes, RoundLog, plant_row
 
 if TYPE_CHECKING:
-    from gridsieve.runtime.kit import Kit
+    from gridsieve.engine.node.kit import Kit
 
 SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones are dropped
 

@@ -1,0 +1,1 @@
+"""C for system calls and cryptography. It decides nothing."""

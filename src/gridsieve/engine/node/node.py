@@ -1,0 +1,190 @@
+"""A controller in its surroundings: malware, weather, the operator's orders, disk and records.
+
+Both engines run a round in the same two calls, and send datagrams and the setpoint in between:
+
+    for slot, datagram in node.step(round, sample, inbox): ...
+    node.finish(round, late_ms)
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.attacks import Malware
+from gridsieve.control.controller import Controller
+from gridsieve.control.sample import Sample
+from gridsieve.engine.node.weather import NO_LIE, Weather
+from gridsieve.errors import SimulatorError
+from gridsieve.plugins import failure, policy
+from gridsieve.runfolder.logs import CLAIM_ROUNDS, Notes, RoundLog
+
+if TYPE_CHECKING:
+    from gridsieve.engine.node.kit import Kit
+    from gridsieve.engine.node.writers import Writer
+
+_UDP_LIMIT: Final = 65507
+_WRITES_A_ROUND: Final = 4
+
+
+@final
+class Node:
+    """One life of a node, from a start to the next crash.
+
+    ``announce`` hears of each new isolation: its round, the subject's index and the reason.
+    ``build`` stands in for the controller's class, for tests that need a broken controller.
+    """
+
+    def __init__(
+        self,
+        kit: Kit,
+        incarnation: int,
+        writer: Writer,
+        rounds: RoundLog,
+        notes: Notes,
+        announce: Callable[[int, int, str], object] | None = None,
+        build: Callable[..., Controller] | None = None,
+    ) -> None:
+        self.setpoint = math.nan  # for the converter, after ``step``; NaN commands nothing
+        self.isolating = False  # whether the write that is out holds a notice
+        self._kit = kit
+        self._writer = writer
+        self._rounds = rounds
+        self._notes = notes
+        self._announce = announce
+        self._writing = False
+        self._orders = list(kit.orders)
+        self._rounds_lied: dict[tuple[int, int], int] = {}  # by event and slot
+        self._delivered: set[tuple[int, int]] = set()
+
+        scenario = kit.scenario
+        self._weather = Weather(scenario, kit.name, kit.neighbor_names)
+        try:
+            rule = policy(scenario)(kit.site, scenario.control.options)
+            self._controller = (build or Controller)(
+                kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
+            )
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, [scenario.control.policy]) from error
+        self._attacks = [event.attack or "" for event in kit.events() if event.do == "hijack"]
+        self._malware: Malware | None = None
+        if self._attacks:
+            try:
+                self._malware = Malware(scenario, scenario.islands[0], self._controller)
+            except (Exception, SystemExit) as error:
+                raise self._blame(error, self._attacks) from error
+
+    def step(
+        self, round: i64, sample: Sample | None, inbox: list[bytes]
+    ) -> list[tuple[int, bytes]]:
+        """Run a round. Returns the slot and bytes of each datagram that is to leave now."""
+        controller = self._controller
+        if self._writing:
+            self.confirm(round, 0.0)
+        try:
+            while self._orders and self._orders[0][0] <= round:
+                controller.order(round, self._orders.pop(0)[1])
+            outgoing: list[bytes] = controller.step(round, sample, inbox)
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, [self._kit.scenario.control.policy]) from error
+        self.setpoint = controller.setpoint
+
+        weather = self._weather
+        weather.begin(round)
+        if self._malware is None:
+            for slot, datagram in enumerate(outgoing):
+                weather.send(slot, datagram, NO_LIE)
+        else:
+            self._send_through(self._malware, round, inbox, outgoing)
+        return weather.out
+
+    def finish(self, round: i64, late_ms: float) -> None:
+        """Once the datagrams are out: start any write, and record the round."""
+        controller = self._controller
+        self._record_changes(False)
+        for _ in range(_WRITES_A_ROUND):
+            if not self._writing and not self._submit(round):
+                break
+            if not self.confirm(round, 0.0):
+                break
+        self._rounds.write(
+            round,
+            controller.status,
+            controller.est_voltage,
+            controller.est_share,
+            controller.setpoint,
+            controller.committed,
+            controller.heard,
+            late_ms,
+        )
+
+    def confirm(self, round: i64, wait_s: float) -> bool:
+        """Tell the controller if its write has ended, waiting that long. True if it was synced."""
+        synced = self._writer.poll(round, wait_s) if self._writing else None
+        if synced is None:
+            return False
+        self._writing = self.isolating = False
+        try:
+            self._controller.confirm(round, synced)
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, [self._kit.scenario.control.policy]) from error
+        self._record_changes(True)
+        return synced
+
+    def _submit(self, round: i64) -> bool:
+        write = self._controller.take_write()
+        if write is not None:
+            self._writer.submit(round, write.setpoint, write.notices)
+            self._writing = True
+            self.isolating = bool(write.notices)
+        return self._writing
+
+    def _record_changes(self, confirmed: bool) -> None:
+        for change in self._controller.take_changes():
+            self._notes.verdict(
+                change.round,
+                self._kit.place,
+                change.subject,
+                change.verdict,
+                change.reason,
+                change.synced_round,
+            )
+            if confirmed and change.verdict == "hijacked" and self._announce is not None:
+                self._announce(change.round, change.subject, change.reason)
+
+    def _send_through(
+        self, malware: Malware, round: i64, inbox: list[bytes], outgoing: list[bytes]
+    ) -> None:
+        """Lies are recorded before they leave, so that no crash can hide one that arrived."""
+        try:
+            tampered = malware.intercept(round, inbox, outgoing)
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, self._attacks) from error
+        place, neighbors = self._kit.place, self._kit.neighbors
+        lies: dict[tuple[int, int], bytes] = {}
+        for slot, datagram, event in tampered:
+            if len(datagram) <= _UDP_LIMIT:
+                self._weather.send(slot, datagram, event)
+                if event != NO_LIE:
+                    lies.setdefault((event, slot), datagram)
+        for (event, slot), datagram in lies.items():
+            before = self._rounds_lied.get((event, slot), 0)
+            self._rounds_lied[event, slot] = before + 1
+            if before == 0:
+                self._notes.lie(round, place, neighbors[slot], "sent", event)
+            if before < CLAIM_ROUNDS:
+                self._notes.claim(round, place, neighbors[slot], event, datagram)
+        for event, slot in self._weather.lies:
+            if (event, slot) not in self._delivered:
+                self._delivered.add((event, slot))
+                self._notes.lie(round, place, neighbors[slot], "delivered", event)
+
+    def _blame(self, error: BaseException, specs: list[str]) -> SimulatorError:
+        """The error to end the run with, naming the policy or attack that was running."""
+        if isinstance(error, SimulatorError):
+            return SimulatorError(f"{self._kit.name}: {error}")
+        suspects = " or ".join(dict.fromkeys(specs))
+        return SimulatorError(f"{self._kit.name}: {failure(suspects, error)}")

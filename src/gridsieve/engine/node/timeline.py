@@ -1,0 +1,66 @@
+"""Which node is down or paused when, and on which disk it comes back.
+
+Crashes and pauses may overlap. A node is down while any crash holds it, and starts again only
+when no pause holds it either. The disks of all the crashes of one outage are applied in turn.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+from gridsieve.engine.node.seeds import derive
+
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+
+    from gridsieve.scenario.model import Event, Scenario
+
+Action = Literal["kill", "start", "pause", "wake"]
+
+
+class Step(NamedTuple):
+    """Something to do to a node before it runs ``round``."""
+
+    round: int
+    place: int  # the controller's index in its island
+    action: Action
+    disks: list[tuple[str, int]]  # for a start: the arguments of each ``Drive.crash`` due first
+
+
+def steps(part: Scenario) -> list[Step]:
+    """What happens to the nodes of a one-island scenario, by round. All start out running."""
+    held: dict[str, list[Event]] = defaultdict(list)
+    for event in part.events:
+        if event.do in ("crash", "pause"):
+            for node in event.nodes:
+                held[node].append(event)
+    return sorted(
+        step
+        for index, node in enumerate(part.islands[0].nodes)
+        for step in _steps(part.seed, index, node, held[node])
+        if step.round < part.rounds
+    )
+
+
+def _steps(seed: int, index: int, node: str, events: list[Event]) -> Iterator[Step]:
+    edges = {edge for event in events for edge in (event.at, event.until) if edge is not None}
+    down = paused = False
+    disks: list[tuple[str, int]] = []
+    for round in sorted(edges):
+        active = {event.do for event in events if event.active(round)}
+        disks += [
+            (event.disk, derive(seed, node, "disk", event.at, round))
+            for event in events
+            if event.do == "crash" and event.until == round
+        ]
+        if down:
+            if not active:
+                yield Step(round, index, "start", disks)
+                down, disks = False, []
+        elif "crash" in active:
+            yield Step(round, index, "kill", [])
+            down, paused = True, False
+        elif paused != ("pause" in active):
+            paused = not paused
+            yield Step(round, index, "pause" if paused else "wake", [])

@@ -1,0 +1,155 @@
+"""Loss, delay spikes, duplicates, cuts and bad links, applied by the sender.
+
+Each direction of each link has its own stream of draws, and uses the same three every round
+whether or not anything is sent. The weather of a round therefore depends on the seed alone:
+events, restarts, skipped rounds and the choice of engine do not shift it.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import TYPE_CHECKING, Final, final
+
+from librt.random import Random
+from mypy_extensions import i64
+
+from gridsieve.engine.node.seeds import derive
+
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Event, Scenario
+
+NO_LIE: Final = -1
+_EPOCH: Final = 256  # streams are seeded afresh this often, so that a restart need not replay all
+_NEVER: Final = 1 << 62
+
+
+def rounds_of(delay_ms: float, round_ms: float) -> int:
+    """The whole rounds that a delay adds. 0.3 ms is three rounds of 0.1, whatever floats say."""
+    return math.ceil(min(delay_ms / round_ms, 1e15) - 1e-9)
+
+
+def _covers(event: Event, sender: str, receiver: str) -> bool:
+    sends, receives = sender in event.nodes, receiver in event.nodes
+    if event.do == "cut":
+        return sends != receives and (sends or not event.one_way)
+    named = (sender, receiver) in event.links or (receiver, sender) in event.links
+    return event.do == "link" and (sends or receives or named)
+
+
+@final
+class _Direction:
+    """One direction of one link."""
+
+    def __init__(self, scenario: Scenario, sender: str, receiver: str) -> None:
+        self.events = [event for event in scenario.events if _covers(event, sender, receiver)]
+        self.seed: i64 = derive(scenario.seed, sender, "weather", receiver)
+        self.random = Random(self.seed)
+        self.extra = Random(derive(scenario.seed, sender, "extra weather", receiver))
+        # Set by the events in force.
+        self.cut = False
+        self.loss = 0.0
+        self.delay: i64 = 0
+        self.spike_delay: i64 = 0
+        # Drawn each round.
+        self.spike_until: i64 = 0
+        self.loss_draw = 0.0
+        self.duplicate_draw = 0.0
+        self.spent = False  # malware may send several datagrams in a round
+
+    def apply_events(self, scenario: Scenario, round: int) -> None:
+        """Of overlapping link events, the worst loss counts and the delays add up."""
+        active = [event for event in self.events if event.active(round)]
+        links = [event for event in active if event.do == "link"]
+        losses = [event.loss for event in links if event.loss is not None]
+        delay_ms = math.fsum([event.delay_ms for event in links])
+        self.cut = len(links) < len(active)
+        self.loss = float(max(losses) if losses else scenario.network.loss)
+        self.delay = rounds_of(delay_ms, scenario.round_ms)
+        self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
+
+
+@final
+class Weather:
+    """The weather on all that one node sends. Each round: ``begin``, then ``send``."""
+
+    def __init__(self, scenario: Scenario, sender: str, receivers: list[str]) -> None:
+        self.out: list[tuple[int, bytes]] = []  # slot and datagram, to leave in this round
+        self.lies: list[tuple[int, int]] = []  # event and slot of each lie among them
+        self._scenario = scenario
+        self._rounds: i64 = scenario.rounds
+        self._spike_rate = float(scenario.network.spike_rate)
+        self._spike_rounds: i64 = scenario.network.spike_rounds
+        self._duplicate = float(scenario.network.duplicate)
+        self._directions = [_Direction(scenario, sender, receiver) for receiver in receivers]
+        self._round: i64 = -1
+        self._next_edge: i64 = 0
+        self._held: dict[int, list[tuple[int, bytes, int]]] = {}  # by the round they are due
+
+    def begin(self, round: i64) -> None:
+        """Move on to a later round, and release what was delayed until then."""
+        self.out = []
+        if self.lies:
+            self.lies = []
+        if round >= self._next_edge:
+            self._apply_events(round)
+        last = self._round
+        self._round = round
+        if round == last + 1:
+            self._draw(round)
+            if self._held:
+                self._release(round)
+            return
+        earliest: i64 = max(0, round - self._spike_rounds)  # a spike from then may still be on
+        first: i64 = max(last + 1, earliest - earliest % _EPOCH)
+        for skipped in range(first, round + 1):
+            self._draw(skipped)
+        for due in sorted(self._held):
+            if due <= round:
+                self._release(due)
+
+    def send(self, slot: i64, datagram: bytes, lie: i64) -> None:
+        """Lose, delay or pass a datagram. ``lie`` is the event whose lie it carries."""
+        direction = self._directions[slot]
+        if direction.spent:
+            direction.loss_draw = direction.extra.random()
+            direction.duplicate_draw = direction.extra.random()
+        direction.spent = True
+        if direction.cut or direction.loss_draw < direction.loss:
+            return
+        delay = direction.spike_delay if self._round < direction.spike_until else direction.delay
+        self._forward(delay, slot, datagram, lie)
+        if direction.duplicate_draw < self._duplicate:
+            self._forward(delay, slot, datagram, lie)
+
+    def _forward(self, delay: i64, slot: i64, datagram: bytes, lie: i64) -> None:
+        if delay == 0:
+            self.out.append((slot, datagram))
+            if lie != NO_LIE:
+                self.lies.append((lie, slot))
+        elif self._round + delay < self._rounds:
+            self._held.setdefault(self._round + delay, []).append((slot, datagram, lie))
+
+    def _release(self, due: int) -> None:
+        if due in self._held:
+            for slot, datagram, lie in self._held.pop(due):
+                if not self._directions[slot].cut:  # a cut also stops what is under way
+                    self._forward(0, slot, datagram, lie)
+
+    def _draw(self, round: i64) -> None:
+        for direction in self._directions:
+            random = direction.random
+            if round % _EPOCH == 0:
+                random.seed(direction.seed + round)
+            if random.random() < self._spike_rate:
+                direction.spike_until = round + self._spike_rounds
+            direction.loss_draw = random.random()
+            direction.duplicate_draw = random.random()
+            direction.spent = False
+
+    def _apply_events(self, round: int) -> None:
+        edges = [_NEVER]
+        for direction in self._directions:
+            direction.apply_events(self._scenario, round)
+            for event in direction.events:
+                edges += [event.at, _NEVER if event.until is None else event.until]
+        self._next_edge = min([edge for edge in edges if edge > round])

@@ -1,0 +1,98 @@
+"""Carry out a controller's writes without holding up its rounds, on a slow or full disk too."""
+
+from __future__ import annotations
+
+import errno
+import time
+from collections.abc import Callable
+from queue import Empty, SimpleQueue
+from threading import Thread
+from typing import TYPE_CHECKING
+
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.weather import rounds_of
+
+if TYPE_CHECKING:
+    from gridsieve.engine.node.kit import Kit
+
+
+class Writer:
+    """Opens a node's store, and takes one write at a time.
+
+    This one keeps simulated time. A healthy disk answers in the round of the write, and a slow
+    one after its delay. Until then the data is written but not synced.
+    """
+
+    def __init__(self, kit: Kit, drive: Drive) -> None:
+        self._drive = drive
+        self._store = drive.mount()
+        self._round_ms = kit.scenario.round_ms
+        self._slow = [event for event in kit.events() if event.fault == "slow"]
+        self._full = [event for event in kit.events() if event.fault == "full"]
+        self._written = False
+        self._due = 0
+        self.found = self._store.found
+
+    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
+        self._written = self._write(round, setpoint, notices)
+        self._due = round + rounds_of(self._delay_ms(round), self._round_ms)
+
+    def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
+        """Whether the write was synced, or None if that is not known yet. Answers once."""
+        return None if round < self._due else self._written and self._sync()
+
+    def _delay_ms(self, round: int) -> float:
+        delay_ms = 0.0
+        for event in self._slow:
+            if event.active(round):
+                delay_ms = max(delay_ms, float(event.delay_ms))
+        return delay_ms
+
+    def _write(self, round: int, setpoint: float, notices: list[bytes]) -> bool:
+        try:
+            if any(event.active(round) for event in self._full):
+                raise OSError(errno.ENOSPC, "the disk is full")
+            self._store.write(round, setpoint, notices)
+        except OSError:
+            return False
+        return True
+
+    def _sync(self) -> bool:
+        try:
+            self._drive.sync(self._store)
+        except OSError:
+            return False
+        return True
+
+
+class ThreadWriter(Writer):
+    """Keeps wall-clock time, and writes and syncs on a thread of its own. Make it after a fork.
+
+    ``period`` says how many seconds a round lasts now.
+    """
+
+    def __init__(self, kit: Kit, drive: Drive, period: Callable[[], float]) -> None:
+        super().__init__(kit, drive)
+        self._period = period
+        self._writes: SimpleQueue[tuple[int, float, list[bytes]]] = SimpleQueue()
+        self._results: SimpleQueue[bool] = SimpleQueue()
+        Thread(target=self._serve, name="store", daemon=True).start()
+
+    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
+        self._writes.put((round, setpoint, notices))
+
+    def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
+        if wait_s <= 0.0 and self._results.empty():
+            return None
+        try:
+            return self._results.get(True, wait_s)
+        except Empty:
+            return None
+
+    def _serve(self) -> None:
+        while True:
+            round, setpoint, notices = self._writes.get()
+            written = self._write(round, setpoint, notices)
+            if delay_ms := self._delay_ms(round):
+                time.sleep(delay_ms / self._round_ms * self._period())
+            self._results.put(written and self._sync())

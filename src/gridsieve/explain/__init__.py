@@ -1,5 +1,0 @@
-"""Who isolated a node, when and on what evidence, with that evidence checked again."""
-
-from gridsieve.explain.account import Explanation, explain
-
-__all__ = ["Explanation", "explain"]

@@ -1,6 +1,0 @@
-"""A run's tables as CSV, and a data set with ground-truth labels for training detectors."""
-
-from gridsieve.export.files import export
-from gridsieve.export.sheets import write_csv
-
-__all__ = ["export", "write_csv"]

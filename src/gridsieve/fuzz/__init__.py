@@ -1,6 +1,0 @@
-"""Seeded random scenarios inside the promises' assumptions, in search of a broken promise."""
-
-from gridsieve.fuzz.campaign import Case, Outcome, describe, run
-from gridsieve.fuzz.cases import generate
-
-__all__ = ["Case", "Outcome", "describe", "generate", "run"]

@@ -1,5 +1,0 @@
-"""The report on a run: one HTML file that needs no network, and its figures as files."""
-
-from gridsieve.report.page import write
-
-__all__ = ["write"]

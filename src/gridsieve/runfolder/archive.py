@@ -1,0 +1,227 @@
+"""A run folder, opened for ``explain``, ``report`` and ``export``.
+
+The long tables are read with the judge's own code, so a chart shows what the verdict was made of.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from gridsieve.errors import InputError
+from gridsieve.judge import case, manifest, outside, tables
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.terms import Array
+from gridsieve.judge.verdict import OutsideFault
+from gridsieve.runfolder.logs import CLAIM_ROUNDS
+from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.scenario import read_resolved
+from gridsieve.scenario.model import Event, Island, Scenario
+
+_HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
+_CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
+_SIZES = ("share", "voltage", "age", "direction", "every", "size", "scale", "loss", "delay_ms")
+
+
+class Change(NamedTuple):
+    """A row of ``verdicts.parquet``."""
+
+    round: int
+    observer: str
+    subject: str
+    verdict: str
+    reason: str
+    synced_round: int | None
+
+
+class Hit(msgspec.Struct):
+    """What an event did to one node."""
+
+    event: int
+    round: int
+    until: int | None
+    do: str
+    kind: str | None
+    first_lie: int | None
+    what: str
+
+    def rows(self, start: int) -> slice:
+        """Where it lasts, in an array of rounds that begins at ``start``."""
+        stop = None if self.until is None else max(self.until - start, 0)
+        return slice(max(self.round - start, 0), stop)
+
+    @property
+    def words(self) -> str:
+        when = f"from round {self.round} until {self.until}"
+        if self.until is None:
+            when = f"{'in' if self.do in ('load', 'reinstate') else 'from'} round {self.round}"
+        lie = "" if self.first_lie is None else f", first lie in round {self.first_lie}"
+        return f"{self.what} {when}{lie}"
+
+
+@dataclass
+class Dossier:
+    """One island's part of the folder. It is small enough to hand to a worker."""
+
+    folder: Path
+    settings: Scenario  # without islands and events
+    island: Island
+    cut_short: bool  # the run did not end in good order
+    public: list[bytes]  # by index; all zeros where keys.json has no key
+    operator: bytes
+    hits: dict[str, list[Hit]]  # by full name
+    groups: dict[str, list[tables.Group]]
+    problems: list[str]  # with the files that all of this comes from
+
+    def changes(self, subject: str | None = None) -> Iterator[Change]:
+        """The island's ``hijacked`` rows and all rows on this subject, in the table's order."""
+        for group in self.groups["verdicts"]:
+            with tables.reading(group.path, self.folder, self.problems):
+                with pq.ParquetFile(group.path) as file:
+                    rows = file.read_row_group(group.number, use_threads=False)
+                words = {name: rows[name].cast("string") for name in Change._fields[1:4]}
+                wanted = pc.starts_with(words["verdict"], "hijacked")
+                if subject is not None:
+                    wanted = pc.or_(wanted, pc.ends_with(words["subject"], subject))
+                ours = pc.starts_with(words["observer"], f"{self.island.name}/")
+                rows = rows.filter(pc.and_(wanted, ours))
+                for row in zip(*(rows[name].to_pylist() for name in Change._fields), strict=True):
+                    yield msgspec.convert(row, Change)
+
+    def hijacked(self, node: str, round: int) -> bool:
+        """Whether a hijack had hit the node by this round, with no reinstatement since."""
+        turns = [hit for hit in self.hits.get(node, []) if hit.do in ("hijack", "reinstate")]
+        past = [hit.do for hit in turns if hit.round <= round]
+        return past[-1:] == ["hijack"]
+
+
+class Archive:
+    def __init__(self, folder: Path) -> None:
+        if not (folder / "scenario.toml").is_file():
+            cause = "it holds no scenario.toml" if folder.is_dir() else "no such folder"
+            raise InputError(f"{folder}: not a run folder: {cause}")
+        self.folder = folder
+        self.scenario = read_resolved(folder / "scenario.toml")
+        self._run = manifest.read(folder, [])
+        self._problems: list[str] = []
+        self._keys = PublicKeys()
+        with tables.reading(folder / "keys.json", folder, self._problems):
+            self._keys = msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
+        self._hits = self._read_hits()
+        self._groups = {
+            "verdicts": tables.locate(folder / "verdicts.parquet", "observer", self._problems),
+            "claims": tables.locate(folder / "claims.parquet", "node", []),
+        }
+
+    def dossier(self, number: int) -> Dossier:
+        island, run = self.scenario.islands[number], self._run
+        buses = (f"{island.name}/{bus.name}" for bus in island.buses)
+        return Dossier(
+            folder=self.folder,
+            settings=msgspec.structs.replace(self.scenario, islands=[], events=[]),
+            island=island,
+            cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in run.hosts),
+            public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
+            operator=_key(self._keys.operators.get(island.name, "")),
+            hits={bus: self._hits[bus] for bus in buses if bus in self._hits},
+            groups={table: found[island.name] for table, found in self._groups.items()},
+            problems=list(self._problems),
+        )
+
+    def cases(self, faults: list[OutsideFault]) -> list[case.Case]:
+        """The islands as the judge takes them; none if the events are unreadable."""
+        placed = outside.place(faults, self.folder / outside.FILE_NAME, self.scenario, self._run)
+        return case.split(self.folder, self.scenario, self._run, placed, [])
+
+    def _read_hits(self) -> dict[str, list[Hit]]:
+        path = self.folder / "events.parquet"
+        what = {number: _what(event) for number, event in enumerate(self.scenario.events)}
+        hits: dict[str, list[Hit]] = defaultdict(list)
+        with tables.reading(path, self.folder, self._problems):
+            for node, number, *rest in tables.records(path, _HIT_COLUMNS, self._problems):
+                fields = number, *rest, what.get(number, "an unknown event")
+                named = dict(zip(Hit.__struct_fields__, fields, strict=True))
+                hits[node].append(msgspec.convert(named, Hit))
+        return {node: sorted(own, key=lambda hit: hit.round) for node, own in hits.items()}
+
+
+class Sent(NamedTuple):
+    """What left each node in a chunk's new rounds. Of several lies, the furthest from the truth."""
+
+    est_voltage: Array
+    est_share: Array
+    sensed_voltage: Array
+    sensed_share: Array
+    lying: Array
+    unknown: Array  # a hijack went on after the record of its claims was full; values are NaN
+
+
+class Wiretap:
+    """Lays the liars' claims over an island's records, chunk after chunk."""
+
+    def __init__(self, dossier: Dossier) -> None:
+        index = {name: node for node, name in enumerate(dossier.island.nodes)}
+        self.cursor = tables.Cursor(
+            dossier.folder, dossier.groups["claims"], _CLAIMED, {"node": index}
+        )
+        self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
+        self._hijacks = [
+            (node, hit)
+            for name, node in index.items()
+            for hit in dossier.hits.get(name, [])
+            if hit.do == "hijack"
+        ]
+
+    def sent(self, chunk: Chunk) -> Sent:
+        silent = np.isnan(chunk.est_voltage[chunk.new])
+        values = [np.where(silent, np.nan, getattr(chunk, name)[chunk.new]) for name in _CLAIMED]
+        rows = self.cursor.between(chunk.start, chunk.stop)
+        cell = rows["round"] - chunk.start, rows["node"]
+        with np.errstate(over="ignore", invalid="ignore"):
+            errors = [rows[name] - true[cell] for name, true in zip(_CLAIMED, values, strict=True)]
+            order = np.lexsort((np.abs(errors).sum(axis=0), *cell))  # NaN counts as furthest
+        keys = np.ravel_multi_index(cell, silent.shape)[order]
+        furthest = order[np.append(np.diff(keys) != 0, True)[: len(keys)]]
+        cell = cell[0][furthest], cell[1][furthest]
+        for name, value in zip(_CLAIMED, values, strict=True):
+            claimed = rows[name][furthest]
+            value[cell] = np.where(np.isnan(claimed), np.nan, claimed)  # never a signalling one
+        lying = np.zeros(silent.shape, bool)
+        lying[cell] = True
+        claimed_rounds = self._claimed + lying.cumsum(axis=0)
+        self._claimed = claimed_rounds[-1]
+        unknown = np.zeros_like(lying)
+        for node, hit in self._hijacks:
+            unknown[hit.rows(chunk.start), node] = True
+        unknown &= (claimed_rounds >= CLAIM_ROUNDS) & ~lying & ~silent
+        for value in values:
+            value[unknown] = np.nan
+        return Sent._make([*values, lying, unknown])
+
+
+def _key(text: str) -> bytes:
+    """A public key. One that is missing or mangled verifies nothing."""
+    try:
+        key = bytes.fromhex(text)
+    except ValueError:
+        key = b""
+    return key if len(key) == 32 else bytes(32)
+
+
+def _what(event: Event) -> str:
+    """As in "hijack (constant, share 0)"."""
+    plain = Event(at=0, do=event.do)
+    details = [word for word in (event.attack, event.sensor, event.fault) if word]
+    details += [f"disk {event.disk}"] * (event.do == "crash") + ["one way"] * event.one_way
+    details += [
+        f"{key} {value:g}"
+        for key in _SIZES
+        if (value := getattr(event, key)) != getattr(plain, key)
+    ]
+    return f"{event.do} ({', '.join(details)})" if details else event.do

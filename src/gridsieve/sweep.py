@@ -1,0 +1,5 @@
+"""The public name of the ``sweep`` command's functions."""
+
+from gridsieve.tools.sweep import Sweep, run
+
+__all__ = ["Sweep", "run"]

@@ -1,5 +1,0 @@
-"""Many virtual runs of one scenario, over seeds and varied keys, gathered into one table."""
-
-from gridsieve.sweep.driver import Sweep, run
-
-__all__ = ["Sweep", "run"]

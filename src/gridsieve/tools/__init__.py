@@ -1,0 +1,1 @@
+"""Commands that work on scenarios and run folders, and take no part in a run."""

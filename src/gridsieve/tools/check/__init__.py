@@ -1,0 +1,7 @@
+"""What a scenario's islands can and cannot withstand, worked out without running anything."""
+
+from gridsieve.tools.check.result import Analysis
+from gridsieve.tools.check.survey import analyse
+from gridsieve.tools.check.words import describe
+
+__all__ = ["Analysis", "analyse", "describe"]

@@ -1,0 +1,59 @@
+"""An island's steady state under each of its loads, against the safe limits."""
+
+from gridsieve.plant.loads import Loads
+from gridsieve.plant.steady import SteadyState
+from gridsieve.scenario.model import Event, Island
+from gridsieve.tools.check.result import Level, Operation, Stage
+
+VOLTAGE_BAND = 0.05
+SHARE_LIMIT = 1.0
+
+
+def _voltage_margin(state: SteadyState) -> float:
+    levels = state.circuit.voltage[: len(state.circuit.rating)]
+    return VOLTAGE_BAND - max(max(levels) - 1.0, 1.0 - min(levels))
+
+
+def _operation(stated: SteadyState, hot: SteadyState) -> Operation | None:
+    share = stated.find()
+    if share is None:
+        return None
+    circuit = stated.circuit
+    levels = list(circuit.voltage)
+    converters = levels[: len(circuit.rating)]
+
+    def level(voltage: float) -> Level:
+        return Level(
+            bus=f"{circuit.island}/{circuit.names[levels.index(voltage)]}", voltage=voltage
+        )
+
+    return Operation(
+        share=share,
+        lowest=level(min(converters)),
+        highest=level(max(converters)),
+        lowest_bus=level(min(levels)),
+        share_margin=SHARE_LIMIT - abs(share),
+        voltage_margin=_voltage_margin(stated),
+        hot_voltage_margin=None if hot.find() is None else _voltage_margin(hot),
+    )
+
+
+def stages(island: Island, events: list[Event], line_error: float) -> list[Stage]:
+    stated = SteadyState(island, [line.ohm for line in island.lines])
+    hot = SteadyState(island, [line.ohm * (1.0 + line_error) for line in island.lines])
+    hot.circuit.scale = stated.circuit.scale
+    loads = Loads(island, events)
+    found = []
+    for round in loads.rounds:
+        loads.apply(round, stated.circuit.scale)
+        load = stated.circuit.nominal_load()
+        found.append(Stage(round=round, load=load, steady=_operation(stated, hot)))
+    return found
+
+
+def unchecked(island: Island) -> list[str]:
+    """The converters whose line currents no other converter measures from the far end."""
+    names = {bus.name for bus in island.converters}
+    ends = [(line.start, line.end) for line in island.lines]
+    checked = {name for pair in ends if names.issuperset(pair) for name in pair}
+    return [f"{island.name}/{bus.name}" for bus in island.converters if bus.name not in checked]

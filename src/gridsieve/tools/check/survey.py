@@ -1,0 +1,105 @@
+"""Put every question to every island."""
+
+from functools import partial
+
+from gridsieve import workers
+from gridsieve.plant.loads import events_by_island
+from gridsieve.scenario import graph
+from gridsieve.scenario.model import Event, Island, Scenario, Settings
+from gridsieve.tools.check import cuts, margins, mending, robustness, span
+from gridsieve.tools.check.departures import MOST_HOPS, departures
+from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness
+
+BATCH = 256  # controllers handed to a worker at a time
+
+Job = tuple[Island, list[Event]]
+
+
+def _mends(
+    links: graph.Graph, names: list[str], settings: Settings, found: IslandAnalysis
+) -> list[Mend]:
+    f, size = settings.control.f, len(links)
+    additions: list[tuple[Goal, int, mending.Addition | None]] = [
+        ("connectivity", k, mending.for_connectivity(links, k))
+        for k in sorted({min(f + 1, size - 1), min(2 * f + 1, size - 1)})
+        if found.connectivity < k
+    ]
+    if found.span is not None and found.span > MOST_HOPS:
+        additions.append(("span", MOST_HOPS, span.for_span(links, MOST_HOPS)))
+    r = 2 * f + 1
+    if settings.control.policy == "trim" and found.robustness.at_most < r <= (size + 1) // 2:
+        additions.append(("robustness", r, mending.for_robustness(links, r)))
+    return [
+        Mend(
+            goal=goal,
+            target=target,
+            links=[(names[a], names[b]) for a, b in addition.links],
+            at_least=addition.at_least,
+        )
+        for goal, target, addition in additions
+        if addition is not None
+    ]
+
+
+def analyse_island(island: Island, events: list[Event], settings: Settings) -> IslandAnalysis:
+    names = island.nodes
+    links = [graph.mask(row) for row in island.neighbors()]
+    degrees = [row.bit_count() for row in links]
+
+    def named(nodes: int) -> list[str]:
+        return [names[node] for node in graph.members(nodes)]
+
+    weakest = cuts.weakest(links)
+    connectivity = weakest.cut.bit_count() if weakest else len(links) - 1
+    left = graph.pieces(links, weakest.inside | weakest.outside) if weakest else []
+    sides = (weakest.inside, weakest.outside) if weakest else None
+    at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
+    longest = int(span.hops(links).max())
+    hops = None if longest == span.NO_PATH else longest
+    stages = margins.stages(island, events, settings.sensors.line_error)
+    found = IslandAnalysis(
+        name=island.name,
+        controllers=len(links),
+        links=sum(degrees) // 2,
+        degree=(min(degrees), max(degrees)),
+        span=hops,
+        connectivity=connectivity,
+        splitting_set=named(weakest.cut) if weakest else None,
+        split_into=[named(piece) for piece in sorted(left, key=int.bit_count)],
+        robustness=Robustness(
+            at_least=at_least, at_most=at_most, groups=[named(group) for group in groups or ()]
+        ),
+        unchecked=margins.unchecked(island),
+        stages=stages,
+        departures=departures(island, events, settings, hops, stages),
+        mends=[],
+    )
+    found.mends = _mends(links, names, settings, found)
+    return found
+
+
+def _analyse_batch(settings: Settings, batch: list[Job]) -> list[IslandAnalysis]:
+    return [analyse_island(island, events, settings) for island, events in batch]
+
+
+def analyse(scenario: Scenario) -> Analysis:
+    """Analyse each island. This imports no plug-in and starts no controller."""
+    settings = Settings(**{key: getattr(scenario, key) for key in Settings.__struct_fields__})
+    events = events_by_island(scenario)
+    batches: list[list[Job]] = []
+    room = 0
+    for island in scenario.islands:
+        if room <= 0:
+            batches.append([])
+            room = BATCH
+        batches[-1].append((island, events[island.name]))
+        room -= len(island.converters)
+    done = workers.each(partial(_analyse_batch, settings), batches)
+    return Analysis(
+        scenario=scenario.name,
+        policy=scenario.control.policy,
+        f=scenario.control.f,
+        rounds=scenario.rounds,
+        events=len(scenario.events),
+        islands=[island for batch in done for island in batch],
+    )

@@ -1,0 +1,117 @@
+"""The labelled data set: a row for each round and controller.
+
+Features are what went out on the wire, lies included. Labels come from the simulator's
+schedule, never from a controller's verdict.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from gridsieve.errors import InputError
+from gridsieve.judge import chunks
+from gridsieve.judge.case import Case
+from gridsieve.judge.graph import Graph
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
+from gridsieve.runfolder.archive import Dossier, Hit, Sent, Wiretap
+
+CAUSES = ("hijack", "sensor", "crash", "pause", "cut", "link", "disk")  # the first one names a row
+
+_TEXT = pa.dictionary(pa.int32(), pa.string())
+_SENT = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
+SCHEMA = pa.schema(
+    {
+        "round": pa.int64(),
+        "island": _TEXT,
+        "node": _TEXT,
+        "status": _TEXT,
+        **{f"sent_{name}": pa.float64() for name in _SENT},
+        "neighbors_est_voltage": pa.float64(),
+        "neighbors_est_share": pa.float64(),
+        "true_voltage": pa.float64(),
+        "true_share": pa.float64(),
+        "verdict": _TEXT,
+        "label": _TEXT,
+        "kind": _TEXT,
+        "lying": pa.bool_(),
+        **{f"is_{cause}": pa.bool_() for cause in CAUSES},
+    }
+)
+
+
+def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
+    setting = Setting(case)
+    graph = setting.graph
+    wiretap = Wiretap(dossier)
+    hits = [
+        (node, hit)
+        for node, name in enumerate(graph.names)
+        for hit in dossier.hits.get(name, [])
+        if hit.do in CAUSES
+    ]
+    verdicts = [VERDICT_NAMES.get(bit, "") for bit in range(max(VERDICT_NAMES) + 1)]
+    problems: list[str] = []
+    for chunk in chunks.read(setting, problems):
+        rounds, new = chunk.rounds[chunk.new], chunk.new
+        sent = wiretap.sent(chunk)
+        counted = (chunk.honest & chunk.running)[new][:, graph.observer]
+        held = graph.by_observer(np.maximum, (chunk.held[new] * counted)[:, graph.back], 0)
+        columns = [
+            pa.array(np.repeat(rounds.astype(np.int64), graph.size)),
+            _words(np.zeros_like(held), [case.island.name]),
+            _words(np.tile(np.arange(graph.size), len(rounds)), graph.names),
+            _words(chunk.status[new], list(STATUS_NAMES)),
+            *(_numbers(values, keep=sent.lying) for values in sent[: len(_SENT)]),
+            _numbers(_neighbors_median(graph, sent.est_voltage)),
+            _numbers(_neighbors_median(graph, sent.est_share)),
+            _numbers(chunk.voltage[new]),
+            _numbers(chunk.share[new]),
+            _words(np.where(held > 0, held, -1), verdicts),
+            *_labels(hits, chunk.start, sent),
+        ]
+        yield pa.record_batch(columns, schema=SCHEMA)
+    if problems := problems + wiretap.cursor.problems:
+        raise InputError(f"{case.folder}: {problems[0]}")
+
+
+def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Array[Any]"]:
+    lying = sent.lying
+    label, kind = np.zeros(lying.shape, np.int32), np.full(lying.shape, -1)
+    flags = np.zeros((len(CAUSES), *lying.shape), bool)
+    kinds: dict[str, int] = {}
+    for node, hit in sorted(hits, key=lambda pair: -CAUSES.index(pair[1].do)):
+        cells = hit.rows(start), node
+        flags[CAUSES.index(hit.do)][cells] = True
+        label[cells] = 1 + CAUSES.index(hit.do)
+        kind[cells] = kinds.setdefault(hit.kind, len(kinds)) if hit.kind else -1
+    return [
+        _words(label, ["normal", *CAUSES]),
+        _words(kind, list(kinds)),
+        pa.array(lying.ravel(), mask=sent.unknown.ravel()),
+        *(pa.array(flag.ravel()) for flag in flags),
+    ]
+
+
+def _neighbors_median(graph: Graph, values: Array) -> Array:
+    """Of the finite values that each node's neighbors sent in the same round."""
+    heard = np.full((*values.shape, max(graph.degree.max(), 1)), np.nan)
+    slot = np.arange(graph.edges) - np.searchsorted(graph.observer, graph.observer)
+    heard[:, graph.observer, slot] = np.where(np.isfinite(values), values, np.nan)[:, graph.subject]
+    heard.sort()
+    count = np.isfinite(heard).sum(axis=2, keepdims=True)
+    middle = np.concatenate([np.maximum(count - 1, 0) // 2, count // 2], axis=2)
+    median: Array = (np.take_along_axis(heard, middle, axis=2) / 2).sum(axis=2)
+    return median
+
+
+def _numbers(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
+    """NaN becomes null, except where a liar really sent it."""
+    return pa.array(values.ravel(), mask=(np.isnan(values) & np.logical_not(keep)).ravel())
+
+
+def _words(codes: Array, words: list[str]) -> "pa.Array[Any]":
+    flat = codes.ravel().astype(np.int32)
+    return pa.DictionaryArray.from_arrays(flat, pa.array(words, pa.string()), mask=flat < 0)

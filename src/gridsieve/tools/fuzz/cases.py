@@ -1,0 +1,223 @@
+"""The scenario of a seed: one island, and bursts of overlapping events with quiet between them.
+
+Events are proposed freely, and one is kept only if the island stays inside the assumptions.
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from msgspec import structs
+
+from gridsieve.scenario.assumptions import Standing
+from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
+from gridsieve.scenario.generate import rounded
+from gridsieve.scenario.model import Event, Island, Scenario, Settings
+from gridsieve.tools.fuzz import bounds, grids
+
+BURST = 120  # rounds in which a burst's events start, and its short ones end
+QUIET = 260  # rounds after a burst: the promises' 200, and some to judge
+PROPOSALS = 12  # for each event wanted
+
+_DOWN = ("crash", "pause")
+
+
+def generate(seed: int, policy: str = "screened") -> Scenario:
+    random = Random(f"fuzz/{seed}")
+    settings = grids.settings(seed, policy, random)
+    island = grids.island(settings, random)
+    first = random.choice((0, 30, 230, 230))
+    starts = [first + burst * (BURST + QUIET) for burst in range(random.choice((1, 2, 2, 3)))]
+    settings.rounds = starts[-1] + BURST + QUIET
+    script = _Script(island, settings, starts, random)
+    for start in starts:
+        for _ in range(random.randint(1, 4 + len(island.nodes) // 6)):
+            script.add(start)
+    events = sorted(script.events, key=lambda event: event.at)
+    return Scenario(**structs.asdict(settings), islands=[island], events=events)
+
+
+class _Script:
+    def __init__(
+        self, island: Island, settings: Settings, starts: list[int], random: Random
+    ) -> None:
+        self.events: list[Event] = []
+        self._island, self._settings, self._starts, self._random = island, settings, starts, random
+        self._nodes, self._standing = island.nodes, Standing(island, settings)
+        self._neighbors = {
+            node: [self._nodes[other] for other in row]
+            for node, row in zip(self._nodes, island.neighbors(), strict=True)
+        }
+
+    def add(self, start: int) -> None:
+        kinds: dict[Callable[[int], Event | None], int] = {
+            self._hijack: 8,
+            self._sensor: 4,
+            self._load: 5,
+            self._crash: 4,
+            self._pause: 2,
+            self._cut: 2,
+            self._link: 3,
+            self._disk: 1,
+            self._reinstate: 1,
+        }
+        (propose,) = self._random.choices(list(kinds), list(kinds.values()))
+        for _ in range(PROPOSALS):
+            if (event := propose(start)) and self._fits(event):
+                self.events.append(event)
+                return
+
+    def _fits(self, event: Event) -> bool:
+        if any(_masks(event, other) or _masks(other, event) for other in self.events):
+            return False
+        if event.do == "hijack" and self._standing.walled_in(self._standing.hit(event)):
+            return False
+        holds = bounds.carries if event.do == "load" else bounds.withstands
+        return holds(self._island, [*self.events, event], self._settings)
+
+    def _event(self, do: str, start: int, count: int, lasting: float, **keys: Any) -> Event:
+        """An event of the burst at `start`; `lasting` is the chance that it never ends.
+
+        Half are timed to the start or end of another event, and placed next to it.
+        """
+        random = self._random
+        at, near = start + random.randrange(BURST // 2), self._nodes
+        cues = [
+            (round, other)
+            for other in self.events
+            for round in (other.at, other.until)
+            if round is not None and start <= round < start + BURST - 10
+        ]
+        if cues and random.random() < 0.5:
+            round, other = random.choice(cues)
+            at = max(start, round + random.choice((0, 0, -1, 1, 2, 5)))
+            beside = [node for named in other.named for node in self._neighbors.get(named, ())]
+            near = beside or near
+        later = [burst + random.randrange(BURST // 2) for burst in self._starts if burst > start]
+        if random.random() < lasting:
+            until = None
+        elif later and random.random() < 0.5:
+            until = random.choice(later)
+        else:
+            until = min(start + BURST, at + random.choice((1, 3, 12, 25, 60, BURST)))
+        return Event(at=at, until=until, do=do, nodes=self._group(near, count), **keys)
+
+    def _group(self, near: list[str], count: int) -> list[str]:
+        """Up to `count` nodes, adjacent or scattered."""
+        random = self._random
+        group, adjacent = [random.choice(near)], random.random() < 0.5
+        for _ in range(count - 1):
+            group.append(
+                random.choice(self._neighbors[random.choice(group)] if adjacent else self._nodes)
+            )
+        return list(dict.fromkeys(group))
+
+    def _size(self, least: float, most: float) -> float:
+        """Of either sign, and even over the orders of magnitude."""
+        random = self._random
+        return rounded(random.choice((1, -1)) * least * (most / least) ** random.random())
+
+    def _hijack(self, start: int) -> Event:
+        random = self._random
+        attack = random.choice((*ATTACKS, "stealth", "forge"))
+        keys: dict[str, Any] = {"every": random.choice((1,) * 6 + (2, 5, 20))}
+        if "share" in ATTACKS[attack]:
+            values = {"share": self._size(1e-5, 1.0), "voltage": self._size(1e-5, 0.3)}
+            if attack in ("constant", "forge"):
+                values = {
+                    "share": rounded(random.uniform(-0.5, 1.5)),
+                    "voltage": 1 + self._size(2e-3, 0.3),
+                }
+            elif attack == "ramp":
+                values = {"share": self._size(1e-6, 1e-2), "voltage": self._size(1e-7, 1e-3)}
+            keys |= random.sample(sorted(values.items()), random.choice((1, 1, 2)))
+        if "age" in ATTACKS[attack]:
+            keys["age"] = random.choice((1, 5, 30, 150))
+        if "direction" in ATTACKS[attack]:
+            keys["direction"] = random.choice((1, -1))
+        count = random.choice((1, 1, 2, 3, 3 + len(self._nodes) // 12))
+        event = self._event("hijack", start, count, 0.7, attack=attack, **keys)
+        if attack == "forge" and event.at % 2:
+            event.options = {"noise": 1e-6}
+        return event
+
+    def _sensor(self, start: int) -> Event:
+        random = self._random
+        sensor, fault = random.choice(SENSORS), random.choice(list(SENSOR_FAULTS))
+        scale = 0.15 if sensor == "voltage" else 1.0
+        size = {
+            "bias": self._size(0.01 * scale, scale),
+            "drift": self._size(1e-5 * scale, 3e-3 * scale),
+            "noise": abs(self._size(0.01 * scale, 0.5 * scale)),
+        }.get(fault)
+        count = random.choice((1, 1, 1, 2))
+        return self._event("sensor", start, count, 0.25, sensor=sensor, fault=fault, size=size)
+
+    def _load(self, start: int) -> Event:
+        random = self._random
+        buses = [f"{self._island.name}/{bus.name}" for bus in self._island.buses]
+        half, first = len(buses) // 2, random.randrange(len(buses))
+        event = self._event("load", start, 1, 1.0)
+        event.nodes, most = random.choice(
+            [
+                ([buses[first]], 6.0),
+                (random.sample(buses, half), 2.5),
+                ((buses * 2)[first : first + half], 2.5),
+                (buses, 2.0),
+            ]
+        )
+        event.scale = random.choice((0.0, *[rounded(random.uniform(0.1, most))] * 6))
+        return event
+
+    def _crash(self, start: int) -> Event:
+        count = self._random.choice((1, 1, 2, 3, len(self._nodes) // 2, 3 * len(self._nodes)))
+        return self._event("crash", start, count, 0.1, disk=self._random.choice(CRASH_DISKS))
+
+    def _pause(self, start: int) -> Event:
+        return self._event("pause", start, self._random.choice((1, 1, 2, 4)), 0.1)
+
+    def _cut(self, start: int) -> Event | None:
+        count = self._random.choice((1, 1, 2, len(self._nodes) // 2, len(self._nodes)))
+        event = self._event("cut", start, count, 0.2, one_way=self._random.random() < 0.3)
+        return event if len(event.nodes) < len(self._nodes) else None
+
+    def _link(self, start: int) -> Event:
+        random = self._random
+        event = self._event("link", start, random.choice((1, 1, 3)), 0.4)
+        if random.random() < 0.6:
+            event.loss = random.choice((0.15, 0.2, 0.3, 0.6, 0.9, 1.0))
+        if event.loss is None or random.random() < 0.3:
+            event.delay_ms = self._settings.round_ms * random.choice((1, 3, 5, 8, 12, 30, 100))
+        if random.random() < 0.5:
+            pairs = {
+                tuple(sorted((node, random.choice(self._neighbors[node])))) for node in event.nodes
+            }
+            event.nodes, event.links = [], [(a, b) for a, b in sorted(pairs)]
+        return event
+
+    def _disk(self, start: int) -> Event:
+        event = self._event("disk", start, self._random.choice((1, 3)), 0.2, fault="full")
+        if self._random.random() < 0.6:
+            event.fault, event.delay_ms = "slow", self._random.choice((50.0, 500.0))
+        return event
+
+    def _reinstate(self, start: int) -> Event | None:
+        over = [
+            e for e in self.events if e.do == "hijack" and e.until is not None and e.until <= start
+        ]
+        if not over:
+            return None
+        nodes = self._random.choice(over).nodes[:1]
+        return Event(at=start + self._random.randrange(BURST), do="reinstate", nodes=nodes)
+
+
+def _masks(event: Event, other: Event) -> bool:
+    """Whether `event` could keep `other` from really happening, which proves nothing."""
+    if not set(event.nodes) & set(other.nodes):
+        return False
+    if event.do == other.do == "hijack":
+        return True
+    if event.do in _DOWN and other.do == "hijack":
+        return event.active(other.at) or other.at <= event.at <= other.at + other.every
+    same = event.do in _DOWN and other.do in _DOWN
+    return same and event.at <= other.at <= (event.until or other.at)

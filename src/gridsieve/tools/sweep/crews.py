@@ -1,0 +1,121 @@
+"""Where a sweep's runs are done: on this machine's cores, or on a Dask cluster."""
+
+import shutil
+import socket
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from threading import Thread
+from typing import TYPE_CHECKING, NamedTuple
+
+from gridsieve import workers
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.tools.sweep import trial
+from gridsieve.tools.sweep.trial import Job, Outcome
+
+if TYPE_CHECKING:
+    from distributed import Client
+
+KNOCK_SECONDS = 1.2  # a lost first packet is sent again after one
+CONNECT_SECONDS = 5
+WORKERLESS_SECONDS = 120
+
+
+class Crew(NamedTuple):
+    submit: Callable[[Job], Future[Outcome]]
+    size: Callable[[], int]  # how many runs it can do at once, now
+
+
+@contextmanager
+def local(count: int, scratch: Path) -> Iterator[Crew]:
+    # Imported before the fork, so that the workers need not each do it.
+    import gridsieve.engine.virtual
+    import gridsieve.judge  # noqa: F401
+
+    scratch.mkdir(exist_ok=True)
+    try:
+        with workers.pool(count) as pool:
+            yield Crew(lambda job: pool.submit(trial.attempt, job, scratch), lambda: count)
+    finally:
+        shutil.rmtree(scratch)
+
+
+@contextmanager
+def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
+    """Dask itself runs again whatever a lost worker had in hand."""
+    try:
+        import distributed
+    except ImportError:
+        raise InputError(
+            '--scheduler needs Dask. In the source folder, run: pip install ".[dask]"'
+        ) from None
+    try:
+        _knock(address)
+        client = _connect(address)
+    except (OSError, ValueError) as error:
+        raise InputError(f"--scheduler {address}: {error}") from None
+    executor = client.get_executor(pure=False)
+    workerless_since: float | None = None
+
+    def size() -> int:
+        nonlocal workerless_since
+        threads = None
+        with suppress(OSError):
+            threads = sum(client.nthreads().values()) if client.status == "running" else None
+        if threads is None:
+            raise SimulatorError(f"lost the scheduler at {address}")
+        if threads:
+            workerless_since = None
+        elif workerless_since is None:
+            workerless_since = time.monotonic()
+            notify(f"{address} has no workers; waiting up to {WORKERLESS_SECONDS} s for one")
+        elif time.monotonic() - workerless_since > WORKERLESS_SECONDS:
+            raise SimulatorError(f"{address} has had no workers for {WORKERLESS_SECONDS} s")
+        return int(threads)
+
+    try:
+        yield Crew(lambda job: executor.submit(_on_worker, job), size)
+    except distributed.KilledWorker as error:
+        raise SimulatorError(f"one run took down several workers in turn: {error}") from None
+    finally:
+        client.close(timeout=CONNECT_SECONDS)
+
+
+def _knock(address: str) -> None:
+    """Fail at once on a bad address. Dask would go on trying until its time is up."""
+    from distributed.comm.addressing import get_address_host_port, parse_address
+
+    if parse_address(address)[0] not in ("inproc", "ucx"):  # all others run over TCP
+        place = get_address_host_port(address)
+        try:
+            socket.create_connection(place, KNOCK_SECONDS).close()
+        except OSError as error:
+            raise OSError(f"no scheduler answers there ({error.strerror or error})") from None
+
+
+def _connect(address: str) -> "Client":
+    """Dask's timeout leaves out its greeting, for which it would wait without end."""
+    import distributed
+
+    made: Future[Client] = Future()
+
+    def connect() -> None:
+        try:
+            made.set_result(
+                distributed.Client(address, timeout=CONNECT_SECONDS, set_as_default=False)
+            )
+        except Exception as error:
+            made.set_exception(error)
+
+    Thread(target=connect, daemon=True).start()
+    if not wait([made], 2 * CONNECT_SECONDS).done:
+        raise OSError("something listens there, but it does not answer as a scheduler")
+    return made.result()
+
+
+def _on_worker(job: Job) -> Outcome:
+    import distributed
+
+    return trial.attempt_elsewhere(job, Path(distributed.get_worker().local_directory))

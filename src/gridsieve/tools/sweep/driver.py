@@ -1,0 +1,117 @@
+"""Run what a sweep still lacks, then write its tables and figures."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from gridsieve.api import Source
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.tools.sweep import crews
+from gridsieve.tools.sweep.ledger import open_ledger
+from gridsieve.tools.sweep.plan import Cell, Plan
+from gridsieve.tools.sweep.trial import Outcome
+from gridsieve.workers import cores
+
+if TYPE_CHECKING:
+    import pyarrow
+
+RESUME = "The finished runs are kept; the same command goes on from there."
+
+
+@dataclass(frozen=True)
+class Sweep:
+    folder: Path
+    keys: list[str]  # the varied ones, which are the first columns of both tables
+    table: pyarrow.Table = field(repr=False)  # a row for each run
+    means: pyarrow.Table = field(repr=False)  # a row for each combination of values
+    figures: list[Path] = field(repr=False)
+    reused: int  # runs that an earlier attempt had finished
+
+    @property
+    def exit_code(self) -> int:
+        """1 if any run broke a promise, else 3 if any was inconclusive, else 0."""
+        found = self.table["status"].to_pylist()
+        return 1 if "broken" in found else 3 if "inconclusive" in found else 0
+
+
+def run(
+    scenario: Source,
+    out: str | Path,
+    *,
+    seeds: int,
+    vary: Mapping[str, Iterable[object]] | None = None,
+    overrides: Mapping[str, object] | None = None,
+    workers: int | None = None,
+    scheduler: str | None = None,
+    figures: bool = True,
+    progress: Callable[[int, int], None] = lambda done, total: None,
+    notify: Callable[[str], None] = lambda text: None,
+) -> Sweep:
+    """Run every combination of the values in `vary` with `seeds` seeds, from the scenario's own up.
+
+    Called again with the same arguments, or with more seeds, it does only the missing runs.
+    """
+    if scheduler is not None and workers is not None:
+        raise InputError("--workers is for this machine's cores; a cluster brings its own")
+    folder = Path(out)
+    plan = Plan(scenario, seeds, vary or {}, overrides or {}, notify)
+    cells = plan.cells()
+    with open_ledger(folder, plan.identity) as ledger:
+        outcomes = {cell: ledger.finished[cell] for cell in cells if cell in ledger.finished}
+        reused = len(outcomes)
+        if reused:
+            notify(f"{reused:,} of {len(cells):,} runs were finished earlier")
+        if missing := [cell for cell in cells if cell not in outcomes]:
+            hire = (
+                crews.local(min(workers or cores(), len(missing)), folder / "scratch")
+                if scheduler is None
+                else crews.cluster(scheduler, notify)
+            )
+            try:
+                with hire as crew:
+                    progress(reused, len(cells))
+                    for cell, outcome in _work(plan, missing, crew):
+                        if outcome.status != "inconclusive":  # those get another try next time
+                            ledger.add(cell, outcome)
+                        outcomes[cell] = outcome
+                        progress(len(outcomes), len(cells))
+            except (KeyboardInterrupt, SimulatorError, OSError) as error:
+                error.add_note(RESUME)
+                raise
+        from gridsieve.tools.sweep import tables
+
+        table = tables.runs(plan, outcomes)
+        means = tables.means(plan, table)
+        tables.save(table, folder / "sweep")
+        tables.save(means, folder / "means")
+        drawn = _draw(plan, means, folder / "figures", workers) if figures else []
+    return Sweep(folder, list(plan.vary), table, means, drawn, reused)
+
+
+def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
+    """Keep the crew busy with few jobs in hand, however long the sweep is."""
+    waiting = deque(cells)
+    running: dict[Future[Outcome], Cell] = {}
+    while waiting or running:
+        room = 2 * crew.size() + 1
+        while waiting and len(running) < room:
+            cell = waiting.popleft()
+            try:
+                running[crew.submit(plan.job(cell))] = cell
+            except InputError as error:  # this seed draws a scenario that cannot be run
+                yield cell, Outcome(error=str(error))
+        for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:
+            if future.cancelled():
+                raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
+            yield running.pop(future), future.result()
+
+
+def _draw(plan: Plan, means: pyarrow.Table, folder: Path, workers: int | None) -> list[Path]:
+    from gridsieve.tools.sweep import figures
+
+    return figures.draw(figures.Layout(means, list(plan.vary), plan.name), folder, workers)

@@ -1,0 +1,62 @@
+"""The finished runs of a sweep, a line each, so that an interrupted sweep can go on."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
+from gridsieve.tools.sweep.plan import Cell, Identity
+from gridsieve.tools.sweep.trial import Outcome
+
+IDENTITY = "sweep.json"
+LEDGER = "finished.jsonl"
+
+
+class _Entry(msgspec.Struct):
+    cell: Cell
+    outcome: Outcome
+
+
+class Ledger:
+    def __init__(self, path: Path, files: ExitStack) -> None:
+        self.finished: dict[Cell, Outcome] = {}
+        self._path = path
+        self._files = files
+        self._file: BinaryIO | None = None
+        for line in path.read_bytes().splitlines() if path.exists() else []:
+            with suppress(ValueError):  # torn by a crash; that run is done again
+                entry = msgspec.json.decode(line, type=_Entry)
+                self.finished[entry.cell] = entry.outcome
+
+    def add(self, cell: Cell, outcome: Outcome) -> None:
+        if self._file is None:
+            self._file = self._files.enter_context(self._path.open("ab"))
+        # The line break comes first, to part this entry from a torn one before it.
+        self._file.write(b"\n" + msgspec.json.encode(_Entry(cell, outcome)))
+        self._file.flush()
+        os.fsync(self._file.fileno())
+
+
+@contextmanager
+def open_ledger(folder: Path, identity: Identity) -> Iterator[Ledger]:
+    """Take a new folder, or one that the same sweep has worked in and no other process has open."""
+    mark = folder / IDENTITY
+    text = msgspec.json.format(msgspec.json.encode(identity)).decode() + "\n"
+    resumed = mark.is_file()
+    if resumed and mark.read_bytes() != text.encode():
+        raise InputError(
+            f"{folder}: this folder holds another sweep; the scenario, a plug-in, the options or "
+            "gridsieve's own code differ. Name a new folder."
+        )
+    with folders.claim(mark, text, shared=resumed), ExitStack() as files:
+        try:
+            fcntl.flock(files.enter_context(mark.open("r+b")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"{folder}: this sweep is still running in another process") from None
+        yield Ledger(folder / LEDGER, files)

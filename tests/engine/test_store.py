@@ -1,0 +1,217 @@
+"""The store keeps what it confirmed, whatever happens to later writes or to other pages."""
+
+import contextlib
+import math
+import os
+import zlib
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gridsieve.engine.node import store
+from gridsieve.engine.node.files import MemoryFile, RealFile
+from gridsieve.engine.node.store import PAGE, Store
+from gridsieve.errors import InputError
+
+SIZES = [0, 1, 700, PAGE - 37, PAGE - 36, PAGE - 35, 3 * PAGE]
+notices = st.builds(
+    lambda pattern, size: (pattern * size)[:size],
+    st.binary(min_size=1, max_size=6),
+    st.sampled_from(SIZES),
+)
+commits = st.tuples(st.floats(0.5, 1.5), st.lists(notices, max_size=3))
+
+
+def commit(opened, setpoint, added=()):
+    opened.write(7, setpoint, list(added))
+    opened.sync()
+
+
+def filled(history):
+    file = MemoryFile()
+    opened = Store(file)
+    for setpoint, added in history:
+        commit(opened, setpoint, added)
+    return file
+
+
+def unique(history):
+    return list(dict.fromkeys(notice for _, added in history for notice in added))
+
+
+class FailingFile(MemoryFile):
+    """Takes `budget` more bytes and then fails, as does every sync after that."""
+
+    budget = math.inf
+
+    def write(self, offset, data):
+        room = min(len(data), self.budget)
+        super().write(offset, data[:room])
+        self.budget -= room
+        if room < len(data):
+            raise OSError("no space")
+
+    def sync(self):
+        if self.budget == 0:
+            raise OSError("no space")
+
+
+@settings(deadline=None, max_examples=60)
+@given(st.lists(commits, min_size=1, max_size=6))
+def test_a_store_gives_back_the_last_setpoint_and_each_notice_once(history):
+    image = filled(history).read()
+    assert store.parse(image) == (history[-1][0], unique(history), False)
+    assert store.parse(store.trim(image)) == store.parse(image)
+
+
+@settings(deadline=None, max_examples=150)
+@given(st.lists(commits, min_size=1, max_size=4), commits, st.integers(0, 9 * PAGE), st.booleans())
+def test_a_write_that_fails_at_any_byte_harms_nothing(history, torn, budget, restart):
+    file = FailingFile(filled(history).read())
+    opened = Store(file)
+    file.budget = budget
+    with contextlib.suppress(OSError):
+        opened.write(8, *torn)
+    found = store.parse(file.read())
+    assert found.setpoint in (history[-1][0], torn[0])
+    assert found.notices[: len(unique(history))] == unique(history)
+    assert set(found.notices) <= set(unique([*history, torn]))
+
+    file.budget = math.inf
+    kept = found.notices if restart else unique(history)
+    commit(Store(file) if restart else opened, 2.0, [b"a later notice"])
+    assert store.parse(file.read()) == (2.0, [*kept, b"a later notice"], False)
+
+
+@settings(deadline=None, max_examples=150)
+@given(st.lists(commits, min_size=2, max_size=5), st.data())
+def test_damage_is_never_data_and_costs_only_the_pages_it_hits(history, data):
+    whole = filled(history).read()
+    image = bytearray(whole)
+    pages = len(store.trim(whole)) // PAGE
+    places = st.tuples(st.integers(0, pages - 1), st.integers(0, 60) | st.integers(0, PAGE - 1))
+    flips = data.draw(st.sets(places, min_size=1, max_size=4))
+    for page, offset in flips:
+        image[page * PAGE + offset] ^= data.draw(st.integers(1, 255))
+    end = data.draw(st.just(len(image)) | st.integers(0, len(image)))
+    found = store.parse(bytes(image[:end]))
+
+    hit = {page for page, _ in flips} | set(range(end // PAGE, pages))
+    page, intact = 2, []
+    for notice in unique(history):
+        count = max(1, math.ceil(len(notice) / (PAGE - 36)))
+        if hit.isdisjoint(range(page, page + count)):
+            intact.append(notice)
+        page += count
+    assert set(intact) <= set(found.notices) <= set(unique(history))
+    assert found.setpoint in (None, history[-1][0], history[-2][0])
+    assert found.setpoint is not None or {0, 1} <= hit
+    assert found.damaged or end < len(image)
+
+
+@settings(deadline=None, max_examples=60)
+@given(st.binary(max_size=200), st.integers(0, 3 * PAGE))
+def test_any_bytes_open_as_an_empty_store_that_works(junk, offset):
+    file = MemoryFile(bytes(offset) + junk)
+    opened = Store(file)
+    assert opened.found[:2] == (None, [])
+    commit(opened, 1.01, [b"notice"])
+    assert store.parse(file.read()) == (1.01, [b"notice"], False)
+
+
+def test_a_record_inside_a_notice_is_not_found_when_the_notice_is_damaged():
+    forged = store.Record(3, 0, 1, 1, 7, b"forged").encode()
+    for padding in (0, PAGE - 72, PAGE - 36, PAGE - 35):
+        image = bytearray(filled([(1.0, [bytes(padding) + forged * 3])]).read())
+        image[2 * PAGE] ^= 1
+        assert store.parse(bytes(image)) == (1.0, [], True)
+
+
+def test_a_page_copied_to_another_place_is_damage():
+    image = bytearray(filled([(1.0, [b"one", b"two"])]).read())
+    image[3 * PAGE : 4 * PAGE] = image[2 * PAGE : 3 * PAGE]
+    assert store.parse(bytes(image)) == (1.0, [b"one"], True)
+
+
+def test_a_notice_cut_off_at_a_page_boundary_is_missed():
+    image = filled([(1.0, [b"one", b"two"])]).read()
+    assert store.parse(image[: 3 * PAGE]) == (1.0, [b"one"], True)
+
+
+def test_a_lost_notice_can_be_added_again_and_the_store_is_then_whole():
+    file = filled([(1.0, [b"one", b"two"])])
+    file.write(2 * PAGE + 37, b"?")
+    opened = Store(file)
+    assert opened.found == (1.0, [b"two"], True)
+    commit(opened, math.nan, [b"one", b"two"])
+    assert store.parse(file.read()) == (1.0, [b"two", b"one"], False)
+
+
+def test_setpoints_never_grow_the_file_and_notices_stop_at_the_limit():
+    file = filled([(1.0, [b"first"])])
+    size = len(file.read())
+    opened = Store(file)
+    for step in range(1000):
+        commit(opened, 1 + step / 1e6, [b"first"])
+    assert len(file.read()) == size
+    with pytest.raises(OSError, match="full"):
+        opened.write(9, 1.2, [bytes(store.MAX_PAGES * PAGE)])
+    commit(opened, 1.1)
+    assert store.parse(file.read()) == (1.1, [b"first"], False)
+
+
+def test_a_controller_starts_on_a_full_disk_and_commits_once_there_is_room():
+    file = FailingFile()
+    file.budget = 0
+    opened = Store(file)
+    with pytest.raises(OSError, match="no space"):
+        commit(opened, 1.0)
+    file.budget = math.inf
+    commit(opened, 1.02)
+    assert store.parse(file.read()) == (1.02, [], False)
+
+
+def test_notices_that_cannot_be_synced_are_not_handed_to_a_controller():
+    file = FailingFile(filled([(1.0, [b"one"])]).read())
+    file.budget = 0
+    with pytest.raises(OSError, match="no space"):
+        Store(file)
+
+
+def test_a_later_format_is_refused_by_name(tmp_path):
+    record = bytearray(store.Record(2, 0, 1, 1, 0, b"x").encode())
+    record[8] = 2
+    record[:4] = zlib.crc32(record[4:]).to_bytes(4, "little")
+    (tmp_path / "store").write_bytes(bytes(2 * PAGE) + record)
+    with pytest.raises(InputError, match=r"store: the store has format 2"):
+        store.read(tmp_path)
+
+
+def test_reading_a_missing_store_makes_no_file(tmp_path):
+    assert store.read(tmp_path / "nobody") == (None, [], False)
+    assert not list(tmp_path.iterdir())
+
+
+def test_folders_are_synced_once_and_a_commit_is_one_fdatasync(tmp_path, monkeypatch):
+    calls = []
+    for name in ("fsync", "fdatasync"):
+
+        def spy(descriptor, name=name):
+            calls.append((name, os.readlink(f"/proc/self/fd/{descriptor}")))
+
+        monkeypatch.setattr(os, name, spy)
+    folder = tmp_path / "state" / "isle" / "quay"
+    with contextlib.closing(RealFile(folder / "store", tmp_path)) as file:
+        opened = Store(file)
+        folders = [folder, folder.parent, folder.parent.parent, tmp_path]
+        assert calls[1:] == [("fsync", str(path)) for path in folders]
+        calls.clear()
+        size = (folder / "store").stat().st_size
+        commit(opened, 1.03, [b"notice"])
+    assert calls == [("fdatasync", str(folder / "store"))]
+    assert (folder / "store").stat().st_size == size
+    assert store.read(folder) == (1.03, [b"notice"], False)
+    with contextlib.closing(RealFile(folder / "store", tmp_path)) as file:
+        Store(file)
+    assert [name for name, _ in calls] == ["fdatasync", "fdatasync"]

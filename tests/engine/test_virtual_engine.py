@@ -1,0 +1,297 @@
+"""The virtual engine's clock, network and run folder."""
+
+import gc
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
+
+import gridsieve
+from gridsieve import scenario
+from gridsieve.control.controller import Controller
+from gridsieve.control.message import decode_message
+from gridsieve.engine.node import outfit
+from gridsieve.engine.progress import Silent
+from gridsieve.engine.virtual import world
+from gridsieve.errors import SimulatorError
+
+TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
+RUN = """
+import sys
+from pathlib import Path
+from gridsieve import scenario
+from gridsieve.engine import virtual
+from gridsieve.control.message import decode_message
+from gridsieve.engine.progress import Silent
+
+class Loud(Silent):
+    def advanced(self, round):
+        print(round, flush=True)
+
+out = Path(sys.argv[1])
+virtual.run(scenario.load(out / "scenario.toml"), out, workers=int(sys.argv[2]), progress=Loud())
+"""
+
+
+def launch(resolved, out, workers, **options):
+    out.mkdir()
+    (out / "scenario.toml").write_text(scenario.dumps(resolved))
+    command = [sys.executable, "-c", RUN, str(out), str(workers)]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options)
+
+
+def files(out):
+    paths = [path for path in out.rglob("*") if path.is_file() and path.name != "run.json"]
+    return {str(path.relative_to(out)): path.read_bytes() for path in paths}
+
+
+def manifest(out):
+    return json.loads((out / "run.json").read_text())
+
+
+def listen(node):
+    """A stand-in for the controller's class, and what `node` is given in each round."""
+    heard = {}
+
+    class Listener(Controller):
+        def step(self, round, sample, datagrams):
+            if self.site.name == node:
+                heard[round] = list(datagrams)
+            return super().step(round, sample, datagrams)
+
+    return Listener, heard
+
+
+def test_a_seed_gives_the_same_bytes_on_any_number_of_cores_and_any_hash_seed(tmp_path):
+    here = files(run(fleet(), tmp_path / "here"))
+    env = {**os.environ, "PYTHONHASHSEED": "4242"}
+    with launch(fleet(), tmp_path / "there", 3, env=env) as process:
+        errors = process.communicate()[1]
+    assert process.returncode == 0, errors
+    assert files(tmp_path / "there") == here
+    other = files(run(fleet(count=1, seed=2), tmp_path / "other"))
+    assert other["rounds.parquet/00000.parquet"] != here["rounds.parquet/00000.parquet"]
+
+
+@pytest.mark.skipif(world.__file__.endswith(".py"), reason="the package is not compiled")
+def test_compiled_and_interpreted_code_give_the_same_bytes(tmp_path):
+    package, source = Path(gridsieve.__file__).parent, tmp_path / "source"
+    shutil.copytree(package, source / "gridsieve", ignore=shutil.ignore_patterns("__pycache__"))
+    for binary in source.rglob("*.so"):
+        if binary.with_name(binary.name.partition(".")[0] + ".py").exists():  # not written in C
+            binary.unlink()
+    env = {**os.environ, "PYTHONPATH": str(source), "PYTHONDONTWRITEBYTECODE": ""}
+    with launch(fleet(1, 400), tmp_path / "interpreted", 1, env=env) as process:
+        errors = process.communicate()[1]
+    assert process.returncode == 0, errors
+    assert list(source.glob("gridsieve/control/__pycache__/controller.*"))
+    assert files(tmp_path / "interpreted") == files(run(fleet(1, 400), tmp_path / "compiled"))
+
+
+def test_an_island_does_not_notice_the_others(tmp_path):
+    whole = fleet(count=2)
+    alone = scenario.loads(scenario.dumps(whole))
+    alone.islands = alone.islands[1:]
+    for event in alone.events:
+        event.nodes = [node for node in event.nodes if node.startswith("reef-1/")]
+    both, one = files(run(whole, tmp_path / "both")), files(run(alone, tmp_path / "one"))
+    assert one["rounds.parquet/00000.parquet"] == both["rounds.parquet/00001.parquet"]
+
+
+def test_an_honest_node_starts_without_the_events_of_other_islands():
+    attacked = five(HIJACK)
+    attacked.events[:0] = [replace(attacked.events[0], nodes=[])] * 1000
+    kits = outfit.kits(attacked, b"secret")
+    liars = [kit.name for kit in kits if len(kit.scenario.events) > 1]
+    assert liars == attacked.events[-1].nodes
+
+
+def test_an_island_is_freed_without_the_garbage_collector(tmp_path):
+    thresholds, seen = gc.get_threshold(), set()
+
+    def tap(*_):
+        seen.add(gc.get_threshold()[0])
+
+    gc.collect()
+    gc.disable()
+    try:
+        run(five(), tmp_path, tap=tap)
+        assert not any(type(thing) is world.Host for thing in gc.get_objects())
+    finally:
+        gc.enable()
+    assert gc.get_threshold() == thresholds
+    assert min(seen) > 10 * thresholds[0]
+
+
+def test_the_folder_holds_its_tables_stores_and_public_keys_and_nothing_else(tmp_path):
+    out = run(five(HIJACK), tmp_path)
+    names = {f"{table}.parquet" for table in TABLES}
+    names |= {"scenario.toml", "run.json", "keys.json", "state"}
+    assert {path.name for path in out.iterdir()} == names
+    assert len(list(out.glob("state/isle/*/store"))) == 5
+    assert len(json.loads((out / "keys.json").read_text())["nodes"]) == 5
+    found = manifest(out)
+    assert (found["rounds_run"], found["interrupted"], found["failures"]) == (220, False, [])
+    assert found["cpu_seconds"] > 0
+    assert [row["first_lie"] for row in rows(out, "events")] == [100]
+    assert [(row["round"], row["delivered"]) for row in rows(out, "lies")] == [(100, 100)] * 4
+
+
+def test_the_plant_follows_the_setpoint_of_the_round_before(tmp_path):
+    out = run(five({"at": 60, "until": 70, "do": "crash", "nodes": [A]}, rounds=80), tmp_path)
+    commanded = {row["round"]: row["setpoint"] for row in rows(out, "rounds", node=A)}
+    followed = [row["setpoint"] for row in rows(out, "plant", node=A)]
+    assert sorted(commanded) == [*range(60), *range(70, 80)]
+    assert followed[1:61] == [commanded[round] for round in range(60)]
+    assert set(followed[60:71]) == {commanded[59]} != {1.0}
+
+
+def test_a_datagram_is_read_in_the_next_round_plus_its_delay(tmp_path):
+    build, heard = listen(C)
+    sent = {}
+
+    def tap(round, sender, receiver, datagram):
+        if receiver == C:
+            sent.setdefault(round, []).append(datagram)
+
+    slow = {"at": 10, "do": "link", "nodes": [C], "delay_ms": 21}
+    run(five(slow, rounds=20), tmp_path, build=build, tap=tap)
+    assert [round for round in range(20) if not heard[round]] == [0, 11, 12, 13]
+    assert all(heard[round + 1] == sent[round] for round in sent if round < 19)
+
+
+def test_a_paused_node_finds_the_oldest_datagrams_and_a_restarted_one_finds_none(tmp_path):
+    build, heard = listen(A)
+    sent = []
+    events = [
+        {"at": 10, "until": 100, "do": "pause", "nodes": [A]},
+        {"at": 110, "until": 125, "do": "pause", "nodes": [A]},
+        {"at": 115, "until": 120, "do": "crash", "nodes": [A]},
+    ]
+
+    def tap(round, sender, receiver, datagram):
+        if receiver == A and round >= 9:
+            sent.append(datagram)
+
+    run(five(*events, rounds=130), tmp_path, build=build, tap=tap)
+    assert sorted(heard) == [*range(10), *range(100, 110), *range(125, 130)]
+    assert heard[100] == sent[: world.SOCKET_BUFFER]
+    assert (len(heard[125]), len(heard[126])) == (0, 4)
+
+
+def test_claims_are_the_values_on_the_wire(tmp_path):
+    sent = []
+
+    def tap(round, sender, receiver, datagram):
+        if sender == B and round in (100, 103):
+            told = decode_message(datagram)
+            values = (told.voltage, told.share, told.est_voltage, told.est_share)
+            sent.append((round, sender, receiver, 0, *values))
+
+    out = run(five({**HIJACK, "every": 3}, rounds=105), tmp_path, tap=tap)
+    assert [tuple(row.values()) for row in rows(out, "claims")] == sent
+    assert [row["est_share"] for row in rows(out, "claims")] == [0.0] * 8
+
+
+def test_a_lie_that_the_network_drops_is_sent_but_not_delivered(tmp_path):
+    cut = {"at": 90, "until": 120, "do": "link", "links": [[A, B]], "loss": 1.0}
+    out = run(five({**HIJACK, "until": 110}, cut, rounds=130), tmp_path)
+    assert [(row["round"], row["delivered"]) for row in rows(out, "lies", to=A)] == [(100, None)]
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_progress_hears_of_each_isolation_and_reaches_the_last_round(tmp_path, workers):
+    class Diary(Silent):
+        def __init__(self):
+            self.rounds, self.isolations = [], []
+
+        def advanced(self, round):
+            self.rounds.append(round)
+
+        def isolated(self, round, observer, subject, reason):
+            self.isolations.append((round, observer, subject))
+
+    events = [{"at": 60, "do": "hijack", "attack": "random", "island": "reef-*", "count": 1}]
+    diary = Diary()
+    out = run(fleet(2, 80, event=events), tmp_path, workers=workers, progress=diary)
+    recorded = [tuple(row.values())[:3] for row in rows(out, "verdicts", verdict="hijacked")]
+    assert sorted(diary.isolations) == sorted(recorded) != []
+    assert diary.rounds == [40, 80]
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("statement", ["1 / 0", "raise SystemExit"])
+def test_a_plug_in_that_raises_is_named_and_leaves_a_folder(tmp_path, workers, statement):
+    (tmp_path / "mine.py").write_text(
+        "from gridsieve.control.baselines import Average\n"
+        "class Mine(Average):\n"
+        "    def steer(self, own, message):\n"
+        "        if message.round == 50:\n"
+        f"            {statement}\n"
+        "        return 1.0\n"
+    )
+    resolved = fleet(2, control={"policy": f"{tmp_path}/mine.py:Mine"})
+    with pytest.raises(SimulatorError, match=r"(?s)reef-./0.*mine.py:Mine.*line 5, in steer"):
+        run(resolved, tmp_path / "out", workers=workers)
+    found = manifest(tmp_path / "out")
+    assert (found["rounds_run"], found["interrupted"]) == (50, False)
+    assert "mine.py:Mine" in found["failures"][0]
+    assert rows(tmp_path / "out", "rounds")[-1]["round"] == 49
+    assert rows(tmp_path / "out", "events") == []
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_ctrl_c_leaves_a_readable_folder_and_no_process(tmp_path, workers):
+    out = tmp_path / "out"
+    with launch(fleet(4, 10**6), out, workers, start_new_session=True) as process:
+        process.stdout.readline()
+        children = psutil.Process(process.pid).children()
+        os.killpg(process.pid, signal.SIGINT)
+        errors = process.communicate(timeout=60)[1]
+    assert errors.count(b"KeyboardInterrupt") == 1
+    assert len(children) == (workers if workers > 1 else 0)
+    assert not any(child.is_running() for child in children)
+    found = manifest(out)
+    assert found["interrupted"]
+    tables = {table: pq.read_table(out / f"{table}.parquet") for table in TABLES}
+    assert max(tables["rounds"]["round"].to_pylist()) == found["rounds_run"] - 1
+    assert not any(node.startswith("reef-3/") for node in tables["events"]["node"].to_pylist())
+
+
+def test_no_worker_outlives_a_killed_launcher(tmp_path):
+    with launch(fleet(2, 10**6), tmp_path / "out", 2) as process:
+        process.stdout.readline()
+        children = psutil.Process(process.pid).children()
+        process.kill()
+
+    def running(child):
+        try:
+            return child.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    deadline = time.monotonic() + 30
+    while any(map(running, children)) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    assert [running(child) for child in children] == [False, False]
+    assert manifest(tmp_path / "out")["interrupted"]
+
+
+def test_a_controller_process_needs_neither_numpy_nor_pyarrow():
+    code = (
+        "import sys, gridsieve.engine.node.node, gridsieve.engine.node.writers\n"
+        "import gridsieve.runfolder.logs\n"
+        "print(sorted({'numpy', 'pyarrow'} & set(sys.modules)))"
+    )
+    done = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
+    assert done.stdout == "[]\n", done.stderr
