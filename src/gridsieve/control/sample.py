@@ -26,6 +26,8 @@ class Sample:
         reference: float,
         setpoint: float,
         lines: list[float],
+        at_floor: bool = False,
+        at_ceiling: bool = False,
     ) -> None:
         self.round = round
         self.voltage = voltage
@@ -33,3 +35,5 @@ class Sample:
         self.reference = reference
         self.setpoint = setpoint
         self.lines = lines
+        self.at_floor = at_floor  # a tripped converter is at both of its limits
+        self.at_ceiling = at_ceiling

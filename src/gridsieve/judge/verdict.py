@@ -125,6 +125,18 @@ class Liar(Struct, kw_only=True):
     rounds_to_isolation: int | None  # until the last of them; None if one never did
 
 
+class Incident(Struct, kw_only=True):
+    """A span of rounds in which a converter or a bus was outside ``[limits]``."""
+
+    node: str  # a bus's full name
+    what: Literal["share", "voltage"]
+    round: int
+    until: int
+    worst: float  # per unit
+    cause: Literal["overload", "held", "unseen", "weak_lines", "step"] | None
+    breaks: bool  # whether it breaks the promise `safe`
+
+
 class Tally(Struct, kw_only=True):
     """What became of the liars of one kind of attack."""
 
@@ -202,6 +214,10 @@ class Verdict(Struct, kw_only=True):
     attacks: dict[str, Tally]
     liars: list[Liar]
     islands: list[IslandVerdict]
+    rounds_run: int = 0
+    judged: dict[str, float] = {}  # by promise: the fraction of island-rounds
+    false_alarms: int = 0
+    incidents: list[Incident] = []
 
     @property
     def exit_code(self) -> int:

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs
 
 from gridsieve.scenario import islands
+from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event, Island, without_defaults
 from gridsieve.scenario.place import Place, shown
 
@@ -36,17 +37,6 @@ SENSOR_FAULTS: dict[str, tuple[str, ...]] = {
 }
 DISK_FAULTS: dict[str, tuple[str, ...]] = {"slow": ("delay_ms",), "full": ()}
 CRASH_DISKS = ("keep", "unsynced", "old", "empty", "damaged")
-KINDS: dict[str, tuple[str, ...]] = {
-    "hijack": ("until", "attack", "every", "options"),
-    "sensor": ("until", "sensor", "fault"),
-    "load": ("scale",),
-    "crash": ("until", "disk"),
-    "pause": ("until",),
-    "cut": ("until", "one_way"),
-    "link": ("until", "links", "loss", "delay_ms"),
-    "disk": ("until", "fault"),
-    "reinstate": (),
-}
 SLOW_DISK_MS = 500.0
 
 
@@ -88,7 +78,7 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
 
 def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple[str, ...]]:
     """What to call the event in a message, and the keys that its kind and variety take."""
-    keys = KINDS[event.do]
+    keys = KINDS[event.do].keys
     if event.do == "hijack":
         event.attack = built_in_or_plug_in("attack", event.attack, ATTACKS, base, place / "attack")
         return f"the {event.attack} attack", keys + ATTACKS.get(event.attack, _PLUG_IN_KEYS)

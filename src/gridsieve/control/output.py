@@ -1,0 +1,43 @@
+"""All that one step of a controller gives."""
+
+from math import nan
+from typing import Final, NamedTuple, final
+
+from mypy_extensions import i64
+
+STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
+
+
+class Commit(NamedTuple):
+    """What must be synced. Nothing in it takes effect until the caller confirms that."""
+
+    setpoint: float
+    records: list[bytes]  # isolations with their evidence, and the operator's orders
+
+
+class VerdictChange(NamedTuple):
+    round: int
+    subject: int  # the neighbor's index
+    verdict: str
+    reason: str
+    synced_round: int  # -1 unless the verdict is "hijacked"
+
+
+@final
+class Output:
+    """A controller has one, and fills it anew in each step. All values are per unit."""
+
+    def __init__(self) -> None:
+        self.datagrams: list[bytes] = []  # by slot
+        self.setpoint = nan  # NaN commands nothing
+        self.commit: Commit | None = None
+        # For the records.
+        self.status: i64 = 0  # an index into STATUSES
+        self.est_voltage = nan
+        self.est_share = nan
+        self.asked_share = nan  # NaN unless the converter is at a limit
+        self.committed = nan
+        self.heard: i64 = 0
+        self.sample_age_rounds: i64 = 0
+        self.changes: list[VerdictChange] = []
+        self.scores: list[tuple[int, str, float]] = []  # a plug-in's: subject, name and value
