@@ -54,4 +54,12 @@ class Screened(Policy):
         )
 
     def steer(self, own: Own, message: Message) -> float:
-        return self.steering.setpoint(own, message, self._inputs.anchor)
+        """Last comes a safety filter, on the node's own readings alone."""
+        wanted = self.steering.setpoint(own, message, self._inputs.anchor)
+        if own.sensor_fault:
+            return wanted
+        now, droop = message.reference, self.site.grid.droop
+        wanted = clip(wanted, now + 0.96 - message.voltage, now + 1.04 - message.voltage)
+        return clip(
+            wanted, now - droop * (0.97 + message.share), now + droop * (0.97 - message.share)
+        )
