@@ -33,7 +33,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
     return Group(
         text(f"{verdict.name}: policy {verdict.policy}, seed {verdict.seed}", "bold"),
         f"{count(verdict.controllers, 'controller')} in {count(len(verdict.islands), 'island')}, "
-        f"{count(verdict.rounds, 'round')}, {pace(verdict.engine, verdict.slowdown)}",
+        f"{count(verdict.rounds_run, 'round')}, {pace(verdict.engine, verdict.slowdown)}",
         "",
         terminal.table(("promise", "verdict", "closest to its limit"), rows),
         "",

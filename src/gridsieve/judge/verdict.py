@@ -5,10 +5,12 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct
 
-FORMAT: Final = 1
+FORMAT: Final = 2
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
+Cause = Literal["overload", "held", "unseen", "weak_lines", "step"]
+Fate = Literal["isolated", "left_out", "noticed", "unnoticed", "out_of_reach"]
 
 _RANKS: Final[list[Status]] = ["not_exercised", "held", "inconclusive", "broken"]
 _Round = Annotated[int, Meta(ge=0, le=10**9)]
@@ -44,6 +46,9 @@ class Violation(Struct, kw_only=True):
     round: int
     clause: str
     words: str
+    attacked: bool = False  # whether a hijack or a sensor fault had hit the island by then
+    culprit: str = ""  # the node to ask `explain` about, if there is one
+    excuse: str = ""  # the assumption that was left, or the exception that applies
 
 
 class Margin(Struct, kw_only=True):
@@ -66,14 +71,15 @@ class Finding(Struct, kw_only=True):
     margins: list[Margin] = []
     violations: list[Violation] = []  # the earliest few
     violation_count: int = 0
-    excused: list[Violation] = []  # failures outside the assumptions; they break nothing
+    unattacked_count: int = 0  # of those, how many came before any hijack or sensor fault
+    excused: list[Violation] = []  # failures with an excuse; they break nothing
     excused_count: int = 0
 
 
 class Departure(Struct, kw_only=True):
-    """A stretch of rounds in which an island was outside an assumption."""
+    """A stretch of rounds in which some promises were not judged in an island, and why."""
 
-    assumption: str  # as named in docs/verify.md
+    assumption: str  # as named in docs/promises.md
     start: int
     until: int
     promises: list[str]  # those that rest on it
@@ -103,11 +109,15 @@ class Excursion(Struct, kw_only=True):
 
 
 class Harm(Struct, kw_only=True):
-    """The physical extremes of healthy converters, in any round after start-up."""
+    """The extremes after start-up, per unit: of every bus, and of every honest converter."""
 
     voltage_min: float | None = None
     voltage_max: float | None = None
     share_max: float | None = None  # by magnitude
+    voltage_min_bus: str = ""
+    voltage_max_bus: str = ""
+    share_max_node: str = ""
+    unsafe_rounds: int = 0  # island-rounds in which anything was outside `[limits]`
 
 
 class Liar(Struct, kw_only=True):
@@ -123,18 +133,25 @@ class Liar(Struct, kw_only=True):
     isolated_by: int  # how many of those marked it `hijacked`
     left_out_by: int  # how many marked it `hijacked`, `faulty` or `suspect`
     rounds_to_isolation: int | None  # until the last of them; None if one never did
+    rounds_to_left_out: int | None = None  # the same, for any of the three verdicts
+    fate: Fate = "unnoticed"  # isolated or left out by all of them, noticed by some, or by none
 
 
 class Incident(Struct, kw_only=True):
     """A span of rounds in which a converter or a bus was outside ``[limits]``."""
 
+    island: str
     node: str  # a bus's full name
     what: Literal["share", "voltage"]
     round: int
-    until: int
-    worst: float  # per unit
-    cause: Literal["overload", "held", "unseen", "weak_lines", "step"] | None
-    breaks: bool  # whether it breaks the promise `safe`
+    until: int  # the first round back inside
+    seconds: float  # of simulated time
+    worst: float  # per unit, with its sign
+    limit: float  # the one that it passed, per unit
+    volts: float | None  # the worst voltage; None for a share
+    amperes: float | None  # the worst current; None for a voltage
+    cause: Cause | None  # why no controller could have helped
+    breaks: bool  # whether it breaks `safe`. If so, and it has no cause, the controller failed
 
 
 class Tally(Struct, kw_only=True):
@@ -180,6 +197,8 @@ class IslandVerdict(Struct, kw_only=True):
     share_spread: float | None
     harm: Harm
     missed_round_fraction: float
+    judged: dict[str, float] = {}  # by promise: the fraction of the run's rounds
+    false_alarms: int = 0
 
 
 class Verdict(Struct, kw_only=True):
@@ -189,9 +208,9 @@ class Verdict(Struct, kw_only=True):
     policy: str
     engine: str
     controllers: int
-    rounds: int
+    rounds: int  # as planned
     slowdown: float
-    real_time: bool  # a live run at slowdown 1
+    real_time: bool  # a live run at slowdown 1 that missed at most 1% of its rounds
     status: Status  # broken, else inconclusive, else held
     promises: dict[str, Status]
     false_isolations: int  # pairs of an honest observer and an honest subject
@@ -216,8 +235,11 @@ class Verdict(Struct, kw_only=True):
     islands: list[IslandVerdict]
     rounds_run: int = 0
     judged: dict[str, float] = {}  # by promise: the fraction of island-rounds
-    false_alarms: int = 0
-    incidents: list[Incident] = []
+    false_alarms: int = 0  # times that a healthy node left a healthy one out
+    incidents: list[Incident] = []  # by round
+    notes: list[str] = []  # what limits the verdict: a run stopped early, a folder of format 1
+    errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
+    measured_faults: list[str] = []  # in words; faults.parquet has the rows
 
     @property
     def exit_code(self) -> int:

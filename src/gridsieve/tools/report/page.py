@@ -181,7 +181,7 @@ def _render(
         asset=asset,
         script_hash="sha256-" + b64encode(sha256(asset("page.js").encode()).digest()).decode(),
         script={
-            "rounds": verdict.rounds,
+            "rounds": verdict.rounds_run,
             "left": axis.LEFT / axis.WIDTH,
             "plot": axis.PLOT / axis.WIDTH,
             "path": diagram.LINK_STATES,
