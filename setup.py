@@ -10,6 +10,7 @@ from setuptools import Extension, setup
 
 COMPILED = [
     "plant/[!_]*.py",
+    "scenario/schedule.py",
     "control/[!_]*.py",
     "engine/node/drive.py",
     "engine/node/node.py",

@@ -12,8 +12,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
-import msgspec
-
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
@@ -101,7 +99,7 @@ def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
     """Any form of a scenario, checked. A `Scenario` is checked again: it may have been edited."""
     if isinstance(source, str | Path):
         return load(source, **options)
-    tables = msgspec.to_builtins(source) if isinstance(source, Scenario) else source
+    tables = scenarios.to_dict(source) if isinstance(source, Scenario) else source
     return build(tables, **options)
 
 

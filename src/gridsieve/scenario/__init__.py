@@ -1,25 +1,33 @@
 """Scenario files: reading, checking, generating and writing them."""
 
 from gridsieve.scenario.files import (
+    attachments,
     bundled,
     dumps,
     from_dict,
     load,
     loads,
     locate,
+    read_event,
     read_resolved,
     starter,
+    to_dict,
 )
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.resolve import extended
 
 __all__ = [
     "Scenario",
+    "attachments",
     "bundled",
     "dumps",
+    "extended",
     "from_dict",
     "load",
     "loads",
     "locate",
+    "read_event",
     "read_resolved",
     "starter",
+    "to_dict",
 ]

@@ -11,8 +11,6 @@ from typing import NamedTuple
 from gridsieve.scenario import graph
 from gridsieve.scenario.model import Event, Island, Settings
 
-COMPROMISING = ("hijack", "sensor")
-DISRUPTING = ("crash", "pause", "cut", "link")
 CONNECTING_LOSS = 0.2
 CONNECTING_DELAY_ROUNDS = 5
 
@@ -78,7 +76,7 @@ class Standing:
         for hit in hits:
             if not hit.event.active(round):
                 continue
-            if hit.event.do in ("crash", "pause"):
+            if hit.event.kind.target == "process":
                 running &= ~hit.nodes
             for a, b in self._severed(hit):
                 links[a] &= ~(1 << b)

@@ -14,7 +14,7 @@ from random import Random
 from typing import NamedTuple
 
 from gridsieve.scenario import generate, graph, limits
-from gridsieve.scenario.assumptions import COMPROMISING, DISRUPTING, Hit, Standing, occupied
+from gridsieve.scenario.assumptions import Hit, Standing, occupied
 from gridsieve.scenario.events import Draw
 from gridsieve.scenario.generate import Recipe
 from gridsieve.scenario.islands import Fleet
@@ -59,7 +59,7 @@ def fill(
 
     named: dict[str, list[Event]] = {}
     for event in events:
-        if event.do not in ("load", "disk"):
+        if event.kind.bears_on_trust:
             for name in dict.fromkeys(node.partition("/")[0] for node in event.named):
                 named.setdefault(name, []).append(event)
     drawn = [
@@ -92,7 +92,7 @@ def _draw(
     settings: Settings,
 ) -> list[Hit]:
     """One island's draws. A generated island that has room for none gets other links."""
-    wanted = [request for request in requests if request.event.do in COMPROMISING]
+    wanted = [request for request in requests if request.event.kind.compromises]
     if wanted:
         total = sum(request.size for request in wanted)
         wanted[-1].place.at_most(
@@ -110,7 +110,7 @@ def _draw(
         standing, prefix = Standing(island, settings), f"{settings.seed}/{island.name}/draw"
         if (hits := _lottery(standing, requests, named, prefix, steps)) is not None:
             return hits
-    others = len(wanted) - 1 + sum(event.do in COMPROMISING for event in named)
+    others = len(wanted) - 1 + sum(event.kind.compromises for event in named)
     beside = f", beside the {others} other hijack or sensor events there," if others else ""
     raise (wanted[-1].place / "count").error(
         f"found no draw of {wanted[-1].size} in island {island.name!r} that{beside} leaves the "
@@ -130,23 +130,23 @@ def _lottery(
         tickets.append(Ticket(event, size, Random(f"{key}/{seen[key]}")))
 
     fixed = [standing.hit(event) for event in named]
-    search = Search(standing, fixed, [t for t in tickets if t.event.do in COMPROMISING], steps)
+    search = Search(standing, fixed, [t for t in tickets if t.event.kind.compromises], steps)
     drawn = _least_strain(standing, fixed, search.draws(), CHOICES_TO_CONNECT)
     if drawn is None:
         return None
     for ticket in tickets:
         event = ticket.event
         samples = _samples(ticket, len(standing.links))
-        if event.do in DISRUPTING:
+        if event.kind.disrupts:
             around = [
                 hit
                 for hit in fixed + drawn
-                if hit.event.do not in ("load", "disk")
+                if hit.event.kind.bears_on_trust
                 and (hit.event.overlaps(event) or hit.event.do == "hijack")
             ]
-            enough = CHOICES_FOR_CUTS if event.do in ("cut", "link") else CHOICES_TO_CONNECT
+            enough = CHOICES_FOR_CUTS if event.kind.target == "network" else CHOICES_TO_CONNECT
             drawn += _least_strain(standing, around, samples, enough) or []
-        elif event.do not in COMPROMISING:
+        elif not event.kind.compromises:
             drawn += next(samples)
     return drawn
 

@@ -1,6 +1,7 @@
 """The ``[[event]]`` tables of a file: which keys each kind takes, and whom it may name."""
 
 import os
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -57,28 +58,32 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
     event = place.convert({key: table[key] for key in table if key not in asked}, Event)
 
     what, own = _own_keys(event, base, place)
+    whom = [*event.kind.names, *["count"] * ("island" in event.kind.names)]
+    ways = ", or ".join(name.replace("island", "island and count") for name in event.kind.names)
+    for key in ("nodes", *asked):
+        if table.get(key) and key not in whom:
+            raise (place / key).error(f"{what} has no {key}; give {ways}")
     for key in without_defaults(table, Event):
-        if key not in ("at", "do", "nodes", *asked, *own):
+        if key not in ("at", "do", *whom, *own):
             takes = f"; it takes {', '.join(own)}" if own else ""
             raise (place / key).error(f"{what} has no {key}{takes}")
     _complete(event, table, own, what, place)
 
     event.nodes = list(dict.fromkeys(event.nodes))
     event.links = islands.distinct(event.links)
-    if bool(event.nodes) + bool(event.links) + bool(asked) != 1:
-        links = ", or links" if event.do == "link" else ""
-        raise (place / "nodes").error(f"give either nodes, or island and count{links}")
+    event.lines = islands.distinct(event.lines)
+    if bool(event.nodes) + bool(event.links) + bool(event.lines) + bool(asked) != 1:
+        either = "either " if event.kind.names[1:] else ""
+        raise (place / event.kind.names[0]).error(f"give {either}{ways}")
     draw = place.convert(asked, Draw) if asked else None
-    if draw and event.do == "reinstate":
-        raise (place / "island").error("an operator reinstates named nodes; give nodes")
-    if draw and draw.count is None and event.do != "load":
+    if draw and draw.count is None and not event.kind.any_bus:
         raise (place / "count").error("missing; say how many nodes to draw in each island")
     return event, draw
 
 
 def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple[str, ...]]:
     """What to call the event in a message, and the keys that its kind and variety take."""
-    keys = KINDS[event.do].keys
+    keys = event.kind.keys
     if event.do == "hijack":
         event.attack = built_in_or_plug_in("attack", event.attack, ATTACKS, base, place / "attack")
         return f"the {event.attack} attack", keys + ATTACKS.get(event.attack, _PLUG_IN_KEYS)
@@ -94,7 +99,7 @@ def _complete(
 ) -> None:
     """Require the keys that have no default, fill in the others, and check their values."""
     if event.do != "hijack" or event.attack in ATTACKS:
-        for group in (_VALUES, ("age",), ("size",), ("scale",)):
+        for group in (_VALUES, ("age",), ("size",), ("scale",), ("max_kw", "min_kw")):
             if group[0] in own and all(table.get(key) is None for key in group):
                 raise (place / group[0]).error(f"missing; {what} needs {' or '.join(group)}")
         if "direction" in own and event.direction is None:
@@ -108,6 +113,7 @@ def _complete(
         raise (place / "direction").error(f"expected 1 or -1, got {event.direction}")
     if event.fault == "noise" and event.size is not None and event.size < 0:
         raise (place / "size").error(f"noise cannot be negative, got {event.size}")
+    islands.check_limits(event.min_kw, event.max_kw, place)
     if event.until is not None and event.until <= event.at:
         raise (place / "until").error(f"must come after at = {event.at}, got {event.until}")
 
@@ -134,8 +140,8 @@ def built_in_or_plug_in(
 
 
 def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> None:
-    """Refuse an event that names a node or a link that is not there."""
-    here = place / ("links" if event.links else "nodes")
+    """Refuse an event that names a node, a link or a line that is not there."""
+    here = place / ("links" if event.links else "lines" if event.lines else "nodes")
     for node in event.named:
         island_name, slash, name = node.partition("/")
         if not slash:
@@ -147,8 +153,8 @@ def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> No
         bus = next((bus for bus in island.buses if bus.name == name), None)
         if bus is None:
             raise here.unknown("node", node, (f"{island_name}/{bus.name}" for bus in island.buses))
-        if bus.rating_kw is None and event.do != "load":
-            raise here.error(f"{node!r} has no converter, so only a load event can name it")
+        if bus.rating_kw is None and not event.kind.any_bus:
+            raise here.error(f"{node!r} has no converter, so only a load or line event can name it")
         if event.sensor == "line" and not island.lines:
             raise here.error(f"{node!r} has no line, and so no line sensor")
     for a, b in event.links:
@@ -158,6 +164,35 @@ def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> No
         if b not in linked:
             cause = f"no link joins {a!r} and {b!r}; {a!r} links to {', '.join(linked) or 'nobody'}"
             raise here.error(cause)
+    for a, b in event.lines:
+        island_name, _, name = a.partition("/")
+        ends = [(line.start, line.end) for line in by_name[island_name].lines]
+        wired = [f"{island_name}/{y if x == name else x}" for x, y in ends if name in (x, y)]
+        if b not in wired:
+            cause = (
+                f"no line joins {a!r} and {b!r}; {a!r} has lines to {', '.join(wired) or 'none'}"
+            )
+            raise here.error(cause)
+
+
+def check_open_lines(events: list[Event], by_name: Mapping[str, Island], place: Place) -> None:
+    """Refuse the line event that, with the others in force, splits an island's wires."""
+    edges = sorted(
+        (round, step, number)
+        for number, event in enumerate(events)
+        for round, step in ((event.at, 1), (event.until, -1))
+        if event.lines and round is not None
+    )
+    opened: defaultdict[str, Counter[frozenset[str]]] = defaultdict(Counter)
+    for round, step, number in edges:
+        for a, b in events[number].lines:
+            name, _, start = a.partition("/")
+            opened[name][frozenset((start, b.partition("/")[2]))] += step
+            if step > 0 and (apart := islands.apart(by_name[name], +opened[name])):
+                raise (place / number / "lines").error(
+                    f"this would split island {name!r} in round {round}: with the lines that "
+                    f"are open then, nothing connects {apart[0]!r} to {apart[1]!r}"
+                )
 
 
 def check_reinstatements(events: list[Event], place: Place) -> None:

@@ -2,15 +2,16 @@
 
 import os
 import tomllib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 import msgspec
 
+from gridsieve.scenario import series
 from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
 from gridsieve.scenario.place import Place, read_text
-from gridsieve.scenario.resolve import check_resolved, resolve
+from gridsieve.scenario.resolve import check_resolved, injected, resolve
 
 _BUNDLED = Path(__file__).parent / "bundled"
 
@@ -66,17 +67,45 @@ def from_dict(
 
 
 def read_resolved(path: str | Path) -> Scenario:
-    """Read a run folder's ``scenario.toml``. Nothing is drawn, and no other file is touched."""
+    """Read a run folder's ``scenario.toml``. Nothing is drawn, and no plug-in is looked up."""
     place = Place(str(path))
-    return check_resolved(_parse(read_text(Path(path)), place), place)
+    return check_resolved(_parse(read_text(Path(path)), place), Path(path).parent, place)
+
+
+def read_event(text: str, scenario: Scenario, at: int) -> Event:
+    """Check an inline TOML table, without ``at``, as one more event of the scenario."""
+    place = Place("event")
+    data = _parse(f"event = {text.strip()}", place)
+    if list(data) != ["event"] or not isinstance(data["event"], dict):
+        raise place.error('write one inline table, such as {do = "trip", nodes = ["harris/quay"]}')
+    return injected(data["event"], scenario, at, place)
+
+
+def to_dict(scenario: Scenario) -> dict[str, Any]:
+    """The tables that `from_dict` turns back into this scenario. Series stay as they are."""
+    data: dict[str, Any] = msgspec.to_builtins(msgspec.structs.replace(scenario, series=[]))
+    for island in data["island"]:
+        island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
+        if island["policy"] is None:
+            del island["policy"], island["options"]
+    data["event"] = [without_defaults(event, Event) for event in data["event"]]
+    return data | {"series": scenario.series}
+
+
+def attachments(scenario: Scenario) -> Iterator[tuple[str, bytes]]:
+    """The name and content of each file that must lie beside the text of `dumps`.
+
+    A name holds a digest of the content, so a file that is there already is the same.
+    """
+    return series.files(scenario.series)
 
 
 def dumps(scenario: Scenario) -> str:
-    """The scenario as a file, with every island and node written out."""
-    data = msgspec.to_builtins(scenario)
-    for island in data["island"]:
-        island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
-    data["event"] = [without_defaults(event, Event) for event in data["event"]]
+    """The scenario as a file, with every island and node written out. See `attachments`."""
+    data = to_dict(scenario)
+    data["series"] = series.to_tables(scenario.series)
+    if not scenario.open_ended:
+        del data["open_ended"]
     # Empty ones are left out, so that an [[event]] can be appended to the text.
     data["control"] = {key: value for key, value in data["control"].items() if value != {}}
     return msgspec.toml.encode({key: data[key] for key in data if data[key] != []}).decode()

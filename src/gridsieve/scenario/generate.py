@@ -1,7 +1,7 @@
 """Islands made from a seed: uneven ratings and loads, on lines stiff enough to share them."""
 
 from random import Random
-from typing import Annotated
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
 
@@ -28,6 +28,8 @@ class Recipe(Struct, kw_only=True, forbid_unknown_fields=True):
     count: Annotated[int, Meta(ge=1, le=limits.CONTROLLERS)] | None = None
     volts: Volts = 380.0
     droop: Droop = 0.05
+    policy: str | None = None
+    options: dict[str, Any] = {}
     controllers: Annotated[int, Meta(ge=1, le=limits.CONTROLLERS_PER_ISLAND)] = 16
     degree: Degree | DegreeRange = field(default_factory=lambda: [3, 6])
     wiring: str = "ring"
@@ -65,6 +67,8 @@ def island(recipe: Recipe, name: str, seed: int) -> Island:
         name=name,
         volts=recipe.volts,
         droop=recipe.droop,
+        policy=recipe.policy,
+        options=recipe.options,
         buses=buses,
         lines=_lines(buses, edges, recipe.volts, random),
         links=links(recipe, name, seed),

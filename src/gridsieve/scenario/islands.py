@@ -2,7 +2,7 @@
 
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,7 @@ from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place, shown
 
 _WRITTEN_KEYS = ("buses", "lines", "links")
-_SHARED_KEYS = ("name", "count", "volts", "droop")
+_SHARED_KEYS = ("name", "count", "volts", "droop", "policy", "options")
 
 Locate = Callable[[str, int], Place]  # where the n-th of the buses, lines or links was written
 
@@ -69,6 +69,8 @@ def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe
     lists = {key: table[key] for key in _WRITTEN_KEYS if key in table}
     recipe = place.convert({key: table[key] for key in table if key not in lists}, Recipe)
     _check_name(recipe.name, place / "name")
+    if recipe.options and recipe.policy is None:
+        raise (place / "policy").error("missing; an island's options are for a policy of its own")
     if not lists:
         recipe.check(place)
         return recipe, None
@@ -84,6 +86,8 @@ def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe
         name=recipe.name,
         volts=recipe.volts,
         droop=recipe.droop,
+        policy=recipe.policy,
+        options=recipe.options,
         buses=buses,
         lines=files.lines(lists.get("lines", []), names),
         links=files.links(lists.get("links", []), names),
@@ -104,6 +108,10 @@ def check(island: Island, place: Place, locate: Locate | None = None) -> None:
         _check_name(bus.name, locate("buses", number) / "name")
         if index.setdefault(bus.name, number) != number:
             raise (locate("buses", number) / "name").error(f"duplicate bus name {bus.name!r}")
+        check_limits(bus.min_kw, bus.max_kw, locate("buses", number))
+        if bus.rating_kw is None and (bus.min_kw, bus.max_kw) != (None, None):
+            cause = "missing; min_kw and max_kw are limits of a converter"
+            raise (locate("buses", number) / "rating_kw").error(cause)
 
     lines = [(line.start, line.end) for line in island.lines]
     for key, pairs in (("lines", lines), ("links", island.links)):
@@ -120,14 +128,26 @@ def check(island: Island, place: Place, locate: Locate | None = None) -> None:
     _check_crowding(lines, limits.LINES_PER_BUS, "lines", place)
     _check_crowding(island.links, limits.LINKS_PER_NODE, "links", place)
 
-    wires = graph.from_edges(len(index), ((index[a], index[b]) for a, b in lines))
-    pieces = graph.pieces(wires, graph.mask(index.values()))
-    if len(pieces) > 1:
-        a, b = (island.buses[next(graph.members(piece))].name for piece in pieces[:2])
+    if pieces := apart(island):
+        a, b = pieces[:2]
         raise (place / "lines").error(
             f"island {island.name!r} is in {len(pieces)} pieces: no lines connect {a!r} to {b!r}; "
             "add a line, or make each piece an island"
         )
+
+
+def apart(island: Island, opened: Container[frozenset[str]] = ()) -> list[str]:
+    """A bus of each piece that the wires fall into without these lines; none if they hold."""
+    index = {bus.name: number for number, bus in enumerate(island.buses)}
+    ends = [(line.start, line.end) for line in island.lines]
+    closed = [(index[a], index[b]) for a, b in ends if frozenset((a, b)) not in opened]
+    pieces = graph.pieces(graph.from_edges(len(index), closed), graph.mask(index.values()))
+    return [island.buses[next(graph.members(piece))].name for piece in pieces if pieces[1:]]
+
+
+def check_limits(min_kw: float | None, max_kw: float | None, place: Place) -> None:
+    if min_kw is not None and max_kw is not None and min_kw > max_kw:
+        raise (place / "min_kw").error(f"{min_kw:g} is more than max_kw = {max_kw:g}")
 
 
 def distinct(links: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:

@@ -1,8 +1,11 @@
 """The kinds of event and their effects. Code asks this table, and does not test ``event.do``."""
 
-from typing import Final, Literal, NamedTuple, Protocol
+from __future__ import annotations
 
-from gridsieve.scenario.model import Event
+from typing import TYPE_CHECKING, Final, Literal, NamedTuple, Protocol
+
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Event
 
 Target = Literal["process", "malware", "plant", "network", "disk", "operator"]
 
@@ -10,20 +13,40 @@ Target = Literal["process", "malware", "plant", "network", "disk", "operator"]
 class Kind(NamedTuple):
     target: Target  # the part of an engine that applies it
     keys: tuple[str, ...]  # beside ``at``, ``do`` and whom it names
+    names: tuple[str, ...] = ("nodes", "island")  # the keys that can say whom it hits
+    any_bus: bool = False  # it may name a bus that has no converter
     compromises: bool = False  # its nodes are not healthy while it lasts
     ends_quiet: bool = True
+
+    @property
+    def lasts(self) -> bool:
+        """Whether it is a span of rounds, and not a change made once."""
+        return "until" in self.keys
+
+    @property
+    def disrupts(self) -> bool:
+        """Whether it can keep controllers from hearing each other."""
+        return self.target in ("process", "network")
+
+    @property
+    def bears_on_trust(self) -> bool:
+        """Whether it changes who is healthy, or who can reach whom."""
+        return self.compromises or self.disrupts or self.target == "operator"
 
 
 KINDS: Final = {
     "hijack": Kind("malware", ("until", "attack", "every", "options"), compromises=True),
     "sensor": Kind("plant", ("until", "sensor", "fault"), compromises=True),
-    "load": Kind("plant", ("scale",), ends_quiet=False),
+    "load": Kind("plant", ("scale",), any_bus=True, ends_quiet=False),
+    "limit": Kind("plant", ("until", "min_kw", "max_kw"), ends_quiet=False),
+    "trip": Kind("plant", ("until",)),
+    "line": Kind("plant", ("until",), names=("lines",), any_bus=True),
     "crash": Kind("process", ("until", "disk")),
     "pause": Kind("process", ("until",)),
     "cut": Kind("network", ("until", "one_way")),
-    "link": Kind("network", ("until", "links", "loss", "delay_ms")),
+    "link": Kind("network", ("until", "loss", "delay_ms"), names=("nodes", "island", "links")),
     "disk": Kind("disk", ("until", "fault")),
-    "reinstate": Kind("operator", ()),
+    "reinstate": Kind("operator", (), names=("nodes",)),
 }
 
 
@@ -31,4 +54,7 @@ class Applier(Protocol):
     """A target of events. A file's events and injected ones reach it in the same way."""
 
     def apply(self, number: int, event: Event) -> None:
-        """Schedule the event with this index. Its ``at`` has not passed yet."""
+        """Schedule the event with this index, if it is one for this target.
+
+        One whose ``at`` has passed takes effect in the next round.
+        """

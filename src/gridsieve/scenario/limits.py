@@ -7,6 +7,7 @@ BUSES_PER_ISLAND = 1024
 LINKS_PER_NODE = 32
 LINES_PER_BUS = 32
 ROUNDS = 100_000_000
+OPEN_ENDED_ROUNDS = 10_000_000  # unless the scenario gives its own limit
 EVENTS = 100_000
 COMPROMISED_DRAWS = 500  # in one island, over the whole run
 NAME_BYTES = 200  # island and bus names become folder names

@@ -10,6 +10,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, field, structs
 
 from gridsieve.scenario import limits
+from gridsieve.scenario.kinds import KINDS, Kind
 
 # Bounds are enforced when a file is read. Each is finite, so NaN and infinity fail them too.
 Number = Annotated[float, Meta(ge=-limits.MAGNITUDE, le=limits.MAGNITUDE)]
@@ -46,9 +47,28 @@ class Sensors(Struct, kw_only=True, forbid_unknown_fields=True):
     line_error: Fraction = 0.2
 
 
+class Converters(Struct, kw_only=True, forbid_unknown_fields=True):
+    """The converters' data sheet. Controllers are told these bounds, not the true droops."""
+
+    droop_error: Fraction = 0.0
+    lag_ms: Size = 1.5  # the time constant with which a converter follows its setpoint
+
+
+class Limits(Struct, kw_only=True, forbid_unknown_fields=True):
+    """What `safe` is judged by, and what controllers protect. All are per unit."""
+
+    voltage: tuple[Annotated[float, Meta(gt=0, lt=1)], Annotated[float, Meta(gt=1, le=2)]] = (
+        0.95,
+        1.05,
+    )
+    share: Annotated[float, Meta(gt=0, le=1.5)] = 1.0  # either way
+
+
 class Bus(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     name: str
     rating_kw: Positive | None = None  # None: no converter and no controller
+    min_kw: Number | None = None  # the converter's own limits, as currents at nominal voltage
+    max_kw: Number | None = None
     load_kw: Number = 0.0
     load_ohm: Positive | None = None
     load_a: Number = 0.0
@@ -67,11 +87,23 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     buses: list[Bus]
     lines: list[Line] = []
     links: list[tuple[str, str]] = []
+    policy: str | None = None  # in place of the scenario's
+    options: dict[str, Any] = {}  # handed to that policy
 
     @property
     def converters(self) -> list[Bus]:
         """The buses that have a controller. A controller's index is its place in this list."""
         return [bus for bus in self.buses if bus.rating_kw is not None]
+
+    @property
+    def plain_buses(self) -> list[Bus]:
+        """The buses that have no converter."""
+        return [bus for bus in self.buses if bus.rating_kw is None]
+
+    @property
+    def bus_order(self) -> list[Bus]:
+        """The order of every array by bus: the converters' by index, then the others."""
+        return self.converters + self.plain_buses
 
     @property
     def nodes(self) -> list[str]:
@@ -90,7 +122,7 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
 class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     at: Round
-    do: str  # hijack, sensor, load, crash, pause, cut, link, disk or reinstate
+    do: str  # a key of KINDS
     nodes: list[str] = []  # full names, from any number of islands
     until: Round | None = None
     # hijack
@@ -107,6 +139,11 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
     size: Number | None = None
     # load
     scale: Size | None = None
+    # limit
+    min_kw: Number | None = None
+    max_kw: Number | None = None
+    # line
+    lines: list[tuple[str, str]] = []
     # crash
     disk: str = "keep"
     # cut
@@ -116,6 +153,10 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
     loss: Chance | None = None
     delay_ms: Size = 0.0
 
+    @property
+    def kind(self) -> Kind:
+        return KINDS[self.do]
+
     def active(self, round: int) -> bool:
         return self.at <= round and (self.until is None or round < self.until)
 
@@ -124,8 +165,37 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 
     @property
     def named(self) -> list[str]:
-        """Every full name that the event mentions, the ends of its links included."""
-        return [*self.nodes, *(end for link in self.links for end in link)]
+        """Every full name that the event mentions, the ends of its links and lines included."""
+        return [*self.nodes, *(end for pair in (*self.links, *self.lines) for end in pair)]
+
+    def by_island(self) -> "dict[str, Event]":
+        """For each island that the event touches, a copy that names nothing outside it."""
+        parts: dict[str, Event] = {}
+
+        def part(name: str) -> Event:
+            if (island := name.partition("/")[0]) not in parts:
+                parts[island] = structs.replace(self, nodes=[], links=[], lines=[])
+            return parts[island]
+
+        for node in self.nodes:
+            part(node).nodes.append(node)
+        for link in self.links:
+            part(link[0]).links.append(link)
+        for line in self.lines:
+            part(line[0]).lines.append(line)
+        return parts
+
+
+class Series(Struct, kw_only=True, forbid_unknown_fields=True):
+    """One column of a profile, with its times turned into rounds. A value holds until the next."""
+
+    drives: str  # scale (of the starting loads), load_kw, factor (on any load), min_kw or max_kw
+    nodes: list[str]  # full names
+    rounds: bytes  # little-endian int32, rising
+    values: bytes  # little-endian float64
+
+    def __repr__(self) -> str:
+        return f"Series({self.drives} of {len(self.nodes)} buses, {len(self.values) // 8} rows)"
 
 
 class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -134,15 +204,25 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     name: str = "scenario"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
     rounds: Span = 1000
+    open_ended: bool = False  # the run is meant to be stopped by hand; `rounds` is only its limit
     round_ms: Annotated[float, Meta(ge=0.01, le=60_000)] = 10.0
     control: Control = field(default_factory=Control)
     network: Network = field(default_factory=Network)
     sensors: Sensors = field(default_factory=Sensors)
+    converters: Converters = field(default_factory=Converters)
+    limits: Limits = field(default_factory=Limits)
+
+    def control_of(self, island: Island) -> Control:
+        """The ``[control]`` table as it applies to one island."""
+        if island.policy is None:
+            return self.control
+        return Control(policy=island.policy, f=self.control.f, options=island.options)
 
 
 class Scenario(Settings, kw_only=True):
     islands: list[Island] = field(name="island")
     events: list[Event] = field(name="event", default_factory=list)
+    series: list[Series] = []
 
 
 def without_defaults(table: Mapping[str, Any], kind: type[Struct]) -> dict[str, Any]:

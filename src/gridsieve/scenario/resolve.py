@@ -4,10 +4,10 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
-from msgspec import field
+from msgspec import field, structs
 
-from gridsieve.scenario import draw, events, islands, limits, overrides, profiles
-from gridsieve.scenario.model import Island, Scenario, Settings, Span
+from gridsieve.scenario import draw, events, islands, limits, overrides, profiles, series
+from gridsieve.scenario.model import Event, Island, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
 POLICIES = ("screened", "average", "trim", "threshold")
@@ -19,6 +19,7 @@ class Document(Settings, kw_only=True):
     island: list[dict[str, Any]] = field(default_factory=list)
     event: list[dict[str, Any]] = field(default_factory=list)
     profile: list[profiles.Profile] = field(default_factory=list)
+    series: list[Any] = field(default_factory=list)
 
 
 def resolve(
@@ -28,8 +29,10 @@ def resolve(
     changes: Mapping[str, object],
     notify: Callable[[str], None],
 ) -> Scenario:
+    if changes.get("open_ended", data.get("open_ended")) is True:
+        data = {"rounds": limits.OPEN_ENDED_ROUNDS, **data}
     written_rounds = (place / "rounds").convert(data.get("rounds", Settings().rounds), Span)
-    for key in ("island", "event", "profile"):
+    for key in ("island", "event", "profile", "series"):
         if isinstance(data.get(key), dict):
             raise (place / key).error(f"write [[{key}]], with two brackets")
     document = place.convert(overrides.apply(data, changes, place), Document)
@@ -40,6 +43,14 @@ def resolve(
         Path.cwd() if "control.policy" in changes else base,
         place / "control" / "policy",
     )
+    for number, table in enumerate(document.island):
+        if "control.policy" in changes and f"island.{number}.policy" not in changes:
+            table = {key: table[key] for key in table if key not in ("policy", "options")}
+        elif isinstance(policy := table.get("policy"), str):
+            here = place / "island" / number / "policy"
+            policy = events.built_in_or_plug_in("policy", policy, POLICIES, base, here)
+            table = table | {"policy": policy}
+        document.island[number] = table
     (place / "event").at_most(len(document.event), limits.EVENTS, "events")
     listed, draws = [], {}
     for number, table in enumerate(document.event):
@@ -55,23 +66,25 @@ def resolve(
         events.check_names(event, built, place / "event" / number)
     draw.fill(listed, draws, built, document, place / "event")
     events.check_reinstatements(listed, place / "event")
+    events.check_open_lines(listed, built, place / "event")
 
     settings = {key: getattr(document, key) for key in Settings.__struct_fields__}
     fitting = events.fitting(listed, document.rounds)
     if dropped := len(listed) - len(fitting):
         what = "event that no longer fits" if dropped == 1 else "events that no longer fit"
         notify(f"dropped {dropped} {what} in {document.rounds} rounds")
+    driven = series.read(document.series, built, document.rounds, base, place / "series")
     for number, profile in enumerate(document.profile):
         here = place / "profile" / number
         _check_start(profile.at, max(written_rounds, document.rounds), here)
         fitting += profiles.expand(profile, built, document, base, here, notify)
         here.at_most(len(fitting), limits.EVENTS, "events in all")
-    return Scenario(**settings, islands=list(built.values()), events=fitting)
+    return Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
 
 
-def check_resolved(data: Mapping[str, Any], place: Place) -> Scenario:
-    """Accept only what `resolve` can have produced, without looking at any other file."""
-    scenario = place.convert(data, Scenario)
+def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenario:
+    """Accept only what `resolve` can have produced. No file is read but its series' tables."""
+    scenario = place.convert({**data, "series": []}, Scenario)
     by_name: dict[str, Island] = {}
     for number, island in enumerate(scenario.islands):
         islands.check(island, place / "island" / number)
@@ -84,7 +97,47 @@ def check_resolved(data: Mapping[str, Any], place: Place) -> Scenario:
         event, _ = events.read(table, None, here)
         _check_start(event.at, scenario.rounds, here)
         events.check_names(event, by_name, here)
+    tables = (place / "series").convert(data.get("series", []), list[Any])
+    scenario.series = series.read(tables, by_name, scenario.rounds, base, place / "series")
     return scenario
+
+
+def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place) -> Event:
+    """Check an event that is to follow the scenario's own, and draw its nodes if it asks."""
+    if "at" in table:
+        raise (place / "at").error("leave it out: an injected event starts as soon as it can")
+    if isinstance(table.get("attack"), str):  # no plug-in, since that would run a file
+        (place / "attack").choose("attack", table["attack"], events.ATTACKS)
+    event, wanted = events.read({**table, "at": at}, None, place)
+    _check_start(at, scenario.rounds, place)
+    built = islands.Fleet({island.name: island for island in scenario.islands}, scenario.seed)
+    events.check_names(event, built, place)
+    listed = [*scenario.events, event]
+    place.at_most(len(listed), limits.EVENTS, "events")
+    here = Place(place.file, "event")
+    if wanted:
+        draw.fill(listed, {len(listed) - 1: wanted}, built, scenario, here)
+    if event.lines:
+        events.check_open_lines(listed, built, here)
+    return events.fitting([event], scenario.rounds)[0]
+
+
+def extended(scenario: Scenario, event: Event) -> Scenario:
+    """The scenario with an injected event. A reinstatement ends its nodes' hijacks.
+
+    Every event keeps its index. Where a hijack has other nodes too, it goes on for them as a new
+    event, placed after the injected one.
+    """
+    listed, rest = [], []
+    for old in scenario.events:
+        cleaned = [node for node in old.nodes if node in event.nodes]
+        malware = old.kind.target == "malware" and event.kind.target == "operator"
+        if malware and cleaned and old.at < event.at and old.active(event.at):
+            if others := [node for node in old.nodes if node not in cleaned]:
+                rest.append(structs.replace(old, at=event.at, nodes=others))
+            old = structs.replace(old, until=event.at)
+        listed.append(old)
+    return structs.replace(scenario, events=[*listed, event, *rest])
 
 
 def _check_start(at: int, rounds: int, place: Place) -> None:

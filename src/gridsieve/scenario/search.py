@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import (
-    DISRUPTING,
     Hit,
     Standing,
     compromised,
@@ -35,7 +34,7 @@ class Search:
         self, standing: Standing, fixed: list[Hit], tickets: list[Ticket], steps: int
     ) -> None:
         self._standing, self._tickets = standing, tickets
-        self._fixed = [hit for hit in fixed if hit.event.do not in DISRUPTING]
+        self._fixed = [hit for hit in fixed if not hit.event.kind.disrupts]
         self._reinstated = graph.union(hit.nodes for hit in fixed if hit.event.do == "reinstate")
         self._taken = graph.union(hit.nodes for hit in fixed)
         self._size = len(standing.links)

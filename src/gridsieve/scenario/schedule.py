@@ -1,0 +1,246 @@
+"""An island's loads, converter limits and line states, moved on from round to round.
+
+Where events and profile rows set the same thing, the latest holds. Within one round a row beats
+an event, and a later event an earlier one. A row that repeats the one before changes nothing.
+"""
+
+from __future__ import annotations
+
+from heapq import heappop, heappush
+from typing import TYPE_CHECKING, Final, final
+
+from librt.strings import read_f64_le, read_i32_le
+from librt.vecs import vec
+from mypy_extensions import i64
+
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Event, Island, Scenario, Series
+
+CURRENT_LIMIT: Final = 1.5  # the share that no converter passes, either way
+_NEVER: Final = 1 << 62
+
+_DRIVES: Final = ("scale", "load_kw", "factor", "min_kw", "max_kw")
+_SCALE: Final = 0
+_LOAD_KW: Final = 1
+_FACTOR: Final = 2
+_MIN_KW: Final = 3
+
+
+@final
+class _Cursor:
+    """A place in one series."""
+
+    def __init__(self, series: Series, buses: list[int]) -> None:
+        self.drives: i64 = _DRIVES.index(series.drives)
+        self.buses = vec[i64](buses)
+        self._rounds = series.rounds
+        self._values = series.values
+        self._count: i64 = len(series.rounds) // 4
+        self._row: i64 = -1  # the last that has been taken
+        self.due: i64 = self._round(0)  # the round of the next row
+        self.since: i64 = 0  # the round in which the present value began
+        self.value = 0.0
+
+    def _round(self, row: i64) -> i64:
+        if row < self._count:
+            return i64(read_i32_le(self._rounds, 4 * row))
+        return _NEVER
+
+    def _value(self, row: i64) -> float:
+        return read_f64_le(self._values, 8 * row)
+
+    def advance(self, round: i64) -> bool:
+        """Take the rows up to this round, which is `due` or later. True if one is a change."""
+        taken = self._row
+        row = taken + 1
+        stride: i64 = 1
+        while stride:  # a galloping search, so that a jump costs no more than its logarithm
+            if self._round(row + stride) <= round:
+                row += stride
+                stride *= 2
+            else:
+                stride //= 2
+        self._row = row
+        self.due = self._round(row + 1)
+        self.value = self._value(row)
+        while row > taken and row > 0 and self._value(row - 1) == self.value:
+            row -= 1
+        self.since = self._round(row)
+        return row > taken
+
+
+@final
+class _Limit:
+    """One of a converter's two limits, in kW."""
+
+    def __init__(self, kw: float) -> None:
+        self._kw = kw
+        self._since: i64 = -1
+        self.events: dict[int, tuple[i64, float]] = {}  # those in force, in the order of starting
+
+    def set(self, since: i64, kw: float) -> None:
+        if since >= self._since:
+            self._since = since
+            self._kw = kw
+
+    def kw(self) -> float:
+        if self.events:
+            since, kw = self.events[next(reversed(self.events))]
+            if since > self._since:
+                return kw
+        return self._kw
+
+
+@final
+class Schedule:
+    """Call `advance`, then read the buffers. They stay where they are for the schedule's life.
+
+    Buses are in the order of ``Island.bus_order``. Loads are in kW at nominal voltage.
+    """
+
+    def __init__(self, scenario: Scenario, island: Island) -> None:
+        buses, converters = island.bus_order, island.converters
+        kw_per_amp = island.volts / 1000.0
+        self._place = {f"{island.name}/{bus.name}": at for at, bus in enumerate(buses)}
+        self._lines: dict[frozenset[str], list[int]] = {}
+        for number, line in enumerate(island.lines):
+            ends = frozenset([f"{island.name}/{line.start}", f"{island.name}/{line.end}"])
+            self._lines.setdefault(ends, []).append(number)
+
+        self._power = vec[float]([bus.load_kw for bus in buses])  # the starting loads
+        self._current = vec[float]([bus.load_a * kw_per_amp for bus in buses])
+        self._resistance = vec[float](
+            [island.volts * kw_per_amp / bus.load_ohm if bus.load_ohm else 0.0 for bus in buses]
+        )
+        self._scale = vec[float]([1.0] * len(buses))  # of the starting loads
+        self._other_kw = vec[float]([0.0] * len(buses))  # a load that is no multiple of them
+        self._since = vec[i64]([-1] * len(buses))
+        self._factor = vec[float]([1.0] * len(buses))
+        self._rating = vec[float]([bus.rating_kw or 0.0 for bus in converters])
+        self._floors = [_Limit(-1e300 if b.min_kw is None else b.min_kw) for b in converters]
+        self._ceilings = [_Limit(1e300 if b.max_kw is None else b.max_kw) for b in converters]
+
+        self.power_kw = self._power[:]
+        self.current_kw = self._current[:]
+        self.resistance_kw = self._resistance[:]
+        self.min_share = self._rating[:]
+        self.max_share = self._rating[:]
+        self.trips = vec[i64]([0] * len(converters))  # how many events hold each converter off
+        self.openings = vec[i64]([0] * len(island.lines))  # and each line open
+        self.rewirings: i64 = 0  # grows whenever a line opens or closes
+        for converter in range(len(converters)):
+            self._write_limits(converter)
+
+        self._edges: list[tuple[int, int, int]] = []  # a heap of round, number and 0 or 1 (an end)
+        self._events: dict[int, Event] = {}
+        self._next_edge: i64 = _NEVER
+        for number, event in enumerate(scenario.events):
+            self.apply(number, event)
+        self._cursors = [
+            _Cursor(series, driven)
+            for series in scenario.series
+            if (driven := self._buses(series.nodes))
+        ]
+        self.due: i64 = 0  # nothing changes before this round
+
+    def apply(self, number: int, event: Event) -> None:
+        """Schedule an event, if it moves a load, a limit or a line of this island."""
+        if event.do not in ("load", "limit", "trip", "line") or not self._buses(event.named):
+            return
+        self._events[number] = event
+        heappush(self._edges, (event.at, number, 0))
+        if event.until is not None:
+            heappush(self._edges, (event.until, number, 1))
+        self._next_edge = self._edges[0][0]
+        self.due = 0
+
+    def advance(self, round: i64) -> None:
+        """Move on to this round, however far ahead it is."""
+        if round < self.due:
+            return
+        while self._next_edge <= round:
+            _, number, ends = heappop(self._edges)
+            self._next_edge = self._edges[0][0] if self._edges else _NEVER
+            self._switch(number, self._events[number], not ends)
+        due = self._next_edge
+        for cursor in self._cursors:
+            if cursor.due <= round and cursor.advance(round):
+                self._follow(cursor)
+            if cursor.due < due:
+                due = cursor.due
+        self.due = due
+
+    def _buses(self, names: list[str]) -> list[int]:
+        return [self._place[name] for name in names if name in self._place]
+
+    def _switch(self, number: int, event: Event, on: bool) -> None:
+        for ends in event.lines:
+            for line in self._lines.get(frozenset(ends), []):
+                self.openings[line] += 1 if on else -1
+                self.rewirings += 1
+        for bus in self._buses(event.nodes):
+            if event.scale is not None:
+                self._set_load(bus, event.at, event.scale, 0.0)
+                continue
+            if event.do == "trip":
+                self.trips[bus] += 1 if on else -1
+            for limit, kw in (
+                (self._floors[bus], event.min_kw),
+                (self._ceilings[bus], event.max_kw),
+            ):
+                if on and kw is not None:
+                    limit.events[number] = (event.at, kw)
+                else:
+                    limit.events.pop(number, None)
+            self._write_limits(bus)
+
+    def _follow(self, cursor: _Cursor) -> None:
+        drives, since, value = cursor.drives, cursor.since, cursor.value
+        for bus in cursor.buses:
+            if drives == _FACTOR:
+                self._factor[bus] = value
+                self._write_load(bus)
+            elif drives >= _MIN_KW:
+                limit = self._floors[bus] if drives == _MIN_KW else self._ceilings[bus]
+                limit.set(since, value)
+                self._write_limits(bus)
+            else:
+                # A load of the other sign cannot keep its mix, as no resistor generates.
+                start = self._power[bus] + self._current[bus] + self._resistance[bus]
+                if drives == _SCALE and value >= 0.0:
+                    self._set_load(bus, since, value, 0.0)
+                elif drives == _SCALE:
+                    self._set_load(bus, since, 0.0, value * start)
+                elif value * start > 0.0:
+                    self._set_load(bus, since, value / start, 0.0)
+                else:
+                    self._set_load(bus, since, 0.0, value)
+
+    def _set_load(self, bus: i64, since: i64, scale: float, other_kw: float) -> None:
+        if since >= self._since[bus]:
+            self._since[bus] = since
+            self._scale[bus] = scale
+            self._other_kw[bus] = other_kw
+            self._write_load(bus)
+
+    def _write_load(self, bus: i64) -> None:
+        factor = self._factor[bus]
+        scale = factor * self._scale[bus]
+        self.power_kw[bus] = scale * self._power[bus] + factor * self._other_kw[bus]
+        self.current_kw[bus] = scale * self._current[bus]
+        self.resistance_kw[bus] = scale * self._resistance[bus]
+
+    def _write_limits(self, converter: i64) -> None:
+        floor = ceiling = 0.0
+        if not self.trips[converter]:
+            rating = self._rating[converter]
+            ceiling = _clipped(self._ceilings[converter].kw() / rating, CURRENT_LIMIT)
+            floor = _clipped(self._floors[converter].kw() / rating, ceiling)
+        self.min_share[converter] = floor
+        self.max_share[converter] = ceiling
+
+
+def _clipped(share: float, highest: float) -> float:
+    if share > highest:
+        return highest
+    return share if share > -CURRENT_LIMIT else -CURRENT_LIMIT

@@ -1,0 +1,146 @@
+"""Series to and from a resolved scenario's file: in its text if short, else in a table beside it.
+
+Such a table is Parquet, with the column ``round`` and one for each series. Its name holds a digest
+of its numbers, so the scenario's text alone tells two scenarios apart, and damage is noticed.
+"""
+
+from __future__ import annotations
+
+import hashlib
+from array import array
+from collections.abc import Iterator, Mapping
+from functools import cache
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from gridsieve.scenario import events, limits
+from gridsieve.scenario.model import Event, Island, Number, Round, Series
+from gridsieve.scenario.place import Place
+
+DRIVES = ("scale", "load_kw", "factor", "min_kw", "max_kw")
+INLINE_VALUES = 10_000  # in all; a scenario with more keeps its series in tables
+TABLES = "profile-*.parquet"
+
+
+class _Written(Struct, kw_only=True, forbid_unknown_fields=True):
+    drives: str
+    nodes: Annotated[list[str], Meta(min_length=1)]
+    rounds: list[Round] = []
+    values: list[Number] = []
+    file: str | None = None
+    column: str = "0"
+
+
+def to_tables(all_series: list[Series]) -> list[dict[str, Any]]:
+    """The ``[[series]]`` tables of a scenario's text."""
+    places: dict[int, dict[str, Any]] = {
+        id(series): {"file": name, "column": str(column)}
+        for name, group in _groups(all_series).items()
+        for column, series in enumerate(group)
+    }
+    return [
+        {"drives": series.drives, "nodes": series.nodes}
+        | (
+            places.get(id(series))
+            or {
+                "rounds": array("i", series.rounds).tolist(),
+                "values": array("d", series.values).tolist(),
+            }
+        )
+        for series in all_series
+    ]
+
+
+def files(all_series: list[Series]) -> Iterator[tuple[str, bytes]]:
+    """The name and content of each table that `to_tables` refers to."""
+    for name, group in _groups(all_series).items():
+        import numpy as np
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        columns = {str(at): np.frombuffer(series.values) for at, series in enumerate(group)}
+        table = pa.table({"round": np.frombuffer(group[0].rounds, np.int32), **columns})
+        sink = pa.BufferOutputStream()
+        pq.write_table(table, sink, compression="zstd", write_statistics=False)
+        yield name, sink.getvalue().to_pybytes()
+
+
+def _groups(all_series: list[Series]) -> dict[str, list[Series]]:
+    if sum(len(series.values) for series in all_series) <= 8 * INLINE_VALUES:
+        return {}
+    by_rounds: dict[bytes, list[Series]] = {}
+    for series in all_series:
+        by_rounds.setdefault(series.rounds, []).append(series)
+    groups: dict[str, list[Series]] = {}
+    for rounds, group in by_rounds.items():
+        groups[_name([rounds, *(series.values for series in group)])] = group
+    return groups
+
+
+def _name(columns: list[bytes]) -> str:
+    digest = hashlib.sha256()
+    for column in columns:
+        digest.update(column)
+    return TABLES.replace("*", digest.hexdigest()[:16])
+
+
+def read(
+    tables: list[Any], islands: Mapping[str, Island], rounds: int, base: Path, place: Place
+) -> list[Series]:
+    """Check ``[[series]]`` tables, or series given as they are. Rows after the end are dropped."""
+    if not tables:
+        return []
+    import numpy as np
+
+    stored = cache(_stored)
+    found = []
+    for number, table in enumerate(tables):
+        here = place / number
+        series = table
+        if not isinstance(series, Series):
+            written = here.convert(table, _Written)
+            at, values = array("i", written.rounds).tobytes(), array("d", written.values).tobytes()
+            if written.file is not None:
+                columns = stored(base / written.file)
+                at = columns["round"]
+                values = columns[(here / "column").choose("column", written.column, columns)]
+            series = Series(drives=written.drives, nodes=written.nodes, rounds=at, values=values)
+        (here / "drives").choose("quantity", series.drives, DRIVES)
+        do = "limit" if series.drives in ("min_kw", "max_kw") else "load"
+        events.check_names(Event(at=0, do=do, nodes=series.nodes), islands, here)
+        if len(series.values) != 2 * len(series.rounds) or len(series.rounds) % 4:
+            raise (here / "values").error("give one value for each of the rounds")
+        when, numbers = np.frombuffer(series.rounds, np.int32), np.frombuffer(series.values)
+        if (np.diff(when, prepend=-1) <= 0).any():
+            raise (here / "rounds").error("each must be later than the one before")
+        least = 0.0 if series.drives == "factor" else -limits.MAGNITUDE
+        if len(numbers) and not least <= numbers.min() <= numbers.max() <= limits.MAGNITUDE:
+            raise (here / "values").error(
+                f"expected numbers from {least:g} to {limits.MAGNITUDE:g}"
+            )
+        if kept := int(when.searchsorted(rounds)):
+            at, values = series.rounds[: 4 * kept], series.values[: 8 * kept]
+            found.append(Series(drives=series.drives, nodes=series.nodes, rounds=at, values=values))
+    return found
+
+
+def _stored(path: Path) -> dict[str, bytes]:
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    place = Place(str(path))
+    try:
+        with path.open("rb") as file:
+            table = pq.ParquetFile(pa.BufferReader(file.read())).read()
+        columns = {name: table[name].to_numpy().tobytes() for name in table.column_names}
+    except FileNotFoundError:
+        raise place.error(
+            "missing; it holds the scenario's profiles, so keep it beside it"
+        ) from None
+    except (OSError, ValueError, KeyError, pa.ArrowException) as error:
+        raise place.error(f"damaged: {error}") from None
+    if "round" not in columns or _name(list(columns.values())) != path.name:
+        raise place.error("damaged or renamed: its numbers do not give the digest in its name")
+    return columns
