@@ -7,7 +7,7 @@ import sys
 import click
 
 from gridsieve import __version__
-from gridsieve.cli import records, runs, scenarios, sweeps
+from gridsieve.cli import records, runs, scenarios, searches, sweeps
 
 
 @click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
@@ -32,7 +32,8 @@ for command in (
     records.report,
     records.export,
     sweeps.sweep,
-    sweeps.fuzz,
+    searches.fuzz,
+    searches.attack,
 ):
     gridsieve.add_command(command)
 

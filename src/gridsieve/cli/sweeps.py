@@ -1,8 +1,7 @@
-"""The commands that make many runs: ``sweep`` and ``fuzz``."""
+"""The command that compares many runs: ``sweep``."""
 
 from __future__ import annotations
 
-import itertools
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -133,35 +132,3 @@ def _estimate(row: dict[str, Any], column: str) -> str:
         digits = max(0, -math.floor(math.log10(reach / 2)))  # of the mean, those that are known
         words = [f"{mean:.{digits}f}", f"±{reach:.{digits}f}"]
     return " ".join([*words, f"n={count}"] if count < row["runs"] else words)
-
-
-@shell.command
-@click.option(
-    "--seeds", type=shell.COUNT, default=100, metavar="N", help="How many.  [default: 100]"
-)
-@click.option(
-    "--start",
-    type=click.IntRange(0, 2**62),
-    default=0,
-    metavar="SEED",
-    help="The first seed.  [default: 0]",
-)
-@click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
-@shell.policy_option
-@shell.workers_option
-def fuzz(
-    seeds: int, start: int, out: Path | None, policy: str | None, workers: int | None
-) -> Answer:
-    """Look for a broken promise in seeded random scenarios."""
-    from gridsieve.tools import fuzz
-
-    done = itertools.count(1)
-    with Bar("scenario") as bar:
-        result = fuzz.run(
-            range(start, start + seeds),
-            out,
-            workers,
-            lambda _: bar.count(next(done), seeds),
-            policy=policy,
-        )
-    return Answer(result, fuzz.describe(result), result.exit_code)

@@ -1,32 +1,35 @@
-"""Many seeds, spread over the cores, and what came of them."""
+"""Many scenarios, spread over the cores, and what came of them."""
 
 import shlex
 import tempfile
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.judge.verdict import PROMISES
 from gridsieve.runfolder import folders
+from gridsieve.scenario.model import Control, Scenario
 from gridsieve.tools.fuzz.cases import generate
 from gridsieve.tools.fuzz.shrink import shrink
-from gridsieve.tools.fuzz.trial import Failure, Trial, attempt
+from gridsieve.tools.fuzz.trial import Failure, Trial, annotated, attempt, exit_code
 from gridsieve.workers import each
 
-DEFAULT_POLICY = "screened"
-SHRUNK_PER_KIND = 3  # the rest are most likely the same bug; replaying a seed shrinks it
+SHRUNK_PER_KIND = 3  # the rest are most likely the same bug; replaying one shrinks it
+LISTED = 10  # seeds on a line of the summary
+
+Source = int | Path  # a seed, or a scenario's file
 
 
 class Case(Struct, kw_only=True):
-    """A seed that failed."""
+    """A scenario that failed."""
 
-    seed: int
+    seed: int | None  # None for a file
     failures: list[Failure]
     replay: str  # a command
     file: str = ""  # its scenario
@@ -34,106 +37,122 @@ class Case(Struct, kw_only=True):
 
 
 class Outcome(Struct, kw_only=True):
-    first_seed: int
+    """The lists name each scenario by its seed, or by its file."""
+
+    first_seed: int | None
     cases: int
-    policy: str
-    held: dict[str, int]  # for each promise, the cases that put it to the test and kept it
-    link_rounds: int
-    outside: list[int]  # the seeds in which the judge found an assumption left
-    failed: list[Case]
+    policy: str | None  # None: each file's own
+    held: dict[str, int] = field(default_factory=lambda: dict.fromkeys(PROMISES, 0))
+    link_rounds: int = 0
+    outside: list[int | str] = []  # where the judge found an assumption left
+    false_alarms: list[int | str] = []
+    failed: list[Case] = []
+    kinds: dict[str, int] = {}  # the scenarios with each kind of failure
+    caused: dict[str, int] = {}  # the scenarios that were unsafe for each cause
 
     @property
     def exit_code(self) -> int:
-        """1 if a promise broke, 3 if a case crashed or proved nothing, and otherwise 0."""
-        kinds = {found.kind.partition(":")[0] for case in self.failed for found in case.failures}
-        return 1 if kinds.intersection(PROMISES) else 3 if kinds else 0
+        return exit_code(found for case in self.failed for found in case.failures)
 
 
 def run(
-    seeds: range,
+    sources: Sequence[Source],
     out: Path | None,
     workers: int | None = None,
     progress: Callable[[Trial], None] | None = None,
     *,
     policy: str | None = None,
 ) -> Outcome:
-    """Try each seed. Failures are kept in the new folder `out`, or else in a temporary one.
+    """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
-    Shrinking takes minutes, so it is done only for `out`, or for a single seed.
+    Shrinking takes minutes, so it is done only for `out`, or for a single scenario.
     """
-    probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
-    api.load_plug_ins(probe)
-    policy = probe.control.policy
-    with (
-        folders.claim(out / "command.txt", _command(seeds, policy) + "\n") if out else nullcontext()
-    ):
-        outcome = _try_all(seeds, policy, workers, progress)
-        if outcome.failed:
+    if policy is not None or isinstance(sources[0], int):
+        probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
+        api.load_plug_ins(probe)
+        policy = probe.control.policy
+    command = _command(sources, policy) + "\n"
+    with folders.claim(out / "command.txt", command) if out else nullcontext():
+        outcome, failed = _try_all(sources, policy, workers, progress)
+        if failed:
             folder = out or Path(tempfile.mkdtemp(prefix="gridsieve-fuzz-"))
-            _keep(outcome, folder, SHRUNK_PER_KIND if out or len(seeds) == 1 else 0, workers)
+            _name_files(failed, folder, SHRUNK_PER_KIND if out or len(sources) == 1 else 0)
+            list(each(partial(_write, policy), failed, workers))
     return outcome
 
 
 def _try_all(
-    seeds: range, policy: str, workers: int | None, progress: Callable[[Trial], None] | None
-) -> Outcome:
-    outcome = Outcome(
-        first_seed=seeds.start,
-        cases=len(seeds),
-        policy=policy,
-        held=dict.fromkeys(PROMISES, 0),
-        link_rounds=0,
-        outside=[],
-        failed=[],
-    )
-    for seed, trial in zip(seeds, each(partial(_try, policy), seeds, workers), strict=True):
+    sources: Sequence[Source],
+    policy: str | None,
+    workers: int | None,
+    progress: Callable[[Trial], None] | None,
+) -> tuple[Outcome, list[tuple[Source, Case]]]:
+    outcome = Outcome(first_seed=_seed(sources[0]), cases=len(sources), policy=policy)
+    failed = []
+    caused: Counter[str] = Counter()
+    for source, trial in zip(sources, each(partial(_try, policy), sources, workers), strict=True):
+        name = source if isinstance(source, int) else str(source)
         for promise, status in trial.promises.items():
             outcome.held[promise] += status == "held"
         outcome.link_rounds += trial.link_rounds
+        caused.update(trial.caused)
         if trial.outside:
-            outcome.outside.append(seed)
+            outcome.outside.append(name)
+        if trial.false_alarms:
+            outcome.false_alarms.append(name)
         if trial.failures:
-            replay = _command(range(seed, seed + 1), policy)
-            outcome.failed.append(Case(seed=seed, failures=trial.failures, replay=replay))
+            replay = _command([source], policy)
+            failed.append(
+                (source, Case(seed=_seed(source), failures=trial.failures, replay=replay))
+            )
         if progress:
             progress(trial)
-    return outcome
+    outcome.failed = [case for _, case in failed]
+    kinds = Counter(found.kind for case in outcome.failed for found in case.failures)
+    outcome.kinds, outcome.caused = dict(kinds.most_common()), dict(caused.most_common())
+    return outcome, failed
 
 
-def _try(policy: str, seed: int) -> Trial:
-    return attempt(generate(seed, policy))
+def _seed(source: Source) -> int | None:
+    return source if isinstance(source, int) else None
 
 
-def _keep(outcome: Outcome, out: Path, shrunk_per_kind: int, workers: int | None) -> None:
+def _scenario(policy: str | None, source: Source) -> Scenario:
+    if isinstance(source, int):
+        return generate(source, policy or Control().policy)
+    scenario = scenarios.load(source, policy=policy)
+    api.precheck(scenario, str(source), plug_ins=True)
+    return scenario
+
+
+def _try(policy: str | None, source: Source) -> Trial:
+    return attempt(_scenario(policy, source))
+
+
+def _name_files(failed: list[tuple[Source, Case]], out: Path, shrunk_per_kind: int) -> None:
     seen: Counter[str] = Counter()
-    for case in outcome.failed:
+    for number, (source, case) in enumerate(failed, 1):
         seen[case.failures[0].kind] += 1
         case.shrunk = seen[case.failures[0].kind] <= shrunk_per_kind
-        case.file = str(out / f"seed-{case.seed}.toml")
-    list(each(partial(_write, outcome.policy), outcome.failed, workers))
+        stem = f"seed-{source}" if isinstance(source, int) else f"{number}-{source.stem}"
+        case.file = str(out / f"{stem}.toml")
 
 
-def _write(policy: str, case: Case) -> None:
-    scenario, failure = generate(case.seed, policy), case.failures[0]
-    if case.shrunk:
+def _write(policy: str | None, job: tuple[Source, Case]) -> None:
+    source, case = job
+    scenario, failure = _scenario(policy, source), case.failures[0]
+    if case.shrunk and len(scenario.islands) == 1:
         scenario, failure = shrink(scenario, failure, attempt)
-    heading = "".join(f"# {_printable(line)}\n" for line in _in_words(failure).splitlines())
-    folders.write_new(Path(case.file), heading + scenarios.dumps(scenario))
+    folders.write_new(Path(case.file), annotated(scenario, [failure]))
 
 
-def _printable(line: str) -> str:
-    """A plug-in's message may hold anything, and a TOML comment may not."""
-    return "".join(letter if letter.isprintable() else " " for letter in line)
-
-
-def _command(seeds: range, policy: str) -> str:
-    words = ["gridsieve", "fuzz", "--start", str(seeds.start), "--seeds", str(len(seeds))]
-    return shlex.join(words if policy == DEFAULT_POLICY else [*words, "--policy", policy])
-
-
-def _in_words(failure: Failure) -> str:
-    when = "" if failure.round is None else f", round {failure.round}"
-    return f"{failure.kind}{when}: {failure.words}"
+def _command(sources: Sequence[Source], policy: str | None) -> str:
+    if isinstance(sources[0], int):
+        words = ["--start", str(sources[0]), "--seeds", str(len(sources))]
+        policy = None if policy == Control().policy else policy
+    else:
+        words = list(map(str, sources))
+    return shlex.join(["gridsieve", "fuzz", *words, *(["--policy", policy] if policy else [])])
 
 
 def describe(outcome: Outcome) -> str:
@@ -141,24 +160,31 @@ def describe(outcome: Outcome) -> str:
     for case in outcome.failed:
         command = shlex.join(["gridsieve", "run", case.file, "--engine", "virtual", "--out", "DIR"])
         lines += [
-            f"seed {case.seed}: {_in_words(case.failures[0])}",
+            f"{'a file' if case.seed is None else f'seed {case.seed}'}: {case.failures[0]}",
             f"  replay: {case.replay}",
             f"  {'shrunk' if case.shrunk else 'whole'}: {command}",
         ]
-    last = outcome.first_seed + outcome.cases - 1
+    first = outcome.first_seed
     lines += [
-        f"Seeds {outcome.first_seed} to {last}: {len(outcome.failed)} of {outcome.cases} scenarios "
-        f"failed, in {outcome.link_rounds:,} link-rounds.",
-        *(
-            f"  {count} {kind}"
-            for kind, count in Counter(c.failures[0].kind for c in outcome.failed).most_common()
-        ),
+        ("" if first is None else f"Seeds {first} to {first + outcome.cases - 1}: ")
+        + f"{len(outcome.failed)} of {outcome.cases} scenarios failed, "
+        f"in {outcome.link_rounds:,} link-rounds.",
+        *counts(outcome.kinds, outcome.caused),
         "Put to the test and held: "
         + ", ".join(f"{promise} {count}" for promise, count in outcome.held.items()),
     ]
-    if outcome.outside:
-        seeds = ", ".join(map(str, outcome.outside[:10]))
-        lines.append(
-            f"{len(outcome.outside)} left an assumption for a time, such as seeds {seeds}."
-        )
+    for names, what in (
+        (outcome.false_alarms, "had a false alarm"),
+        (outcome.outside, "left an assumption for a time"),
+    ):
+        if names:
+            lines.append(f"{len(names)} {what}, such as {', '.join(map(str, names[:LISTED]))}.")
     return "\n".join(lines)
+
+
+def counts(kinds: dict[str, int], caused: dict[str, int]) -> Iterable[str]:
+    """A line for each kind of failure, and one for the incidents that have a cause."""
+    yield from (f"  {count} {kind}" for kind, count in kinds.items())
+    if caused:
+        causes = ", ".join(f"{cause} {count}" for cause, count in caused.items())
+        yield f"Unsafe where no controller could have helped, by cause: {causes}"

@@ -13,13 +13,19 @@ from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
 from gridsieve.scenario.generate import rounded
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
-from gridsieve.tools.fuzz import bounds, grids
+from gridsieve.tools.fuzz import bounds, gangs, grids, lies
 
 BURST = 120  # rounds in which a burst's events start, and its short ones end
 QUIET = 260  # rounds after a burst: the promises' 200, and some to judge
+LASTING = 400  # further rounds in half of the runs, for harm that builds up
 PROPOSALS = 12  # for each event wanted
 
 _DOWN = ("crash", "pause")
+# How often each attack is drawn. Those that no proof ends can do harm for longer.
+_ATTACKS = {
+    name: {"byzantine": 8, "spoof": 4, "stealth": 2, "forge": 2, "drive": 2}.get(name, 1)
+    for name in ATTACKS
+}
 
 
 def generate(seed: int, policy: str = "screened") -> Scenario:
@@ -28,7 +34,7 @@ def generate(seed: int, policy: str = "screened") -> Scenario:
     island = grids.island(settings, random)
     first = random.choice((0, 30, 230, 230))
     starts = [first + burst * (BURST + QUIET) for burst in range(random.choice((1, 2, 2, 3)))]
-    settings.rounds = starts[-1] + BURST + QUIET
+    settings.rounds = starts[-1] + BURST + QUIET + random.choice((0, LASTING))
     script = _Script(island, settings, starts, random)
     for start in starts:
         for _ in range(random.randint(1, 4 + len(island.nodes) // 6)):
@@ -112,33 +118,17 @@ class _Script:
             )
         return list(dict.fromkeys(group))
 
-    def _size(self, least: float, most: float) -> float:
-        """Of either sign, and even over the orders of magnitude."""
-        random = self._random
-        return rounded(random.choice((1, -1)) * least * (most / least) ** random.random())
-
     def _hijack(self, start: int) -> Event:
-        random = self._random
-        attack = random.choice((*ATTACKS, "stealth", "forge"))
-        keys: dict[str, Any] = {"every": random.choice((1,) * 6 + (2, 5, 20))}
-        if "share" in ATTACKS[attack]:
-            values = {"share": self._size(1e-5, 1.0), "voltage": self._size(1e-5, 0.3)}
-            if attack in ("constant", "forge"):
-                values = {
-                    "share": rounded(random.uniform(-0.5, 1.5)),
-                    "voltage": 1 + self._size(2e-3, 0.3),
-                }
-            elif attack == "ramp":
-                values = {"share": self._size(1e-6, 1e-2), "voltage": self._size(1e-7, 1e-3)}
-            keys |= random.sample(sorted(values.items()), random.choice((1, 1, 2)))
-        if "age" in ATTACKS[attack]:
-            keys["age"] = random.choice((1, 5, 30, 150))
-        if "direction" in ATTACKS[attack]:
-            keys["direction"] = random.choice((1, -1))
-        count = random.choice((1, 1, 2, 3, 3 + len(self._nodes) // 12))
-        event = self._event("hijack", start, count, 0.7, attack=attack, **keys)
-        if attack == "forge" and event.at % 2:
-            event.options = {"noise": 1e-6}
+        random, island = self._random, self._island
+        (attack,) = random.choices(list(_ATTACKS), list(_ATTACKS.values()))
+        keys = lies.draw(attack, random)
+        if attack != "drive":
+            keys["every"] = random.choice((1,) * 8 + (2, 5, 20))
+        count = 1 if attack == "drive" else random.choice((1, 1, 2, 3))
+        event = self._event("hijack", start, count, 0.7, **keys)
+        if attack != "drive" and random.random() < 0.5:
+            most = random.choice((1, 3, 3, gangs.largest(island), gangs.largest(island)))
+            event.nodes = gangs.draw(island, self._settings.control.f, most, random) or event.nodes
         return event
 
     def _sensor(self, start: int) -> Event:
@@ -146,9 +136,9 @@ class _Script:
         sensor, fault = random.choice(SENSORS), random.choice(list(SENSOR_FAULTS))
         scale = 0.15 if sensor == "voltage" else 1.0
         size = {
-            "bias": self._size(0.01 * scale, scale),
-            "drift": self._size(1e-5 * scale, 3e-3 * scale),
-            "noise": abs(self._size(0.01 * scale, 0.5 * scale)),
+            "bias": lies.size(random, 0.01 * scale, scale),
+            "drift": lies.size(random, 1e-5 * scale, 3e-3 * scale),
+            "noise": abs(lies.size(random, 0.01 * scale, 0.5 * scale)),
         }.get(fault)
         count = random.choice((1, 1, 1, 2))
         return self._event("sensor", start, count, 0.25, sensor=sensor, fault=fault, size=size)

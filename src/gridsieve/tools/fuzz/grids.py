@@ -6,10 +6,12 @@ from random import Random
 
 from gridsieve.scenario import generate, shapes
 from gridsieve.scenario.graph import Edge
-from gridsieve.scenario.model import Control, Island, Network, Sensors, Settings
+from gridsieve.scenario.model import Bus, Control, Island, Line, Network, Sensors, Settings
 from gridsieve.tools.fuzz import bounds
 
 NAME = "isle"
+BUSBAR_DROP = 0.002  # per unit, at the rated current
+FAR_DROP = 0.03  # per unit, at equal shares
 
 _SENSOR_GRADES = (
     *[Sensors()] * 6,
@@ -50,6 +52,7 @@ def island(settings: Settings, random: Random) -> Island:
     )
     made = generate.island(recipe, NAME, settings.seed)
     _unbalance(made, random)
+    random.choice((_as_it_is,) * 5 + (_busbars, _far_buses))(made, random)
     while not bounds.carries(made, [], settings):
         for line in made.lines:
             line.ohm = generate.rounded(0.8 * line.ohm)
@@ -76,6 +79,44 @@ def _unbalance(made: Island, random: Random) -> None:
     stretch = random.choice((1.0, 1.0, 1.0, 0.2, 2.0))
     for line in made.lines:
         line.ohm = generate.rounded(stretch * line.ohm)
+
+
+def _as_it_is(made: Island, random: Random) -> None:
+    """Converters and loads share their buses, so the ends of a line can check each other."""
+
+
+def _busbars(made: Island, random: Random) -> None:
+    """Each converter feeds a busbar, which has the load, over a short line of its own."""
+    for bus in made.converters:
+        bar = _spur(made, bus, BUSBAR_DROP)
+        bar.load_kw, bar.load_ohm, bar.load_a = bus.load_kw, bus.load_ohm, bus.load_a
+        bus.load_kw, bus.load_ohm, bus.load_a = 0.0, None, 0.0
+
+
+def _far_buses(made: Island, random: Random) -> None:
+    """A few converters and their loads lie at the ends of long lines."""
+    for bus in random.sample(made.converters, 1 + len(made.converters) // 8):
+        flow = abs(generate.nominal_kw(bus, made.volts) / (bus.rating_kw or 1.0) - level(made))
+        _spur(made, bus, FAR_DROP / max(flow, 0.2))
+
+
+def _spur(made: Island, bus: Bus, drop: float) -> Bus:
+    """Hang a converter on a new bus in its place. Its rated current drops this much voltage."""
+    bar = Bus(name=f"bar-{bus.name}")
+    for line in made.lines:
+        line.start, line.end = (
+            bar.name if end == bus.name else end for end in (line.start, line.end)
+        )
+    ohm = drop * made.volts**2 / (1000 * (bus.rating_kw or 1.0))
+    made.buses.append(bar)
+    made.lines.append(Line(start=bus.name, end=bar.name, ohm=generate.rounded(ohm)))
+    return bar
+
+
+def level(made: Island) -> float:
+    """The share of each converter at the start, if they share equally."""
+    load = sum(generate.nominal_kw(bus, made.volts) for bus in made.buses)
+    return load / sum(bus.rating_kw or 0.0 for bus in made.buses)
 
 
 def _random(low: int, high: int) -> Callable[[int, Random], list[Edge]]:

@@ -1,0 +1,70 @@
+"""The commands that look for a broken promise: ``fuzz`` and ``attack``."""
+
+import itertools
+from pathlib import Path
+from typing import Any
+
+import click
+
+from gridsieve.cli import shell
+from gridsieve.cli.progress import Bar
+from gridsieve.cli.shell import Answer
+from gridsieve.errors import InputError
+
+SEEDS = 100
+TRIALS = 160
+
+
+@shell.command
+@click.argument("files", metavar="[FILE]...", nargs=-1, type=shell.PATH)
+@click.option("--seeds", type=shell.COUNT, metavar="N", help=f"How many.  [default: {SEEDS}]")
+@click.option(
+    "--start", type=click.IntRange(0, 2**62), metavar="SEED", help="The first seed.  [default: 0]"
+)
+@click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
+@shell.policy_option
+@shell.workers_option
+def fuzz(
+    files: tuple[Path, ...],
+    seeds: int | None,
+    start: int | None,
+    out: Path | None,
+    policy: str | None,
+    workers: int | None,
+) -> Answer:
+    """Look for a broken promise in seeded random scenarios, or in the given files."""
+    from gridsieve.tools import fuzz
+
+    if files and (seeds, start) != (None, None):
+        raise InputError("give scenario files, or --start and --seeds, but not both")
+    sources = files or range(start or 0, (start or 0) + (seeds or SEEDS))
+    done = itertools.count(1)
+    with Bar("scenario") as bar:
+        result = fuzz.run(
+            sources, out, workers, lambda _: bar.count(next(done), len(sources)), policy=policy
+        )
+    return Answer(result, fuzz.describe(result), result.exit_code)
+
+
+@shell.command
+@shell.scenario_argument
+@click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder.")
+@click.option(
+    "--trials", type=shell.COUNT, default=TRIALS, metavar="N", help=f"[default: {TRIALS}]"
+)
+@click.option(
+    "--liars", type=shell.COUNT, metavar="N", help="How many lie.  [default: any number allowed]"
+)
+@click.option("--victim", metavar="NODE", help="Hijack only this node.")
+@click.option("--island", metavar="NAME", help="Attack only this island.")
+@shell.overrides
+@shell.workers_option
+def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) -> Answer:
+    """Search for the most harmful attack inside the assumptions, and write it as a scenario."""
+    from gridsieve import api
+    from gridsieve.tools import attack
+
+    with Bar("trial") as bar:
+        scenario = api.load(source, overrides=overrides, notify=bar.note)
+        result = attack.run(scenario, out, progress=bar.count, **limits)
+    return Answer(result, attack.describe(result), result.exit_code)

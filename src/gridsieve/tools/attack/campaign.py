@@ -1,0 +1,201 @@
+"""One search from start to end: its scenario, its findings, and their files."""
+
+import shlex
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct, structs
+
+from gridsieve import api
+from gridsieve.engine.node import outfit
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
+from gridsieve.scenario import dumps
+from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place
+from gridsieve.tools.attack.climb import Result, climb, shrink
+from gridsieve.tools.attack.plans import Space, Target
+from gridsieve.tools.fuzz.campaign import counts
+from gridsieve.tools.fuzz.trial import Extremes, Failure, annotated, attempt, exit_code
+from gridsieve.workers import each
+
+_EXTREMES = {
+    "peak_share": "greatest share",
+    "share_spread": "shares apart, when quiet",
+    "bus_voltage_error": "worst bus off nominal",
+    "mean_voltage_error": "mean voltage off, when quiet",
+}
+
+
+class Attack(Struct, kw_only=True):
+    """An attack that the search found, and what it does."""
+
+    scenario: Scenario  # of one island; its last event is the hijack
+    attack: str
+    liars: list[str]
+    inside: bool  # the assumptions; only a given victim may be outside them
+    failures: list[Failure]  # those that the liars cause, the gravest first
+    caused: list[str]  # the causes of its incidents, where no controller could have helped
+    harm: float  # the most that it adds to an extreme, as a share; a voltage is divided by droop
+    extremes: Extremes
+    peace: Extremes  # the same without the liars
+    file: str = ""
+
+
+class Outcome(Struct, kw_only=True):
+    policy: str
+    trials: int
+    failed: int  # trials in which the liars caused a failure
+    kinds: dict[str, int]  # the trials with each kind of it
+    caused: dict[str, int]  # the trials that were unsafe for each cause
+    false_alarms: int  # trials with one
+    outside: int  # trials that the judge found outside the assumptions; they count for nothing
+    link_rounds: int
+    without_liars: list[Failure]
+    worst: Attack
+    others: list[Attack]  # the worst for each kind of failure that `worst` does not show
+
+    @property
+    def exit_code(self) -> int:
+        attacks = (self.worst, *self.others)
+        return exit_code([*self.without_liars, *(one for each in attacks for one in each.failures)])
+
+
+def search(
+    scenario: Scenario,
+    trials: int,
+    *,
+    liars: int | None = None,
+    victim: str | None = None,
+    island: str | None = None,
+    shrunk: bool = True,
+    workers: int | None = None,
+    progress: Callable[[int, int], None] | None = None,
+) -> Outcome:
+    """Attack one island at a time, in place of the scenario's own hijacks. This writes nothing.
+
+    `liars` fixes their number, as far as the assumptions allow. With `victim`, that node lies
+    alone, whatever the assumptions say. The result depends on the seed, and not on `workers`.
+    """
+    if trials < 1 or (liars is not None and liars < 1):
+        raise InputError("the numbers of trials and of liars must be at least 1")
+    if victim is not None and liars not in (None, 1):
+        raise InputError("a victim lies alone; give --victim or --liars")
+    api.precheck(scenario, scenario.name, plug_ins=True)
+    space = Space([Target(part, liars, victim) for part in _parts(scenario, island, victim)])
+    peace = list(each(attempt, [target.peace for target in space.targets], workers))
+    results = []
+    for result in climb(space, peace, trials, lambda batch: each(attempt, batch, workers)):
+        results.append(result)
+        if progress:
+            progress(len(results), trials)
+    counted = [result for result in results if result.inside or victim]
+    jobs = _examples(counted or results)
+    found = each(partial(shrink, space), jobs, workers) if shrunk else (job[0] for job in jobs)
+    worst, *others = (_attack(space, result) for result in found)
+    kinds = Counter(failure.kind for result in counted for failure in result.failures)
+    caused = Counter(cause for result in counted for cause in result.trial.caused)
+    return Outcome(
+        policy=scenario.control.policy,
+        trials=trials,
+        failed=sum(bool(result.failures) for result in counted),
+        kinds=dict(kinds.most_common()),
+        caused=dict(caused.most_common()),
+        false_alarms=sum(bool(result.trial.false_alarms) for result in counted),
+        outside=len(results) - len(counted),
+        link_rounds=sum(result.trial.link_rounds for result in results),
+        without_liars=[failure for trial in peace for failure in trial.failures],
+        worst=worst,
+        others=others,
+    )
+
+
+def run(scenario: Scenario, out: Path, **limits: Any) -> Outcome:
+    """`search` with these arguments, and keep what was found in the new folder `out`."""
+    with folders.claim(out / "target.toml", dumps(scenario)):
+        outcome = search(scenario, **limits)
+        for number, attack in enumerate((outcome.worst, *outcome.others)):
+            attack.file = str(out / (f"other-{number}.toml" if number else "worst.toml"))
+            folders.write_new(Path(attack.file), annotated(attack.scenario, _account(attack)))
+        summary = msgspec.json.format(msgspec.json.encode(outcome)).decode()
+        folders.write_new(out / "attack.json", summary + "\n")
+    return outcome
+
+
+def _parts(scenario: Scenario, island: str | None, victim: str | None) -> list[Scenario]:
+    """A scenario for each island that may be attacked, with its other events."""
+    islands = scenario.islands
+    if island is not None:
+        Place("--island").choose("island", island, [each.name for each in islands])
+        islands = [each for each in islands if each.name == island]
+    if victim is not None:
+        Place("--victim").choose("node", victim, [node for each in islands for node in each.nodes])
+        islands = [each for each in islands if victim in each.nodes]
+    return [
+        structs.replace(
+            part,
+            events=[e for e in part.events if e.named and e.do not in ("hijack", "reinstate")],
+        )
+        for part in outfit.split(scenario)
+        if part.islands[0] in islands
+    ]
+
+
+def _examples(results: list[Result]) -> list[tuple[Result, str | None]]:
+    """The worst result, and the worst for each further kind of failure, each with its kind."""
+    examples: list[tuple[Result, str | None]] = []
+    shown: set[str] = set()
+    for result in sorted(results, key=lambda result: result.rank):
+        new = [failure.kind for failure in result.failures if failure.kind not in shown]
+        if new or not examples:
+            examples.append((result, new[0] if new else None))
+            shown.update(new)
+    return examples
+
+
+def _attack(space: Space, result: Result) -> Attack:
+    return Attack(
+        scenario=space.scenario(result.plan),
+        attack=result.plan.keys["attack"],
+        liars=list(result.plan.liars),
+        inside=result.inside,
+        failures=result.failures,
+        caused=result.trial.caused,
+        harm=result.harm,
+        extremes=result.trial.extremes,
+        peace=result.peace.extremes,
+    )
+
+
+def _account(attack: Attack) -> list[str]:
+    lines = [f"{attack.attack} from {', '.join(attack.liars)}"]
+    lines += [f"  breaks {failure}" for failure in attack.failures]
+    if attack.caused:
+        lines.append(f"  makes the grid unsafe, with a cause: {', '.join(attack.caused)}")
+    if not attack.inside:
+        lines.append("  leaves the promises' assumptions")
+    return lines + [
+        f"  {words}: {getattr(attack.extremes, key):.4f}, "
+        f"and {getattr(attack.peace, key):.4f} without liars"
+        for key, words in _EXTREMES.items()
+    ]
+
+
+def describe(outcome: Outcome) -> str:
+    lines = [f"Even without liars: {failure}" for failure in outcome.without_liars]
+    lines.append(f"The liars caused a failure in {outcome.failed} of {outcome.trials} trials.")
+    lines += counts(outcome.kinds, outcome.caused)
+    if outcome.false_alarms:
+        lines.append(f"{outcome.false_alarms} had a false alarm.")
+    if outcome.outside:
+        lines.append(f"{outcome.outside} left an assumption, and are not counted.")
+    for attack in (outcome.worst, *outcome.others):
+        title, *rest = _account(attack)
+        command = ["gridsieve", "run", attack.file, "--engine", "virtual", "--out", "DIR"]
+        lines += ["", f"{'Worst' if attack is outcome.worst else 'Also'}: {title}", *rest]
+        lines.append(f"  replay: {shlex.join(command)}")
+    return "\n".join(lines)

@@ -1,0 +1,155 @@
+"""Who lies and how: random plans, their mutations, and their simpler forms."""
+
+from collections.abc import Iterator
+from random import Random
+from typing import NamedTuple
+
+import msgspec
+from msgspec import structs
+
+from gridsieve.errors import InputError
+from gridsieve.judge.terms import QUIET
+from gridsieve.scenario.assumptions import Standing
+from gridsieve.scenario.events import ATTACKS
+from gridsieve.scenario.generate import rounded
+from gridsieve.scenario.model import Event, Scenario
+from gridsieve.tools.fuzz import bounds, gangs, lies
+from gridsieve.tools.fuzz.lies import Keys
+
+# How often each attack is drawn. Those with the most freedom need the most trials.
+_WEIGHTS = {name: {"byzantine": 24, "spoof": 8, "stealth": 3}.get(name, 1) for name in ATTACKS}
+_GANG_DRAWS = 200
+_EARLIEST = 20  # a round by which the island has met
+
+
+class Plan(NamedTuple):
+    target: int  # the index of an island's scenario
+    liars: tuple[str, ...]
+    at: int
+    keys: Keys  # the rest of the hijack event
+
+
+class Target:
+    """One island's scenario without its own hijacks, and the gangs that may attack it."""
+
+    def __init__(self, peace: Scenario, liars: int | None, victim: str | None) -> None:
+        self.peace = peace
+        (self.island,) = peace.islands
+        self._standing = Standing(self.island, peace)
+        self.gangs = [(victim,)] if victim else self._gangs(liars)
+
+    def _gangs(self, liars: int | None) -> list[tuple[str, ...]]:
+        """If a number is asked for, the largest gangs up to it."""
+        island, random = self.island, Random(f"attack/{self.peace.seed}/{self.island.name}")
+        drawn: set[tuple[str, ...]] = {(node,) for node in island.nodes}
+        for _ in range(_GANG_DRAWS):
+            most = liars or random.randint(1, max(1, gangs.largest(island)))
+            drawn.add(tuple(gangs.draw(island, self.peace.control.f, most, random)))
+        lawful = [gang for gang in sorted(drawn) if self.allows(gang)]
+        size = max(map(len, lawful), default=0)
+        return [gang for gang in lawful if liars is None or len(gang) == size]
+
+    def allows(self, gang: tuple[str, ...]) -> bool:
+        hijack = Event(at=0, do="hijack", nodes=list(gang))
+        return (
+            bool(gang)
+            and self._standing.walled_in(self._standing.hit(hijack)) < len(gang)
+            and bounds.withstands(self.island, [*self.peace.events, hijack], self.peace)
+        )
+
+    def moment(self, random: Random) -> int:
+        """Early, once the island is calm, or with one of its events. A quiet round must follow."""
+        cues = [round for event in self.peace.events for round in (event.at, event.until) if round]
+        fitting = [at for at in (_EARLIEST, QUIET, *cues) if at + QUIET < self.peace.rounds]
+        return random.choice(fitting[:1] * len(fitting) + fitting or [self.peace.rounds // 10])
+
+
+class Space:
+    """All plans against some islands."""
+
+    def __init__(self, targets: list[Target]) -> None:
+        self.targets = targets
+        self._open = [number for number, target in enumerate(targets) if target.gangs]
+        if not self._open:
+            raise InputError(
+                "no hijack keeps this scenario inside the promises' assumptions; `gridsieve check` "
+                "says why. Name a --victim to attack it all the same"
+            )
+
+    def scenario(self, plan: Plan) -> Scenario:
+        peace = self.targets[plan.target].peace
+        keys = plan.keys | {"at": plan.at, "do": "hijack", "nodes": list(plan.liars)}
+        return structs.replace(peace, events=[*peace.events, msgspec.convert(keys, Event)])
+
+    def draw(self, random: Random) -> Plan:
+        number = random.choice(self._open)
+        target = self.targets[number]
+        (attack,) = random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))
+        gang = random.choice(target.gangs)
+        return Plan(number, gang, target.moment(random), lies.draw(attack, random))
+
+    def mutate(self, plan: Plan, random: Random) -> Plan:
+        """Draw a few of the plan's parts afresh, or nudge them."""
+        fresh, target = self.draw(random), self.targets[plan.target]
+        while True:
+            rate = random.choice((0.1, 0.25))
+            other = lies.draw(plan.keys["attack"], random)
+            child = plan._replace(keys=_cross(plan.keys, other, rate, random))
+            if random.random() < rate:
+                child = child._replace(at=target.moment(random))
+            if random.random() < 0.3:
+                child = child._replace(liars=random.choice(target.gangs))
+            elif random.random() < rate:
+                child = fresh._replace(keys=child.keys)
+            if child != plan and _complete(child.keys):
+                return child
+            if random.random() < rate:  # an attack without keys may have nothing to vary
+                return fresh
+
+    def simpler(self, plan: Plan) -> Iterator[Plan]:
+        """The plan less one liar, or with one of its keys made honest."""
+        for liar in plan.liars:
+            rest = tuple(node for node in plan.liars if node != liar)
+            if self.targets[plan.target].allows(rest):
+                yield plan._replace(liars=rest)
+        yield from (plan._replace(keys=keys) for keys in _less_one(plan.keys) if _complete(keys))
+
+
+def _cross(keys: Keys, other: Keys, rate: float, random: Random) -> Keys:
+    crossed: Keys = {}
+    for key in sorted(keys.keys() | other.keys()):
+        value = keys.get(key)
+        if isinstance(value, dict):
+            value = _cross(value, other.get(key, {}), rate, random)
+        elif random.random() < rate:
+            value = other.get(key)
+            if key in _NUDGED and key in keys and random.random() < 0.5:
+                value = _nudge(keys[key], random)
+        if value is not None:
+            crossed[key] = value
+    return crossed
+
+
+_NUDGED = ("share", "voltage", "est_share", "est_voltage", "period", "flip", "late")
+
+
+def _nudge(value: float, random: Random) -> float:
+    moved = value * 2 ** random.uniform(-0.7, 0.7)
+    return max(1, round(moved)) if isinstance(value, int) else rounded(max(-2.0, min(moved, 2.0)))
+
+
+def _less_one(keys: Keys) -> Iterator[Keys]:
+    for key, value in keys.items():
+        yield {other: keys[other] for other in keys if other != key}
+        if isinstance(value, dict):
+            yield from (keys | {key: less} for less in _less_one(value))
+
+
+def _complete(keys: Keys) -> bool:
+    """Whether a scenario's file may say this."""
+    attack = keys.get("attack")
+    if attack == "drive":
+        return bool(keys.get("options"))
+    return attack in ATTACKS and (
+        not ATTACKS[attack] or any(key in keys for key in ATTACKS[attack])
+    )
