@@ -52,8 +52,8 @@ def test_a_victim_lies_alone_and_the_workers_change_nothing():
         for workers in (1, 2)
     )
     assert one == other
-    assert one.worst.liars == ["isle-1/3"]
-    assert [each.name for each in one.worst.scenario.islands] == ["isle-1"]
+    assert one.worst.hijack.nodes == ["isle-1/3"]
+    assert [each.name for each in one.worst.on(two).islands] == ["isle-1"]
 
 
 def test_an_island_that_bears_no_liar_is_refused_unless_a_victim_is_named():
@@ -73,7 +73,7 @@ def test_every_plan_is_a_valid_scenario_inside_the_assumptions(liars):
     plan, sizes = space.draw(random), set()
     for number in range(150):
         plan = space.mutate(plan, random) if number % 5 else space.draw(random)
-        for each in (plan, *list(space.simpler(plan))[-2:]):
+        for each in (plan, *list(space.simpler(plan).values())[-2:]):
             made = space.scenario(each)
             api.load_plug_ins(scenario.loads(scenario.dumps(made)))
             gang = set(each.liars)

@@ -1,3 +1,4 @@
+import json
 import shlex
 import tempfile
 from collections import Counter
@@ -6,13 +7,13 @@ from pathlib import Path
 import networkx as nx
 import pytest
 
-from gridsieve import scenario
+from gridsieve import api, scenario
 from gridsieve.errors import InputError
 from gridsieve.scenario import events
 from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz import bounds, campaign
 from gridsieve.tools.fuzz.shrink import shrink
-from gridsieve.tools.fuzz.trial import Failure, Trial, attempt
+from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, keep
 
 
 @pytest.fixture(scope="module")
@@ -20,9 +21,10 @@ def many():
     return [fuzz.generate(seed) for seed in range(200)]
 
 
-def test_a_seed_gives_one_scenario_and_a_file_can_hold_it(many):
+def test_a_seed_gives_one_scenario_and_a_file_can_hold_it(many, tmp_path):
     for seed, case in enumerate(many[:60]):
-        assert fuzz.generate(seed) == case == scenario.loads(scenario.dumps(case))
+        keep(case, tmp_path / f"{seed}.toml", ["a remark\nof two lines\0"])
+        assert fuzz.generate(seed) == case == scenario.load(tmp_path / f"{seed}.toml")
 
 
 def test_scenarios_stay_inside_the_assumptions(many):
@@ -56,6 +58,29 @@ def test_scenarios_cover_every_kind_of_event_and_island(many):
     assert {case.control.f for case in many} == {1, 2}
     assert any(bus.rating_kw is None for case in many for bus in case.islands[0].buses)
     assert any(bus.load_kw < 0 for case in many for bus in case.islands[0].buses)
+    assert {each.drives for case in many for each in case.series} == {"factor", "max_kw"}
+    assert {case.converters.droop_error for case in many} == {0.0, 0.1}
+    assert any(case.converters.lag_ms == 2 * case.round_ms for case in many)
+    assert any(
+        case.network.spike_rate and case.network.spike_ms > 10 * case.round_ms for case in many
+    )
+    bars = [sum(bus.name.startswith("bar-") for bus in case.islands[0].buses) for case in many]
+    assert {
+        count == len(case.islands[0].nodes) for count, case in zip(bars, many, strict=True) if count
+    } == {True, False}
+
+
+def test_liars_sit_on_cuts_and_large_converters_and_come_as_the_largest_minority(many):
+    found = Counter()
+    for case in many:
+        (island,) = case.islands
+        liars = {node for event in case.events if event.do == "hijack" for node in event.nodes}
+        graph = nx.Graph((f"isle/{a}", f"isle/{b}") for a, b in island.links)
+        largest = max(island.converters, key=lambda bus: bus.rating_kw)
+        found["cut"] += not nx.is_connected(graph.subgraph(set(graph) - liars))
+        found["largest"] += f"isle/{largest.name}" in liars
+        found["most"] += len(graph) > 8 and len(liars) == (len(graph) - 1) // 2
+    assert min(found.values()) >= 5, found
 
 
 def test_some_attacks_begin_with_a_load_step_or_a_neighbors_restart(many):
@@ -134,3 +159,16 @@ def test_a_crash_is_a_failure_and_not_the_end_of_the_search(tmp_path):
     assert outcome.exit_code == 3
     assert "ZeroDivisionError" in outcome.failed[0].failures[0].kind
     assert len(scenario.load(outcome.failed[0].file).events) == 0
+
+
+@pytest.mark.xfail(reason="the verdict lists no incidents yet")
+def test_files_are_counted_by_kind_and_an_incident_with_a_cause_is_no_failure(shell):
+    heavy = {"rounds": 300, "island": [{"name": "isle", "controllers": 4, "load": 1.2}]}
+    api.save(api.build(heavy), shell.folder / "heavy.toml")
+    found = json.loads(shell("fuzz", "heavy.toml", "small.toml", "--json").stdout)
+    assert (found["cases"], found["kinds"], found["caused"]) == (2, {}, {"overload": 1})
+    words = shell("fuzz", "heavy.toml", "small.toml", "--policy", "average", expect=1).stdout
+    assert "1 of 2 scenarios failed" in words
+    assert "by cause: overload 1" in words
+    assert "not both" in shell("fuzz", "small.toml", "--seeds", 2, expect=2).stderr
+    assert "no such file" in shell("fuzz", "none.toml", expect=2).stderr

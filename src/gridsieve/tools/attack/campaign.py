@@ -14,13 +14,12 @@ from gridsieve import api
 from gridsieve.engine.node import outfit
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
-from gridsieve.scenario import dumps
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.tools.attack.climb import Result, climb, shrink
 from gridsieve.tools.attack.plans import Space, Target
 from gridsieve.tools.fuzz.campaign import counts
-from gridsieve.tools.fuzz.trial import Extremes, Failure, annotated, attempt, exit_code
+from gridsieve.tools.fuzz.trial import Extremes, Failure, attempt, exit_code, keep
 from gridsieve.workers import each
 
 _EXTREMES = {
@@ -34,9 +33,7 @@ _EXTREMES = {
 class Attack(Struct, kw_only=True):
     """An attack that the search found, and what it does."""
 
-    scenario: Scenario  # of one island; its last event is the hijack
-    attack: str
-    liars: list[str]
+    hijack: Event
     inside: bool  # the assumptions; only a given victim may be outside them
     failures: list[Failure]  # those that the liars cause, the gravest first
     caused: list[str]  # the causes of its incidents, where no controller could have helped
@@ -44,6 +41,11 @@ class Attack(Struct, kw_only=True):
     extremes: Extremes
     peace: Extremes  # the same without the liars
     file: str = ""
+
+    def on(self, scenario: Scenario) -> Scenario:
+        """The attacked island of the scenario that was searched, under this attack."""
+        (peace,) = _parts(scenario, None, self.hijack.nodes[0])
+        return structs.replace(peace, events=[*peace.events, self.hijack])
 
 
 class Outcome(Struct, kw_only=True):
@@ -85,6 +87,8 @@ def search(
         raise InputError("the numbers of trials and of liars must be at least 1")
     if victim is not None and liars not in (None, 1):
         raise InputError("a victim lies alone; give --victim or --liars")
+    if scenario.open_ended:
+        raise InputError("a search needs runs that end; give --rounds and --set open_ended=false")
     api.precheck(scenario, scenario.name, plug_ins=True)
     space = Space([Target(part, liars, victim) for part in _parts(scenario, island, victim)])
     peace = list(each(attempt, [target.peace for target in space.targets], workers))
@@ -116,11 +120,11 @@ def search(
 
 def run(scenario: Scenario, out: Path, **limits: Any) -> Outcome:
     """`search` with these arguments, and keep what was found in the new folder `out`."""
-    with folders.claim(out / "target.toml", dumps(scenario)):
+    with folders.claim(out / "scenario.txt", f"{scenario.name}, seed {scenario.seed}\n"):
         outcome = search(scenario, **limits)
         for number, attack in enumerate((outcome.worst, *outcome.others)):
             attack.file = str(out / (f"other-{number}.toml" if number else "worst.toml"))
-            folders.write_new(Path(attack.file), annotated(attack.scenario, _account(attack)))
+            keep(attack.on(scenario), Path(attack.file), _account(attack))
         summary = msgspec.json.format(msgspec.json.encode(outcome)).decode()
         folders.write_new(out / "attack.json", summary + "\n")
     return outcome
@@ -159,9 +163,7 @@ def _examples(results: list[Result]) -> list[tuple[Result, str | None]]:
 
 def _attack(space: Space, result: Result) -> Attack:
     return Attack(
-        scenario=space.scenario(result.plan),
-        attack=result.plan.keys["attack"],
-        liars=list(result.plan.liars),
+        hijack=space.scenario(result.plan).events[-1],
         inside=result.inside,
         failures=result.failures,
         caused=result.trial.caused,
@@ -172,7 +174,7 @@ def _attack(space: Space, result: Result) -> Attack:
 
 
 def _account(attack: Attack) -> list[str]:
-    lines = [f"{attack.attack} from {', '.join(attack.liars)}"]
+    lines = [f"{attack.hijack.attack} from {', '.join(attack.hijack.nodes)}"]
     lines += [f"  breaks {failure}" for failure in attack.failures]
     if attack.caused:
         lines.append(f"  makes the grid unsafe, with a cause: {', '.join(attack.caused)}")

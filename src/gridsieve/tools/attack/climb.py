@@ -13,7 +13,6 @@ from gridsieve.tools.fuzz.trial import Failure, Trial, attempt
 GENERATION = 16  # trials that run side by side; fixed, so that the workers change no result
 RANDOM_PART = 0.25  # of the trials, at the start
 PARENT_RANKS = (0, 0, 1, 2)  # among the plans that came nearest to one limit
-SHRINK_RUNS = 40
 SHRINK_KEEPS = 0.8  # of the harm
 
 # The gravest first: a false isolation, then a wrong figure, then a wrong grid, then a missed liar.
@@ -97,15 +96,13 @@ def climb(space: Space, peace: list[Trial], trials: int, run: Runner) -> Iterato
 def shrink(space: Space, job: tuple[Result, str | None]) -> Result:
     """Drop each liar and lie that neither this kind of failure nor most of the harm needs."""
     result, kind = job
-    enough, refused = SHRINK_KEEPS * result.harm, 0
-    for _ in range(SHRINK_RUNS):
-        offers = list(space.simpler(result.plan))[refused:]
-        if not offers:
-            break
-        tried = result._replace(plan=offers[0], trial=attempt(space.scenario(offers[0])))
+    enough = SHRINK_KEEPS * result.harm
+    offered: set[str] = set()
+    while offers := [each for each in space.simpler(result.plan).items() if each[0] not in offered]:
+        dropped, plan = offers[0]
+        offered.add(dropped)
+        tried = result._replace(plan=plan, trial=attempt(space.scenario(plan)))
         fails = kind is None or kind in [failure.kind for failure in tried.failures]
         if fails and tried.harm >= enough and tried.inside >= result.inside:
             result = tried
-        else:
-            refused += 1
     return result

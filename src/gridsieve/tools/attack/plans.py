@@ -106,13 +106,13 @@ class Space:
             if random.random() < rate:  # an attack without keys may have nothing to vary
                 return fresh
 
-    def simpler(self, plan: Plan) -> Iterator[Plan]:
-        """The plan less one liar, or with one of its keys made honest."""
-        for liar in plan.liars:
-            rest = tuple(node for node in plan.liars if node != liar)
-            if self.targets[plan.target].allows(rest):
-                yield plan._replace(liars=rest)
-        yield from (plan._replace(keys=keys) for keys in _less_one(plan.keys) if _complete(keys))
+    def simpler(self, plan: Plan) -> dict[str, Plan]:
+        """The plan less one liar, or with one of its keys made honest, by what was dropped."""
+        allows = self.targets[plan.target].allows
+        fewer = {liar: tuple(node for node in plan.liars if node != liar) for liar in plan.liars}
+        return {liar: plan._replace(liars=rest) for liar, rest in fewer.items() if allows(rest)} | {
+            path: plan._replace(keys=keys) for path, keys in _less_one(plan.keys) if _complete(keys)
+        }
 
 
 def _cross(keys: Keys, other: Keys, rate: float, random: Random) -> Keys:
@@ -138,11 +138,11 @@ def _nudge(value: float, random: Random) -> float:
     return max(1, round(moved)) if isinstance(value, int) else rounded(max(-2.0, min(moved, 2.0)))
 
 
-def _less_one(keys: Keys) -> Iterator[Keys]:
+def _less_one(keys: Keys) -> Iterator[tuple[str, Keys]]:
     for key, value in keys.items():
-        yield {other: keys[other] for other in keys if other != key}
+        yield key, {other: keys[other] for other in keys if other != key}
         if isinstance(value, dict):
-            yield from (keys | {key: less} for less in _less_one(value))
+            yield from ((f"{key}.{path}", keys | {key: less}) for path, less in _less_one(value))
 
 
 def _complete(keys: Keys) -> bool:

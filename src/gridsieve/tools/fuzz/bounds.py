@@ -1,7 +1,7 @@
 """Whether a scenario stays where all seven promises bind."""
 
 from gridsieve.judge.terms import TIMELY
-from gridsieve.scenario import graph
+from gridsieve.scenario import graph, islands
 from gridsieve.scenario.assumptions import Standing, compromised, turning_points
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
 from gridsieve.tools.check import margins
@@ -13,6 +13,12 @@ VOLTAGE_ROOM = 0.01
 
 def linked(island: Island) -> bool:
     return graph.spans_within([graph.mask(row) for row in island.neighbors()], MOST_HOPS)
+
+
+def wired(island: Island, events: list[Event]) -> bool:
+    """Whether the wires hold together with every line open that any event opens."""
+    opened = [frozenset(end.partition("/")[2] for end in ends) for e in events for ends in e.lines]
+    return not islands.apart(island, set(opened))
 
 
 def carries(island: Island, events: list[Event], settings: Settings) -> bool:
@@ -28,7 +34,7 @@ def carries(island: Island, events: list[Event], settings: Settings) -> bool:
 def withstands(island: Island, events: list[Event], settings: Settings) -> bool:
     """Whether the compromised stay few enough, around each healthy node and in each piece."""
     standing = Standing(island, settings)
-    hits = [standing.hit(event) for event in events if event.do != "load"]
+    hits = [standing.hit(event) for event in events if event.kind.bears_on_trust]
     # A poor link may or may not put its ends in reach of each other, so both readings must do.
     for counted in (hits, [hit for hit in hits if not _poor_link(hit.event, settings)]):
         strain = standing.strain(counted)
@@ -45,7 +51,7 @@ def _poor_link(event: Event, settings: Settings) -> bool:
 def inside(scenario: Scenario) -> bool:
     return all(
         linked(island)
-        and carries(island, scenario.events, scenario)
+        and wired(island, scenario.events)
         and withstands(island, scenario.events, scenario)
         for island in scenario.islands
     )

@@ -17,7 +17,7 @@ from gridsieve.runfolder import folders
 from gridsieve.scenario.model import Control, Scenario
 from gridsieve.tools.fuzz.cases import generate
 from gridsieve.tools.fuzz.shrink import shrink
-from gridsieve.tools.fuzz.trial import Failure, Trial, annotated, attempt, exit_code
+from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, exit_code, keep
 from gridsieve.workers import each
 
 SHRUNK_PER_KIND = 3  # the rest are most likely the same bug; replaying one shrinks it
@@ -143,7 +143,7 @@ def _write(policy: str | None, job: tuple[Source, Case]) -> None:
     scenario, failure = _scenario(policy, source), case.failures[0]
     if case.shrunk and len(scenario.islands) == 1:
         scenario, failure = shrink(scenario, failure, attempt)
-    folders.write_new(Path(case.file), annotated(scenario, [failure]))
+    keep(scenario, Path(case.file), [failure])
 
 
 def _command(sources: Sequence[Source], policy: str | None) -> str:

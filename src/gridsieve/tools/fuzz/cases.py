@@ -13,7 +13,7 @@ from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
 from gridsieve.scenario.generate import rounded
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
-from gridsieve.tools.fuzz import bounds, gangs, grids, lies
+from gridsieve.tools.fuzz import bounds, gangs, grids, lies, profiles
 
 BURST = 120  # rounds in which a burst's events start, and its short ones end
 QUIET = 260  # rounds after a burst: the promises' 200, and some to judge
@@ -39,8 +39,16 @@ def generate(seed: int, policy: str = "screened") -> Scenario:
     for start in starts:
         for _ in range(random.randint(1, 4 + len(island.nodes) // 6)):
             script.add(start)
-    events = sorted(script.events, key=lambda event: event.at)
-    return Scenario(**structs.asdict(settings), islands=[island], events=events)
+    # The load fits the ratings. What follows may leave too little to carry it: a cause, not a bug.
+    fields = profiles.solar(island, random)
+    for start in starts:
+        script.add_mishaps(start, fields)
+    return Scenario(
+        **structs.asdict(settings),
+        islands=[island],
+        events=sorted(script.events, key=lambda event: event.at),
+        series=profiles.draw(island, settings.rounds, random),
+    )
 
 
 class _Script:
@@ -72,6 +80,27 @@ class _Script:
             if (event := propose(start)) and self._fits(event):
                 self.events.append(event)
                 return
+
+    def add_mishaps(self, start: int, fields: list[str]) -> None:
+        """Perhaps a trip, an open line, and a change of the sun on these solar fields."""
+        random, island = self._random, self._island
+        if random.random() < 0.3:
+            count = random.choice((1, 1, 1 + len(self._nodes) // 8))
+            self.events.append(self._event("trip", start, count, 0.4))
+        line = random.choice(island.lines)
+        ends = (f"{island.name}/{line.start}", f"{island.name}/{line.end}")
+        opened = structs.replace(self._event("line", start, 1, 0.4, lines=[ends]), nodes=[])
+        if random.random() < 0.3 and bounds.wired(island, [*self.events, opened]):
+            self.events.append(opened)
+        if fields and random.random() < 0.5:
+            level = max(0.0, grids.level(island))  # a limit near the common share comes and goes
+            sun = random.choice((0.0, 0.1, 0.95, level, level + 0.03))
+            cloud = self._event("limit", start, 1, 0.4)
+            self.events += [
+                structs.replace(cloud, nodes=[node], max_kw=rounded(sun * (bus.rating_kw or 0.0)))
+                for node, bus in zip(self._nodes, island.converters, strict=True)
+                if node in fields
+            ]
 
     def _fits(self, event: Event) -> bool:
         if any(_masks(event, other) or _masks(other, event) for other in self.events):

@@ -6,7 +6,16 @@ from random import Random
 
 from gridsieve.scenario import generate, shapes
 from gridsieve.scenario.graph import Edge
-from gridsieve.scenario.model import Bus, Control, Island, Line, Network, Sensors, Settings
+from gridsieve.scenario.model import (
+    Bus,
+    Control,
+    Converters,
+    Island,
+    Line,
+    Network,
+    Sensors,
+    Settings,
+)
 from gridsieve.tools.fuzz import bounds
 
 NAME = "isle"
@@ -22,10 +31,11 @@ _SENSOR_GRADES = (
 
 
 def settings(seed: int, policy: str, random: Random) -> Settings:
+    round_ms = random.choice((10.0,) * 8 + (5.0, 20.0))
     return Settings(
         name=f"fuzz-{seed}",
         seed=seed,
-        round_ms=random.choice((10.0,) * 8 + (5.0, 20.0)),
+        round_ms=round_ms,
         control=Control(policy=policy, f=random.choice((1, 1, 2))),
         network=Network(
             loss=random.choice((0.0, 0.02, 0.05, 0.05, 0.05, 0.1, 0.2)),
@@ -35,6 +45,10 @@ def settings(seed: int, policy: str, random: Random) -> Settings:
             duplicate=random.choice((0.0, 0.0, 0.02, 0.3)),
         ),
         sensors=random.choice(_SENSOR_GRADES),
+        converters=Converters(
+            droop_error=random.choice((0.0, 0.1, 0.1)),
+            lag_ms=random.choice((1.5, round_ms, 2 * round_ms)),
+        ),
     )
 
 

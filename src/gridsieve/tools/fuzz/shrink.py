@@ -11,7 +11,7 @@ from msgspec import structs
 
 from gridsieve.scenario import islands
 from gridsieve.scenario.events import fitting
-from gridsieve.scenario.model import Event, Island, Network, Scenario, Sensors
+from gridsieve.scenario.model import Converters, Event, Island, Network, Scenario, Sensors
 from gridsieve.tools.fuzz import bounds
 from gridsieve.tools.fuzz.trial import Failure, Trial
 
@@ -24,6 +24,7 @@ Judge = Callable[[Scenario], Trial]
 def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenario, Failure]:
     # Thinned to a chain, almost any island agrees slowly, which would hide the first cause.
     degree = min(3, _least_degree(scenario))
+    carried = _carried(scenario)  # or an overload might take the first cause's place
     runs_left, progress = RUNS, True
     while progress:
         progress = False
@@ -43,6 +44,7 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                     smaller != scenario
                     and _least_degree(smaller) >= degree
                     and bounds.inside(smaller)
+                    and _carried(smaller) >= carried
                 ):
                     runs_left -= 1
                     trial = attempt(smaller)
@@ -52,6 +54,10 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                         continue
                 offered += 1
     return scenario, failure
+
+
+def _carried(scenario: Scenario) -> bool:
+    return bounds.carries(scenario.islands[0], scenario.events, scenario)
 
 
 def _least_degree(scenario: Scenario) -> int:
@@ -76,6 +82,11 @@ def _fewer_events(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
 
 
 def _calmer(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
+    yield structs.replace(scenario, series=[])
+    (island,) = scenario.islands
+    unlimited = [structs.replace(bus, min_kw=None, max_kw=None) for bus in island.buses]
+    yield structs.replace(scenario, islands=[structs.replace(island, buses=unlimited)])
+    yield structs.replace(scenario, converters=Converters())
     yield structs.replace(scenario, network=Network())
     for key in ("loss", "spike_rate", "duplicate"):
         yield structs.replace(scenario, network=structs.replace(scenario.network, **{key: 0.0}))
@@ -93,6 +104,10 @@ def _plainer_events(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
 
 def _plainer(event: Event) -> Iterator[Event]:
     yield structs.replace(event, every=1, disk="keep", one_way=False)
+    if event.attack != "drive":
+        for option in event.options:
+            fewer = {key: value for key, value in event.options.items() if key != option}
+            yield structs.replace(event, options=fewer)
     if half := len(event.nodes) // 2:
         yield structs.replace(event, nodes=event.nodes[:half])
         yield structs.replace(event, nodes=event.nodes[half:])
@@ -116,7 +131,12 @@ def _fewer_buses(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
                 for event in scenario.events
             ]
             kept = [event for event in events if event.named]
-            yield structs.replace(scenario, islands=[smaller], events=kept)
+            series = [
+                structs.replace(each, nodes=nodes)
+                for each in scenario.series
+                if (nodes := [node for node in each.nodes if node not in gone])
+            ]
+            yield structs.replace(scenario, islands=[smaller], events=kept, series=series)
 
 
 def _without(island: Island, names: list[str]) -> Island:

@@ -11,7 +11,8 @@ from msgspec import Struct, field
 from gridsieve import api
 from gridsieve.errors import SimulatorError
 from gridsieve.judge.verdict import PROMISES, Status, Verdict
-from gridsieve.scenario import dumps
+from gridsieve.runfolder import folders
+from gridsieve.scenario import attachments, dumps
 from gridsieve.scenario.model import Scenario
 
 
@@ -72,10 +73,10 @@ def attempt(scenario: Scenario) -> Trial:
         false_alarms=verdict.false_alarms,
         promises=verdict.promises,
         link_rounds=verdict.link_rounds,
-        # A disk fault is within the assumptions, although it excuses a setpoint from moving.
+        # A full disk and an overload are fair tests, although each excuses a clause.
         outside=sorted(
             {left.assumption for island in verdict.islands for left in island.assumptions_left}
-            - {"disk"}
+            - {"disk", "load"}
         ),
         excused=sorted(
             {f"{name}: {each.clause}" for name, found in findings for each in found.excused}
@@ -96,11 +97,13 @@ def exit_code(failures: Iterable[Failure]) -> int:
     return 1 if any(broke) else 3 if broke else 0
 
 
-def annotated(scenario: Scenario, remarks: Iterable[object]) -> str:
-    """The scenario's file under a comment. A plug-in's words may hold what a comment may not."""
+def keep(scenario: Scenario, path: Path, remarks: Iterable[object]) -> None:
+    """Write the scenario under a comment. A plug-in's words may hold what a comment may not."""
     lines = [line for remark in remarks for line in str(remark).splitlines()]
     plain = ("".join(each if each.isprintable() else " " for each in line) for line in lines)
-    return "".join(f"# {line}\n" for line in plain) + dumps(scenario)
+    folders.write_new(path, "".join(f"# {line}\n" for line in plain) + dumps(scenario))
+    for name, table in attachments(scenario):  # named by their content, so files may share them
+        folders.publish(path.with_name(name), table)
 
 
 def _broken(verdict: Verdict) -> Iterator[Failure]:
