@@ -71,7 +71,79 @@ static PyObject *unseal(PyObject *module, PyObject *const *args, Py_ssize_t coun
     return PyBytes_FromStringAndSize(body, size);
 }
 
+/* The memory of a Frame: a double that says how many bytes follow it, and room for those. Its
+ * vector exports itself as read-only, but is the frame's own, so it is written all the same. */
+typedef struct {
+    double *length;
+    char *bytes;
+    Py_ssize_t size, room;
+} Frame;
+
+static int open_frame(PyObject *view, Frame *frame) {
+    if (view != NULL && PyMemoryView_Check(view)) {
+        Py_buffer *buffer = PyMemoryView_GET_BUFFER(view);
+        frame->length = buffer->buf;
+        frame->bytes = (char *)(frame->length + 1);
+        frame->room = buffer->len - (Py_ssize_t)sizeof(double);
+        if (frame->room >= 0 && *frame->length >= 0 && *frame->length <= frame->room) {
+            frame->size = (Py_ssize_t)*frame->length;
+            return 1;
+        }
+    }
+    PyErr_SetString(PyExc_TypeError, "expected the buffer of a frame");
+    return 0;
+}
+
+static int open_keyed(PyObject *const *args, Py_ssize_t count, Frame *frame) {
+    int keyed = count == 2 && PyBytes_Check(args[0]) && PyBytes_GET_SIZE(args[0]) == KEY_BYTES;
+    return open_frame(keyed ? args[1] : NULL, frame);
+}
+
+static PyObject *no_room(void) {
+    PyErr_SetString(PyExc_ValueError, "the frame has no room for that");
+    return NULL;
+}
+
+static PyObject *stamp(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_keyed(args, count, &frame)) return NULL;
+    if (frame.size + TAG_BYTES > frame.room) return no_room();
+    uint64_t tag = htole64(siphash(PyBytes_AS_STRING(args[0]), frame.bytes, frame.size));
+    memcpy(frame.bytes + frame.size, &tag, TAG_BYTES);
+    *frame.length += TAG_BYTES;
+    Py_RETURN_NONE;
+}
+
+static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_keyed(args, count, &frame)) return NULL;
+    Py_ssize_t size = frame.size - TAG_BYTES;
+    if (size < 0 ||
+        siphash(PyBytes_AS_STRING(args[0]), frame.bytes, size) != load(frame.bytes + size, TAG_BYTES))
+        Py_RETURN_FALSE;
+    *frame.length = size;
+    Py_RETURN_TRUE;
+}
+
+static PyObject *fill(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_frame(count == 2 && PyBytes_Check(args[1]) ? args[0] : NULL, &frame)) return NULL;
+    if (PyBytes_GET_SIZE(args[1]) > frame.room) return no_room();
+    memcpy(frame.bytes, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]));
+    *frame.length = PyBytes_GET_SIZE(args[1]);
+    Py_RETURN_NONE;
+}
+
+static PyObject *dump(PyObject *module, PyObject *view) {
+    Frame frame;
+    return open_frame(view, &frame) ? PyBytes_FromStringAndSize(frame.bytes, frame.size) : NULL;
+}
+
 static PyMethodDef methods[] = {
+    {"stamp", (PyCFunction)(void (*)(void))stamp, METH_FASTCALL, NULL},
+    {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
+    {"load", (PyCFunction)(void (*)(void))fill, METH_FASTCALL, NULL},
+    {"dump", dump, METH_O, NULL},
     {"seal", (PyCFunction)(void (*)(void))seal, METH_FASTCALL, NULL},
     {"unseal", (PyCFunction)(void (*)(void))unseal, METH_FASTCALL, NULL},
     {NULL},

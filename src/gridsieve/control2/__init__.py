@@ -1,0 +1,1 @@
+"""The controller: no clock, socket, disk, NumPy or randomness, and no word of attacks."""

@@ -1,0 +1,61 @@
+"""The memory that a datagram lands in or leaves from, so that a round need make no ``bytes``."""
+
+from typing import Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve._native import siphash
+
+WORD_BYTES: Final = 8
+TAG_BYTES: Final = 8
+LARGEST_BODY: Final = 2040
+
+# Bound once, so that compiled callers look nothing up.
+_load: Final = siphash.load
+_dump: Final = siphash.dump
+_stamp: Final = siphash.stamp
+_check: Final = siphash.check
+
+
+class Malformed(Exception):
+    """These bytes are nothing that an honest controller sends."""
+
+
+@final
+class Frame:
+    """A row of doubles. The first is the length in bytes of what follows it.
+
+    Native code that is given ``buffer`` reads and writes the same memory.
+    """
+
+    def __init__(self) -> None:
+        self.words = vec[float]([0.0] * (1 + (LARGEST_BODY + TAG_BYTES) // WORD_BYTES))
+        self.buffer = memoryview(self.words)
+
+    def size(self) -> i64:
+        return i64(self.words[0])
+
+    def load(self, data: bytes) -> None:
+        if len(data) > WORD_BYTES * (len(self.words) - 1):  # oversized, but it may be evidence
+            self.words = vec[float]([0.0] * (2 + len(data) // WORD_BYTES))
+            self.buffer = memoryview(self.words)
+        _load(self.buffer, data)
+
+    def dump(self) -> bytes:
+        return _dump(self.buffer)
+
+    def seal(self, key: bytes) -> None:
+        """Append the tag that shows that whoever wrote this body holds the link's key."""
+        _stamp(key, self.buffer)
+
+    def unseal(self, key: bytes) -> bool:
+        """If the datagram's tag is right, take it off and leave the body."""
+        return _check(key, self.buffer)
+
+
+def whole(word: float, most: i64) -> i64:
+    """A word that an adversary wrote, as a whole number from 0 to ``most``."""
+    if not 0.0 <= word <= float(most) or float(i64(word)) != word:
+        raise Malformed("a count, round or index is out of range")
+    return i64(word)

@@ -1,0 +1,114 @@
+"""What a controller tells all its neighbors in one round.
+
+A message is self-contained: it holds the estimates and the setpoint, and everything that they
+were computed from. So whoever receives it can redo the computation, however late it comes and
+whatever was lost before it.
+"""
+
+from typing import Final, final
+
+from librt.vecs import append, pop, vec
+from mypy_extensions import i64, mypyc_attr
+
+from gridsieve.control2.params import NEVER
+
+JOINING: Final = 1  # the sender has not caught up, and its estimates are zero
+SENSOR_FAULT: Final = 2  # the sender's own readings have lately contradicted each other
+WITHHELD: Final = 4  # set by the receiver: the estimates miss its gate, so they are not for use
+
+MOST_NEIGHBORS: Final = 32
+MOST_FIELDS: Final = 16
+
+_NO_FIELDS: Final[dict[str, int]] = {}
+
+
+@final
+@mypyc_attr(acyclic=True)
+class Message:
+    """Filled anew in each round. A plug-in's own fields are ``message["name"]``."""
+
+    def __init__(
+        self, sender: i64, incarnation: i64 = 0, serial: i64 = 0, round: i64 = NEVER
+    ) -> None:
+        self.sender = sender
+        self.incarnation = incarnation  # new at each start
+        self.serial = serial  # counts this incarnation's messages
+        self.round = round
+        self.flags: i64 = 0
+        # The newest sample. At a limit, the share is what the droop line asks for.
+        self.sensed_at = round
+        self.voltage = 0.0
+        self.share = 0.0
+        self.reference = 0.0
+        self.at_floor = False
+        self.at_ceiling = False
+        self.lowest_voltage = 0.0  # of the sender's bus and the far ends of its lines
+        self.highest_voltage = 0.0
+        # The result of the update ...
+        self.est_voltage = 0.0
+        self.est_share = 0.0
+        # ... and what went into it.
+        self.last_voltage = 0.0
+        self.last_share = 0.0
+        self.input_voltage = 0.0
+        self.input_share = 0.0
+        self.aim_share = 0.0  # neighbors pull the share only toward this
+        self.quoted = vec[i64]()
+        self.quoted_ages = vec[i64]()
+        self.quoted_voltages = vec[float]()
+        self.quoted_shares = vec[float]()
+        # The safe intervals, in which the estimates that the sender reports must lie.
+        self.low_voltage = 0.0
+        self.high_voltage = 0.0
+        self.low_share = 0.0
+        self.high_share = 0.0
+        # The setpoint's move, and what went into it.
+        self.setpoint_before = 0.0
+        self.setpoint_after = 0.0
+        self.steering = False  # whether the policy chose the move
+        self.majority = False  # whether the sender's board has over half of the island
+        self.target_share = 0.0
+        self.room_down = 0.0  # the most that a share's error counts for
+        self.room_up = 0.0
+        # Which estimates the sender will take from its neighbors.
+        self.gate: i64 = 0
+        self.gate_stamp: i64 = 0
+        self.fields = vec[float]()
+        self.field_places = _NO_FIELDS
+
+    def __getitem__(self, name: str) -> float:
+        return self.fields[self.field_places[name]]
+
+    def __setitem__(self, name: str, value: float) -> None:
+        self.fields[self.field_places[name]] = value
+
+    def name_fields(self, names: tuple[str, ...]) -> None:
+        if len(names) > MOST_FIELDS:
+            raise ValueError(f"a message has room for {MOST_FIELDS} fields, not {len(names)}")
+        self.field_places = {name: place for place, name in enumerate(names)}
+        self.fields = vec[float]([0.0] * len(names))
+
+    def quote(self, node: i64, age: i64, voltage: float, share: float) -> None:
+        """Add the estimates that ``node`` sent ``age`` rounds before this message."""
+        self.set_quote(len(self.quoted), node, age, voltage, share)
+
+    def set_quote(self, place: i64, node: i64, age: i64, voltage: float, share: float) -> None:
+        """Overwrite a quote, or add one after the last."""
+        if place == len(self.quoted):
+            self.quoted = append(self.quoted, node)
+            self.quoted_ages = append(self.quoted_ages, age)
+            self.quoted_voltages = append(self.quoted_voltages, voltage)
+            self.quoted_shares = append(self.quoted_shares, share)
+        else:
+            self.quoted[place] = node
+            self.quoted_ages[place] = age
+            self.quoted_voltages[place] = voltage
+            self.quoted_shares[place] = share
+
+    def keep_quotes(self, count: i64) -> None:
+        """Drop all quotes but the first few. Their memory stays, for the next round."""
+        while len(self.quoted) > count:
+            self.quoted = pop(self.quoted)[0]
+            self.quoted_ages = pop(self.quoted_ages)[0]
+            self.quoted_voltages = pop(self.quoted_voltages)[0]
+            self.quoted_shares = pop(self.quoted_shares)[0]

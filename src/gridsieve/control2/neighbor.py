@@ -1,0 +1,132 @@
+"""What a controller holds of one neighbor, and the one table that decides the verdict.
+
+A verdict is never stepped from the one before. Each round it is read off the facts, first
+match wins, so no sequence of losses and restarts can leave a wrong one standing:
+
+    fact                                        verdict    ends when
+    its isolation is being written              suspect    the disk confirms
+    its isolation is on disk                    hijacked   the operator reinstates the node
+    over f of its neighbors have isolated it    suspect    the same
+    its newest message is over 17 rounds old    stale      a timely one arrives
+    it doubts its own sensors                   faulty     it no longer does
+    others' doubts have named it                suspect    those have run out
+    it is catching up                           stale      it has
+    the policy doubts its values                suspect    the policy is content
+    none of these                               trusted
+
+Timing appears only in the rows that say ``stale``.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control2.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control2.params import MOST_AHEAD_ROUNDS, NEVER, STALE_ROUNDS, TIMELY_ROUNDS
+
+TRUSTED: Final = "trusted"
+STALE: Final = "stale"
+SUSPECT: Final = "suspect"
+FAULTY: Final = "faulty"
+HIJACKED: Final = "hijacked"
+
+
+@final
+class Finding:
+    def __init__(self, verdict: str, reason: str) -> None:
+        self.verdict = verdict
+        self.reason = reason
+
+
+UNKNOWN: Final = Finding("", "")
+SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
+EXCLUDED: Final = Finding(SUSPECT, "over f of its neighbors have isolated it")
+NAMED: Final = Finding(SUSPECT, "too many nodes doubt its readings")
+BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
+_TRUSTED: Final = Finding(TRUSTED, "in order")
+_SILENT: Final = Finding(STALE, "late or missing")
+_JOINING: Final = Finding(STALE, "catching up")
+
+
+@final
+class Neighbor:
+    def __init__(self, index: i64, slot: i64) -> None:
+        self.index = index
+        self.slot = slot
+        self.message = Message(index)  # its newest
+        self.previous = Message(index)  # the one received before that
+        self.dated: i64 = NEVER  # the newest's round, unless it came before that
+        self.timely_at: i64 = NEVER  # the last round in which it counted as heard
+        self.judged_at: i64 = NEVER
+        self.hears_us = False
+        self.on_record: Finding | None = None  # what the isolation records hold of it
+        self.on_board: Finding | None = None  # what the signed doubts hold of it
+        self.doubt: Finding | None = None  # what the policy holds of it
+        self.holds = UNKNOWN
+        self.accused = False  # by this node, which then takes nothing from it
+        self.timely = False
+        self.relays = False  # it is heard, and passes on what others have signed
+        self.trusted = False
+        self.usable = False  # it is trusted, and its newest message offers its estimates
+
+    def adopt(self, message: Message, round: i64, hears_us: bool) -> Message:
+        """Take its newest message. Returns the one that is no longer needed."""
+        spare = self.previous
+        self.previous, self.message = self.message, message
+        self.dated = min(message.round, round)
+        self.hears_us = hears_us
+        if round - self.dated <= TIMELY_ROUNDS:
+            self.timely_at = round
+        return spare
+
+    def forget(self) -> None:
+        """Nothing that it said under its old key counts."""
+        self.message, self.previous = Message(self.index), Message(self.index)
+        self.dated = self.timely_at = NEVER
+        self.hears_us = False
+        self.doubt = None
+
+    def note_standing(self, on_record: Finding | None, on_board: Finding | None) -> None:
+        self.on_record, self.on_board = on_record, on_board
+        self.accused = on_record is not None and on_record is not EXCLUDED
+
+    def note_doubt(self, doubt: Finding | None, round: i64) -> None:
+        self.doubt, self.judged_at = doubt, round
+
+    def audible(self, round: i64) -> bool:
+        return round - self.timely_at <= STALE_ROUNDS - TIMELY_ROUNDS
+
+    def quotable(self, round: i64) -> bool:
+        return self.usable and -MOST_AHEAD_ROUNDS <= round - self.message.round <= STALE_ROUNDS
+
+    def read_off(self, round: i64) -> Finding:
+        if self.on_record is not None:
+            return self.on_record
+        if not self.audible(round):
+            return _SILENT
+        if self.message.flags & SENSOR_FAULT:
+            return BROKEN
+        if self.on_board is not None:
+            return self.on_board
+        if self.message.flags & JOINING:
+            return _JOINING
+        return _TRUSTED if self.doubt is None else self.doubt
+
+    def review(self, round: i64, starting: bool) -> bool:
+        """Bring the verdict up to date, and tell whether it changed.
+
+        While this node is ``starting``, silence says nothing yet about a neighbor.
+        """
+        self.timely = round - self.dated <= TIMELY_ROUNDS
+        if self.timely:
+            self.timely_at = round
+        found = self.read_off(round)
+        joining = self.message.flags & JOINING != 0
+        self.relays = self.audible(round) and not self.accused and not joining
+        self.trusted = found is _TRUSTED
+        self.usable = self.trusted and not self.message.flags
+        if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):
+            return False
+        changed = found.verdict != self.holds.verdict
+        self.holds = found
+        return changed

@@ -1,0 +1,90 @@
+"""Every constant of the controller. Voltages and shares are per unit, and times are in rounds.
+
+The table in docs/controller.md is made from the free ones, and tests/control/test_params.py
+holds the relations between them. What depends on the island is derived in ``site.Grid``.
+"""
+
+from typing import Final
+
+# Given by the promises and the data sheet.
+
+RANGE_WINDOW_ROUNDS: Final = 200
+"""An estimate must lie within what healthy nodes have sensed in this time."""
+TIMELY_ROUNDS: Final = 10
+"""The oldest message or sample that counts as heard."""
+HOLD_ROUNDS: Final = 20
+"""A silent neighbor is stale within this time."""
+MOST_AHEAD_ROUNDS: Final = 5
+"""By which a neighbor's clock may lead."""
+NOISE_SIGMAS: Final = 4.0
+"""A healthy sensor's noise is cut off here."""
+
+# Free.
+
+NEWS_VOLTAGE: Final = 0.005
+"""A reading is news once it has moved this far: half the mean's tolerance, and above the noise."""
+NEWS_SHARE: Final = 0.015
+"""The same for the share: under the 0.02 by which shares may differ."""
+HEARTBEAT_ROUNDS: Final = 80
+"""Between readings at rest. Each costs every node a signature check."""
+FLOOD_ROUNDS: Final = 50
+"""For a reading to cross 8 links, each 5 rounds late."""
+TURNS_PER_ROUND: Final = 1.3
+"""The most readings that an island may sign, on average."""
+SHORTEST_TURN_ROUNDS: Final = 27
+"""Small islands gain nothing from signing more often."""
+TURNS_AHEAD: Final = 3
+"""That a node may borrow, to report a load step as it settles."""
+CHECKS_PER_ROUND: Final = 6
+"""Of signatures: 120 microseconds at most. With 4, an island of 64 settles later."""
+EASE_PER_ROUND: Final = 0.06
+"""Of a change in the board's figures. It hides that news reaches nodes at different times."""
+INPUT_WEIGHT: Final = 0.5
+"""Of the board's figure in an average, against one neighbor's."""
+REACH_SHARE: Final = 0.02
+"""How far a node follows a figure that may be old, or that liars may have chosen."""
+PULL_PER_ROUND: Final = 0.5
+"""Of the share's error: a quarter of the gain at which a lone integrator swings."""
+LIFT_PER_ROUND: Final = 0.7
+"""Of the voltage's error, times the droop. More parts the shares, as nodes differ on that error."""
+SAG_VOLTAGE: Final = 0.015
+"""Beyond this error of the mean, safety matters more than equal shares."""
+URGE_PER_ROUND: Final = 0.15
+"""Of the error beyond that."""
+SHED_PER_ROUND: Final = 0.85
+"""Of the room to a limit: under 1, so that a droop that is 10% off does not overshoot."""
+MARGIN: Final = 0.01
+"""The unit of the margins to the limits: twice a healthy ammeter's gain error."""
+
+# Derived.
+
+STALE_ROUNDS: Final = HOLD_ROUNDS - 3
+"""The oldest message in use. It leaves a live node a few rounds to be late in."""
+RESEND_ROUNDS: Final = 3
+"""Without a receipt, before readings are sent again: there, back, and one to spare."""
+READING_LIFE_ROUNDS: Final = HEARTBEAT_ROUNDS + FLOOD_ROUNDS
+"""A reading counts for this long, and so does a doubt that it caused."""
+BLOCK_ROUNDS: Final = 2 * MOST_AHEAD_ROUNDS
+"""The grain of the memory of safe intervals: one block covers any skew of the clocks."""
+SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS - 1
+"""That are remembered, with one left over for that skew."""
+CREEP_SHARE_PER_ROUND: Final = 1.0 / RANGE_WINDOW_ROUNDS
+"""The slowest at which a piece that is cut off still agrees in time."""
+
+# Not tunable.
+
+NEVER: Final = -1_000_000
+"""A round long before the start."""
+LARGEST: Final = 1000.0
+"""No honest controller sends a greater voltage or share."""
+
+
+def clip(value: float, low: float, high: float) -> float:
+    return low if value < low else high if value > high else value
+
+
+def between(value: float, one_end: float, other_end: float) -> float:
+    """``clip``, with the ends in either order."""
+    if one_end < other_end:
+        return clip(value, one_end, other_end)
+    return clip(value, other_end, one_end)

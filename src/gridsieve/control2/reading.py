@@ -1,0 +1,104 @@
+"""A node's signed word on its own sensors, and on whom it doubts. Everybody passes it on."""
+
+from typing import Final, final
+
+from librt.strings import BytesWriter, read_f64_le, write_f64_le
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
+
+from gridsieve.control.seal import SIGNATURE_BYTES, sign
+from gridsieve.control2.frame import WORD_BYTES, Malformed, whole
+from gridsieve.control2.params import LARGEST, TURNS_AHEAD
+from gridsieve.control2.site import Grid
+
+MOST_ROUNDS: Final = 1 << 48
+# The words of a reading, after its signature. The first byte of an origin is 0, and so no
+# signature of a reading is also one of a record.
+ORIGIN: Final = SIGNATURE_BYTES // WORD_BYTES
+_GENERATION: Final = ORIGIN + 1
+_TURN: Final = ORIGIN + 2
+_DATE: Final = ORIGIN + 3
+_VOLTAGE: Final = ORIGIN + 4
+_SHARE: Final = ORIGIN + 5
+_DOUBTS: Final = ORIGIN + 6
+READING_WORDS: Final = ORIGIN + 7
+
+
+@final
+@mypyc_attr(acyclic=True)
+class Reading:
+    """Made from its signed form, and never changed. That does not check the signature."""
+
+    def __init__(self, words: vec[float], grid: Grid) -> None:
+        self.words = words
+        self.origin = whole(words[ORIGIN], grid.size - 1)
+        self.generation = whole(words[_GENERATION], MOST_ROUNDS)  # of the origin's key
+        self.turn = whole(words[_TURN], MOST_ROUNDS)
+        self.date = whole(words[_DATE], MOST_ROUNDS)  # the round of the sample
+        self.voltage = words[_VOLTAGE]
+        self.share = words[_SHARE]
+        if not (abs(self.voltage) <= LARGEST and abs(self.share) <= LARGEST):
+            raise Malformed("a reading is not a number, or out of all bounds")
+        witnessed = grid.witnessed[self.origin]
+        bits = whole(words[_DOUBTS], (1 << len(witnessed)) - 1)
+        self.doubts: tuple[int, ...] = ()
+        if bits:
+            self.doubts = tuple(sorted([n for k, n in enumerate(witnessed) if bits >> k & 1]))
+
+    @property
+    def signed(self) -> bytes:
+        return _packed(self.words)
+
+    def says_the_same(self, other: "Reading") -> bool:
+        """Whether all but the signatures are equal."""
+        for at in range(ORIGIN, READING_WORDS):  # noqa: SIM110
+            if self.words[at] != other.words[at]:
+                return False
+        return True
+
+    def lies_at(self, words: vec[float], start: i64) -> bool:
+        """Whether these words are this reading. A signature's words need not be numbers."""
+        for at in range(READING_WORDS):
+            mine, theirs = self.words[at], words[start + at]
+            if mine != theirs and (mine == mine or theirs == theirs):
+                return False
+        return True
+
+
+def in_turn(reading: Reading, grid: Grid) -> bool:
+    """The rate limit. It needs no state, so all nodes agree on it."""
+    return 0 <= reading.turn - grid.turn(reading.origin, reading.date) <= TURNS_AHEAD
+
+
+def sign_reading(
+    signing_key: bytes,
+    grid: Grid,
+    origin: i64,
+    generation: i64,
+    turn: i64,
+    date: i64,
+    voltage: float,
+    share: float,
+    doubts: tuple[int, ...],
+) -> Reading:
+    bits: i64 = 0
+    if doubts:
+        bits = sum([1 << k for k, node in enumerate(grid.witnessed[origin]) if node in doubts])
+    payload = vec[float](
+        [float(origin), float(generation), float(turn), float(date), voltage, share, float(bits)]
+    )
+    return decode_reading(sign(signing_key, _packed(payload)), grid)
+
+
+def decode_reading(signed: bytes, grid: Grid) -> Reading:
+    if len(signed) != WORD_BYTES * READING_WORDS:
+        raise Malformed("a reading has the wrong length")
+    words = vec[float]([read_f64_le(signed, WORD_BYTES * at) for at in range(READING_WORDS)])
+    return Reading(words, grid)
+
+
+def _packed(words: vec[float]) -> bytes:
+    out = BytesWriter()
+    for word in words:
+        write_f64_le(out, word)
+    return out.getvalue()
