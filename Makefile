@@ -13,13 +13,14 @@ SOURCES := pyproject.toml setup.py MANIFEST.in \
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
 INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
 
-.PHONY: help install dev tools demo test lint bench clean
+.PHONY: help install dev wheel tools demo test lint bench clean
 .NOTPARALLEL:
 
 help:
 	@echo "make demo     run the Tarnvale fleet into a new folder under runs/"
 	@echo "make install  install the gridsieve command into $(BIN)"
 	@echo "make dev      install it uncompiled into $(DEV), where an edit counts at once"
+	@echo "make wheel    build a wheel into dist/ that installs without a compiler"
 	@echo "make test     run the tests"
 	@echo "make lint     check style, types and the rules on imports"
 	@echo "make bench    run the benchmarks; pass options in ARGS"
@@ -29,6 +30,12 @@ install: $(INSTALLED)
 
 dev:
 	@$(MAKE) --no-print-directory VENV=$(DEV) tools $(DEV)/editable
+
+# auditwheel tags the wheel with the oldest C library that it runs on, and strips it.
+wheel: $(VENV)/group-wheel
+	@rm -rf build src/*.egg-info
+	$(BIN)/python -m pip wheel --quiet --no-deps --wheel-dir build/wheel .
+	PATH="$(abspath $(BIN)):$$PATH" auditwheel repair --strip --wheel-dir dist build/wheel/*.whl
 
 demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
