@@ -1,0 +1,72 @@
+"""A node's keys. A reinstatement replaces one node's, and with them those of its links."""
+
+import struct
+from hashlib import blake2b
+from typing import Final, final
+
+from mypy_extensions import i64, mypyc_attr
+from nacl.bindings import (
+    crypto_scalarmult,
+    crypto_sign_ed25519_pk_to_curve25519,
+    crypto_sign_ed25519_sk_to_curve25519,
+)
+
+SIGNING_KEY_BYTES: Final = 64  # the seed, then the public key
+PUBLIC_KEY_BYTES: Final = 32
+MAC_KEY_BYTES: Final = 16
+
+_LINK_END: Final = struct.Struct("<BI")  # a node and its generation
+
+
+@final
+@mypyc_attr(serializable=True)
+class Keys:
+    """What a node is given when it is commissioned: the keys of generation 0."""
+
+    def __init__(self, index: i64, signing: bytes, public: list[bytes], operator: bytes) -> None:
+        self.index = index
+        self.signing = signing
+        self.public = public  # by index
+        self.operator = operator
+
+
+@final
+class Keyring:
+    """The keys that count now. A generation is 0, or one more than the round of an order."""
+
+    def __init__(self, keys: Keys, neighbors: list[int]) -> None:
+        self.index = keys.index
+        self.signing = keys.signing
+        self.operator = keys.operator
+        self.public = list(keys.public)
+        self.generations = [0] * len(keys.public)
+        self._neighbors = neighbors
+        self.links = [self._link_key(neighbor) for neighbor in neighbors]  # by slot
+
+    def rotate(self, node: i64, generation: i64, public: bytes) -> None:
+        self.generations[node] = generation
+        self.public[node] = public
+        self._rekey(node)
+
+    def adopt(self, signing: bytes) -> bool:
+        """Take a new signing key, if it is that of this node's generation."""
+        if signing == self.signing or signing[-PUBLIC_KEY_BYTES:] != self.public[self.index]:
+            return False
+        self.signing = signing
+        self._rekey(self.index)
+        return True
+
+    def _rekey(self, node: i64) -> None:
+        for slot, neighbor in enumerate(self._neighbors):
+            if node in (self.index, neighbor):
+                self.links[slot] = self._link_key(neighbor)
+
+    def _link_key(self, neighbor: int) -> bytes:
+        """X25519 between both ends' current keys, so neither end's old key opens the link."""
+        shared = crypto_scalarmult(
+            crypto_sign_ed25519_sk_to_curve25519(self.signing),
+            crypto_sign_ed25519_pk_to_curve25519(self.public[neighbor]),
+        )
+        ends = sorted([int(self.index), neighbor])
+        context = b"".join([_LINK_END.pack(end, self.generations[end]) for end in ends])
+        return blake2b(context, key=shared, digest_size=MAC_KEY_BYTES).digest()
