@@ -33,6 +33,7 @@ __all__ = ["Run", "build", "load", "open_run", "run", "save"]
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
 ENGINES = ("live", "virtual")
+_LOG_AND_TABLE_ROW_BYTES = 130  # the log is removed only once the tables are whole
 
 
 @dataclass(frozen=True)
@@ -144,8 +145,12 @@ def record(
     workers: int | None = None,
     progress: Progress | None = None,
     source: str | None = None,
+    sync: bool = True,
 ) -> None:
-    """Fill the folder with records, and judge nothing. Errors call the scenario `source`."""
+    """Fill the folder with records, and judge nothing. Errors call the scenario `source`.
+
+    A virtual run whose folder is thrown away need not `sync`.
+    """
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
     if engine == "virtual" and (slowdown is not None or hosts is not None):
@@ -153,12 +158,12 @@ def record(
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
     precheck(scenario, source or scenario.name, plug_ins=True)
-    with _claim(scenario, out, hosts):
+    with _claim(scenario, out, hosts, sync):
         if engine == "virtual":
             from gridsieve.engine import virtual
 
             _check_room(scenario, out)
-            virtual.run(scenario, out, workers=workers, progress=progress)
+            virtual.run(scenario, out, workers=workers, progress=progress, sync=sync)
         else:
             from gridsieve.engine import live
 
@@ -189,17 +194,20 @@ def _check_room(scenario: Scenario, out: Path) -> None:
     from gridsieve.engine.live import limits
 
     rows = scenario.rounds * sum(len(island.converters) for island in scenario.islands)
-    limits.check(members=0, descriptors=0, folder=out, disk_bytes=rows * limits.TABLE_ROW_BYTES)
+    limits.check(members=0, descriptors=0, folder=out, disk_bytes=rows * _LOG_AND_TABLE_ROW_BYTES)
 
 
-def _claim(scenario: Scenario, out: Path, hosts: Hosts | None) -> AbstractContextManager[None]:
+def _claim(
+    scenario: Scenario, out: Path, hosts: Hosts | None, sync: bool
+) -> AbstractContextManager[None]:
     """The hosts of one run may share a file system, and each may come back to its own part."""
     if hosts is not None and hosts.is_guest:
         if (out / "summary.json").exists():
             raise folders.taken(out)
         return nullcontext()
     shared = hosts is not None and hosts.may_use(out)
-    return folders.claim(out / "scenario.toml", scenarios.dumps(scenario), shared=shared)
+    text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
+    return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)
 
 
 def open_run(

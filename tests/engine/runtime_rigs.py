@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 from gridsieve import scenario
 from gridsieve.control.notice import Notice
 from gridsieve.engine import virtual
-from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.runfolder.info import PublicKeys
 
 A, B, C, D, E = (f"isle/{name}" for name in "abcde")
 HIJACK = {"at": 100, "do": "hijack", "nodes": [B], "attack": "constant", "share": 0.0}

@@ -16,7 +16,7 @@ from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ThreadWriter, Writer
 from gridsieve.engine.virtual.world import World
 from gridsieve.runfolder import logs
-from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.runfolder.info import PublicKeys
 
 # Slow for the write of the notice alone, whenever the routine commits fall.
 SLOW = {"at": 101, "until": 102, "do": "disk", "nodes": [A], "fault": "slow", "delay_ms": 200}

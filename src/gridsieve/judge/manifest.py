@@ -10,7 +10,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.judge.tables import reading
 
-_FORMAT = 1
+_FORMAT = 2
 
 
 class Absence(msgspec.Struct):
@@ -97,7 +97,7 @@ def read(folder: Path, problems: list[str]) -> Manifest:
     manifest = Manifest(engine="unknown")
     with reading(path, folder, problems):
         manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
-    if manifest.format != _FORMAT:
+    if not 1 <= manifest.format <= _FORMAT:
         raise InputError(f"{path}: format: is {manifest.format}; this version reads {_FORMAT}")
     for failure in manifest.failures:
         problems.append("the simulator failed: " + failure.partition("\n")[0])

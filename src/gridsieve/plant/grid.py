@@ -66,6 +66,7 @@ class Plant:
         self.followed = vec[float]([1.0] * count)  # the setpoints that the converters accepted
         self.reference = self._circuit.reference
         self.voltage = zeros(count)
+        self.bus_voltage = zeros(len(island.buses) - count)  # of the buses without a converter
         self.share = self._circuit.share
         self.sensed_voltage = self._voltmeters.readings
         self.sensed_share = self._ammeters.readings
@@ -112,6 +113,8 @@ class Plant:
 
         for index in range(count):
             self.voltage[index] = circuit.voltage[index]
+        for index in range(i64(len(self.bus_voltage))):
+            self.bus_voltage[index] = circuit.voltage[count + index]
         for tap in range(i64(len(self._tap_line))):
             self._tap_current[tap] = self._tap_scale[tap] * circuit.flow[self._tap_line[tap]]
         self._voltmeters.read(round, self.voltage)

@@ -1,1 +1,1 @@
-"""The run folder: raw logs while a run lasts (``logs``), and tables once it is over."""
+"""The run folder. A run writes only its ``log``, and ``gather`` makes all the rest from that."""

@@ -19,12 +19,13 @@ from gridsieve.judge import case, manifest, outside, tables
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import OutsideFault
-from gridsieve.runfolder.logs import CLAIM_ROUNDS
-from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.runfolder.info import PublicKeys
+from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Event, Island, Scenario
 
 _HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
+_FORMAT_1_CLAIMS = 3000  # rounds of lying that it kept, by event and neighbor
 _CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
 _SIZES = ("share", "voltage", "age", "direction", "every", "size", "scale", "loss", "delay_ms")
 
@@ -171,6 +172,7 @@ class Wiretap:
             dossier.folder, dossier.groups["claims"], _CLAIMED, {"node": index}
         )
         self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
+        self._most_claims = _FORMAT_1_CLAIMS if is_format_1(dossier.folder) else np.inf
         self._hijacks = [
             (node, hit)
             for name, node in index.items()
@@ -199,7 +201,7 @@ class Wiretap:
         unknown = np.zeros_like(lying)
         for node, hit in self._hijacks:
             unknown[hit.rows(chunk.start), node] = True
-        unknown &= (claimed_rounds >= CLAIM_ROUNDS) & ~lying & ~silent
+        unknown &= (claimed_rounds >= self._most_claims) & ~lying & ~silent
         for value in values:
             value[unknown] = np.nan
         return Sent._make([*values, lying, unknown])

@@ -1,61 +1,116 @@
-"""Take a folder or a file for output, without ever writing over somebody's results."""
+"""Take a folder or a file for output, never write over somebody's results, and sync what is kept.
 
+An ``OSError`` from here names its path.
+"""
+
+import errno
+import fcntl
 import os
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from gridsieve.errors import InputError
 
 DRAFT = ".draft-"
+_GLANCE_S = 0.05  # longer than ``is_running`` holds the lock
 
 
-def publish(path: Path, content: bytes) -> bool:
+@contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """A call on a descriptor fails without a file name. This adds it."""
+    try:
+        yield
+    except OSError as error:
+        if error.filename is not None:
+            raise
+        words = os.strerror(error.errno) if error.errno else str(error)
+        raise OSError(error.errno or errno.EIO, words, str(path)) from error
+
+
+def sync_path(path: Path) -> None:
+    """Sync a file's data, or a folder's entries."""
+    with naming(path), _opened(path) as descriptor:
+        os.fsync(descriptor)
+
+
+def make(folder: Path, *, sync: bool = True) -> list[Path]:
+    """Make the folder if need be. Returns those that were new, the innermost first."""
+    created = [path for path in (folder, *folder.parents) if not path.exists()]
+    folder.mkdir(parents=True, exist_ok=True)
+    for path in created if sync else []:
+        sync_path(path.parent)
+    return created
+
+
+def replace(path: Path, content: bytes, *, sync: bool = True) -> None:
+    """Give the file this content, whole or not at all."""
+    with _draft(path, content, sync) as draft:
+        draft.replace(path)
+    if sync:
+        sync_path(path.parent)
+
+
+def publish(path: Path, content: bytes, *, sync: bool = True) -> bool:
     """Make the file appear whole or not at all. False if another one is there already."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=DRAFT) as draft:
-        draft.write(content)
-        draft.flush()
-        os.fchmod(draft.fileno(), path.parent.stat().st_mode & 0o666)
+    with _draft(path, content, sync) as draft:
         try:
-            os.link(draft.name, path)
+            os.link(draft, path)
         except FileExistsError:
             return False
+        except OSError:  # FAT and many shared folders have no hard links
+            try:
+                path.touch(exist_ok=False)
+            except FileExistsError:
+                return False
+            draft.replace(path)
+    if sync:
+        sync_path(path.parent)
     return True
 
 
 def write_new(path: Path, text: str) -> None:
     """Write a file that must not exist yet."""
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("x", encoding="utf-8") as file:
-            file.write(text)
+        make(path.parent)
+        if not publish(path, text.encode()):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST))
     except OSError as error:
         raise InputError(f"{path}: cannot write a new file here: {error.strerror}") from error
 
 
 @contextmanager
-def claim(mark: Path, text: str, *, shared: bool = False) -> Iterator[None]:
-    """Make the folder of ``mark`` ours by putting that file into it.
+def claim(
+    mark: Path,
+    text: str,
+    beside: Mapping[str, bytes] = {},
+    *,
+    shared: bool = False,
+    sync: bool = True,
+) -> Iterator[None]:
+    """Make the folder of ``mark`` ours by putting that file into it, and then those ``beside`` it.
 
     The folder must be new or empty. A ``shared`` one may hold anything but a different mark.
     If the block turns the input down before it has written anything, no trace is left.
     """
     folder = mark.parent
     try:
-        created = [path for path in (folder, *folder.parents) if not path.exists()]
-        folder.mkdir(parents=True, exist_ok=True)
-        first = (shared or not _contents(folder)) and publish(mark, text.encode())
+        created = make(folder, sync=sync)
+        first = (shared or not _contents(folder)) and publish(mark, text.encode(), sync=sync)
         joined = shared and mark.read_bytes() == text.encode()
     except OSError as error:
         raise InputError(f"{folder}: cannot use this as a folder: {error.strerror}") from error
     if not (first or joined):
         raise taken(folder)
+    for name, content in beside.items():
+        publish(folder / name, content, sync=sync)
     try:
         yield
     except InputError:
-        if first and _contents(folder) == [mark.name]:
-            mark.unlink()
+        if first and set(_contents(folder)) == {mark.name, *beside}:
+            for name in (*beside, mark.name):
+                (folder / name).unlink()
             with suppress(OSError):  # somebody else has begun to use a parent
                 for path in created:
                     path.rmdir()
@@ -67,6 +122,53 @@ def taken(folder: Path) -> InputError:
         f"{folder}: this folder is not empty, and results are never overwritten. "
         "Name a new one, or remove it."
     )
+
+
+@contextmanager
+def running(folder: Path) -> Iterator[None]:
+    """Keep other writers out of the folder. The lock ends with the process, however that ends."""
+    with _opened(folder) as descriptor:
+        if not _lock(descriptor, fcntl.LOCK_EX):
+            time.sleep(_GLANCE_S)
+            if not _lock(descriptor, fcntl.LOCK_EX):
+                raise InputError(f"{folder}: a run is still going on in this folder")
+        yield
+
+
+def is_running(folder: Path) -> bool:
+    with _opened(folder) as descriptor:
+        return not _lock(descriptor, fcntl.LOCK_SH)
+
+
+def _lock(descriptor: int, kind: int) -> bool:
+    """False if somebody else holds it. A file system that has no locks keeps nobody out."""
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+    return True
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def _draft(path: Path, content: bytes, sync: bool) -> Iterator[Path]:
+    draft = path.with_name(DRAFT + os.urandom(6).hex())
+    with ExitStack() as exits:
+        exits.callback(draft.unlink, missing_ok=True)
+        with naming(path), draft.open("xb") as file:
+            file.write(content)
+            file.flush()
+            if sync:
+                os.fsync(file.fileno())
+        yield draft
 
 
 def _contents(folder: Path) -> list[str]:

@@ -1,30 +1,34 @@
-"""The raw form of the records: cheap to write, and readable wherever their writer was killed.
+"""The raw form of rows and notes, as a controller or a plant writes them in every round.
 
-The row of round ``r`` lies at ``r`` times the row size, so a restart needs no recovery and the
-reader no sorting. A round that was not run is all zeros. A row counts only if its first field
-and its last are both set.
-
-While a run lasts, the logs of island 3 lie in ``records/00003/``: ``5.rounds`` and ``5.notes``
-for controller 5, and ``plant``.
+Rows have a fixed size, and a round that was not run is all zeros. A controller process imports
+this module, so it loads neither NumPy nor PyArrow.
 """
+
+from __future__ import annotations
 
 import json
 from collections.abc import Callable
 from pathlib import Path
 from struct import Struct
-from typing import Any, Final, final
+from typing import TYPE_CHECKING, Any, Final, final
 
 from librt.strings import BytesWriter, write_f64_le, write_u16_le, write_u32_le
 from mypy_extensions import i64, u16, u32
 
+if TYPE_CHECKING:
+    from gridsieve.scenario.model import Island
+
 FOLDER: Final = "records"
 
-# round + 1, heard, est_voltage, est_share, setpoint, committed, late_ms, 0, status + 1
-ROW_SIZE: Final = 48
+# round + 1, heard, the sample's age, status, est_voltage, est_share, asked_share, setpoint,
+# committed, late_ms
+ROW_SIZE: Final = 56
+OLDEST_SAMPLE_ROUNDS: Final = 255  # also stands for an older sample, or none
+PLANT_COLUMNS: Final = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
-CLAIM_ROUNDS: Final = 3000  # by event and neighbor; more would hold up the end of a long run
 CLAIM_START: Final = 27
-CLAIM: Final = Struct("<2d8x2d")
+CLAIM: Final = Struct("16s8x16s")
+CLAIM_ROW: Final = Struct("<qHHi?32s")  # round, liar, to, event, whether it has values, and those
 _pack_mark: Final = Struct("<d").pack
 
 
@@ -46,9 +50,11 @@ class RoundLog:
         status: int,
         est_voltage: float,
         est_share: float,
+        asked_share: float,
         setpoint: float,
         committed: float,
         heard: int,
+        sample_age: i64,
         late_ms: float,
     ) -> None:
         if not self._first <= round < self._end:
@@ -57,13 +63,14 @@ class RoundLog:
         row = BytesWriter()
         write_u32_le(row, u32(round + 1))
         write_u16_le(row, u16(heard))
+        row.append(sample_age if 0 <= sample_age < OLDEST_SAMPLE_ROUNDS else OLDEST_SAMPLE_ROUNDS)
+        row.append(status)
         write_f64_le(row, est_voltage)
         write_f64_le(row, est_share)
+        write_f64_le(row, asked_share)
         write_f64_le(row, setpoint)
         write_f64_le(row, committed)
         write_f64_le(row, late_ms)
-        row.append(0)
-        row.append(status + 1)
         self._put(offset, row.getvalue())
 
     def clear(self, first: i64, rounds: i64) -> None:
@@ -76,23 +83,33 @@ class RoundLog:
         self.rows[offset : offset + ROW_SIZE] = row
 
 
-def plant_size(controllers: int) -> int:
+def plant_size(island: Island) -> int:
     """The bytes in a ``plant_row``."""
-    return 8 * (5 * controllers + 2)
+    return 8 * (1 + len(island.buses) + (len(PLANT_COLUMNS) - 1) * len(island.converters))
 
 
 def plant_row(round: int, plant: Any) -> bytes:
-    """A round of one plant, as float64: a mark, five columns by index, and the mark again."""
-    mark = _pack_mark(round + 1)
+    """A round of one plant, as float64: round + 1, each column by index, and the other buses."""
     truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
-    return b"".join([mark, *truth, mark])
+    return b"".join([_pack_mark(round + 1), *truth, plant.bus_voltage])
+
+
+def plant_column(row: bytes, name: str, converters: int) -> list[float]:
+    """One of ``PLANT_COLUMNS`` from a ``plant_row``."""
+    start = 8 * (1 + PLANT_COLUMNS.index(name) * converters)
+    return list(Struct(f"<{converters}d").unpack_from(row, start))
+
+
+def first_round(notes: bytes) -> int:
+    """The round of the first of these notes. One writer's notes rise by round."""
+    return int(notes[2 : notes.index(b",")])
 
 
 @final
 class Notes:
-    """The rare records, as one JSON array a line. Nodes are given by index.
+    """All other records, a line for each, which starts with its newline. Nodes go by index.
 
-    A line starts with its newline, so that a torn one cannot spoil the next.
+    A line is a JSON array, but for a claim: there are many of those, so they are rows in hex.
     """
 
     def __init__(self, write: Callable[[bytes], object]) -> None:
@@ -109,8 +126,15 @@ class Notes:
 
     def claim(self, round: int, liar: int, to: int, event: int, datagram: bytes) -> None:
         """The values in a datagram that carries a lie. They need not be numbers."""
-        values = datagram[CLAIM_START : CLAIM_START + CLAIM.size].hex()
-        self._write(f'\n[{round}, {liar}, {to}, "claim", {event}, "{values}"]'.encode())
+        row = CLAIM_ROW.pack(round, liar, to, event, False, b"")
+        if len(datagram) >= CLAIM_START + CLAIM.size:
+            values = b"".join(CLAIM.unpack_from(datagram, CLAIM_START))
+            row = CLAIM_ROW.pack(round, liar, to, event, True, values)
+        self._write(f"\n#{round},{row.hex()}".encode())
+
+    def score(self, round: int, observer: int, subject: int, name: str, value: float) -> None:
+        """What a plug-in makes of a neighbor. As text, the value may be NaN or infinite."""
+        self._add([round, observer, subject, "score", name, repr(float(value))])
 
     def _add(self, fields: list[object]) -> None:
         self._write(b"\n" + json.dumps(fields).encode())

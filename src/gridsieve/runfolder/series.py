@@ -1,192 +1,333 @@
-"""The two tables with a row for each round and node, written a block of rounds at a time."""
+"""The tables that grow with a run, written by island, a block of rounds at a time."""
 
+import re
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from gridsieve.control.controller import STATUSES
-from gridsieve.runfolder.logs import ROW_SIZE, island_folder, plant_size
+from gridsieve.control.output import STATUSES
+from gridsieve.runfolder import folders, tables
+from gridsieve.runfolder.logs import PLANT_COLUMNS, ROW_SIZE, first_round, plant_size
+from gridsieve.runfolder.segment import PLANT, Rows, SegmentKey
+from gridsieve.runfolder.tables import column, numbers
+from gridsieve.scenario.model import Island
+
+Span = tuple[int, int]  # the first round, and the first without it
+
+TIMELY_ROUNDS = 10  # a gap or a sample's age of up to this is no fault
 
 _BLOCK_ROWS = 1 << 16
-_BLOCK_ROUNDS = 2048  # bounds what is left to convert when a run is interrupted
+_BLOCK_ROUNDS = 2048
 _FILE_BLOCKS = 8  # a writer keeps 8 KiB for each row group until its file is closed
 
+_VALUES = ("est_voltage", "est_share", "asked_share", "setpoint", "committed", "late_ms")
+_CLAIMED = ("sensed_voltage", "sensed_share", "est_voltage", "est_share")
 _ROW = np.dtype(
-    [
-        ("round", "<u4"),
-        ("heard", "<u2"),
-        ("est_voltage", "<f8"),
-        ("est_share", "<f8"),
-        ("setpoint", "<f8"),
-        ("committed", "<f8"),
-        ("late_ms", "<f8"),
-        ("unused", "u1"),
-        ("status", "u1"),
-    ]
+    [("round", "<u4"), ("heard", "<u2"), ("sample_age", "u1"), ("status", "u1")]
+    + [(name, "<f8") for name in _VALUES]
 )
-_PLANT_COLUMNS = ["voltage", "share", "sensed_voltage", "sensed_share", "setpoint"]
-_REPETITIVE = ["round", "node", "status", "heard", "committed"]
-_STATUSES = pa.array(STATUSES, pa.string())
-_TEXT = pa.dictionary(pa.int32(), pa.string())
-_ROUNDS = pa.schema(
-    {
-        "round": pa.int64(),
+_CLAIM = np.dtype(
+    [("round", "<i8"), ("node", "<u2"), ("to", "<u2"), ("event", "<i4"), ("whole", "?")]
+    + [(name, "<f8") for name in _CLAIMED]
+)
+_COUNTING = ("left_out", "counted")  # said of any node of the island, and no verdicts
+_CLAIM_LINE = re.compile(rb"\n#\d+,(.*)")
+_JSON_LINE = re.compile(rb"\n(\[.*)")
+
+_TEXT, _FLOAT = pa.dictionary(pa.int32(), pa.string()), pa.float64()
+_COLUMNS: dict[str, dict[str, pa.DataType]] = {
+    "rounds": {
         "node": _TEXT,
         "status": _TEXT,
-        "est_voltage": pa.float64(),
-        "est_share": pa.float64(),
-        "setpoint": pa.float64(),
-        "committed": pa.float64(),
+        **dict.fromkeys(["est_voltage", "est_share", "setpoint", "committed"], _FLOAT),
         "heard": pa.int32(),
-        "late_ms": pa.float64(),
-    }
-)
-_PLANT = pa.schema(
-    {"round": pa.int64(), "node": _TEXT, **dict.fromkeys(_PLANT_COLUMNS, pa.float64())}
-)
+        "late_ms": _FLOAT,
+        "asked_share": _FLOAT,
+        "sample_age": pa.int32(),
+    },
+    "plant": {"node": _TEXT, **dict.fromkeys(PLANT_COLUMNS, _FLOAT)},
+    "buses": {"bus": _TEXT, "voltage": _FLOAT},
+    "claims": {"node": _TEXT, "to": _TEXT, "event": pa.int64(), **dict.fromkeys(_CLAIMED, _FLOAT)},
+    "scores": {"observer": _TEXT, "subject": _TEXT, "name": _TEXT, "value": _FLOAT},
+}
+_SCHEMAS = {name: pa.schema({"round": pa.int64(), **rest}) for name, rest in _COLUMNS.items()}
+
+TABLES = tuple(_SCHEMAS)
 
 
-def block_rounds(controllers: int) -> int:
+def block_rounds(island: Island) -> int:
     """The rounds in one row group."""
-    return min(_BLOCK_ROUNDS, _BLOCK_ROWS // controllers)
+    return min(_BLOCK_ROUNDS, _BLOCK_ROWS // len(island.converters))
+
+
+@dataclass
+class Gaps:
+    """What a live run's rows lack. Only the hosts' observations can say why."""
+
+    rows: dict[str, list[Span]] = field(default_factory=dict)  # by node: over 10 missing rows
+    samples: dict[str, list[Span]] = field(default_factory=dict)  # by node: over 10 rounds old
+    plant: dict[str, list[Span]] = field(default_factory=dict)  # by island: any missing row
+
+
+@dataclass
+class Remainder:
+    """What an island adds to the tables that all islands share."""
+
+    verdicts: list[pa.RecordBatch] = field(default_factory=list)
+    left_out: list[pa.RecordBatch] = field(default_factory=list)
+    lies: tables.Lies = field(default_factory=dict)
+    gaps: Gaps = field(default_factory=Gaps)
+
+
+class Series:
+    """Takes an island's rows and notes in any order, and writes each block when told to."""
+
+    def __init__(self, out: Path, number: int, island: Island, rounds: int, live: bool) -> None:
+        self._island = island
+        self._rounds = rounds
+        self._names = island.nodes
+        self._nodes = column(self._names, pa.string())
+        buses = [f"{island.name}/{bus.name}" for bus in island.buses if bus.rating_kw is None]
+        self._buses = column(buses, pa.string())
+        self._block = block_rounds(island)
+        self._plant_size = plant_size(island)
+        self._files = {name: _Files(out, name, number) for name in TABLES}
+        self._done = 0  # blocks
+        self._grids: dict[int, list[bytearray]] = {}  # by block and node, with the plant last
+        self._notes: dict[int, list[tuple[SegmentKey, bytes]]] = defaultdict(list)
+        self._pending: list[list[Any]] = []
+        self._remainder = Remainder()
+        self._spans = [_Spans(len(self._names)), _Spans(len(self._names)), _Spans(1)] * live
+
+    def add_rows(self, rows: Rows, wanted: range) -> None:
+        size = self._plant_size if rows.node == PLANT else ROW_SIZE
+        data, first = memoryview(rows.data), rows.first_round
+        round, end = max(first, wanted.start), min(first + len(data) // size, wanted.stop)
+        while round < min(end, self._rounds):
+            block, within = divmod(round, self._block)
+            count = min(end, self._rounds, round - within + self._block) - round
+            piece = data[(round - first) * size : (round - first + count) * size]
+            self._grid(block)[rows.node][within * size : (within + count) * size] = piece
+            round += count
+
+    def add_notes(self, key: SegmentKey, notes: bytes, end: int | None) -> None:
+        if end is not None:
+            lines = (b"\n" + line for line in notes.split(b"\n")[1:])
+            notes = b"".join(line for line in lines if first_round(line) < end)
+        if notes:
+            self._notes[max(self._done, first_round(notes) // self._block)].append((key, notes))
+
+    def advance(self, round: int) -> None:
+        """Nothing below this round is still to come."""
+        while (self._done + 1) * self._block <= min(round, self._rounds - 1):
+            self._write_block(last=False)
+
+    def close(self) -> Remainder:
+        self.advance(self._rounds)
+        self._write_block(last=True)
+        for files in self._files.values():
+            files.close()
+        if self._spans:
+            missing, old, plant = (spans.close(self._rounds) for spans in self._spans)
+            long = [[(a, b) for a, b in spans if b - a > TIMELY_ROUNDS] for spans in missing]
+            self._remainder.gaps = Gaps(
+                dict(zip(self._names, long, strict=True)),
+                dict(zip(self._names, old, strict=True)),
+                {self._island.name: plant[0]},
+            )
+        return self._remainder
+
+    def _grid(self, block: int) -> list[bytearray]:
+        if block not in self._grids:
+            rounds = min(self._block, self._rounds - block * self._block)
+            sizes = [ROW_SIZE] * len(self._names) + [self._plant_size]
+            self._grids[block] = [bytearray(rounds * size) for size in sizes]
+        return self._grids[block]
+
+    def _write_block(self, last: bool) -> None:
+        *controllers, plant = self._grid(self._done)
+        del self._grids[self._done]
+        grid = np.frombuffer(b"".join(controllers), _ROW).reshape(len(controllers), -1).T
+        plant_rows = np.frombuffer(plant, "<f8").reshape(-1, self._plant_size // 8)
+        ran, stepped = grid["round"] != 0, plant_rows[:, 0] != 0
+        if self._spans:
+            marks = ~ran, grid["sample_age"] > TIMELY_ROUNDS, ~stepped[:, None]
+            for spans, marked in zip(self._spans, marks, strict=True):
+                spans.add(self._done * self._block, marked)
+        self._write_rounds(grid, ran)
+        self._write_plant(plant_rows[stepped])
+        blocks = sorted(self._notes) if last else [self._done]
+        self._done += 1
+        pieces = [piece for block in blocks for piece in self._notes.pop(block, [])]
+        notes = b"".join(notes for _, notes in sorted(pieces, key=lambda piece: piece[0]))
+        self._write_claims(notes)
+        self._write_notes(notes, None if last else self._done * self._block)
+
+    def _write_rounds(self, grid: NDArray[Any], ran: NDArray[np.bool_]) -> None:
+        values = {name: grid[name][ran] for name in _ROW.names or ()}
+        joining = values["status"] == STATUSES.index("joining")
+        self._files["rounds"].write(
+            numbers(values["round"].astype(np.int64) - 1),
+            _text(np.nonzero(ran)[1], self._nodes),
+            _text(values["status"], column(STATUSES, pa.string())),
+            numbers(values["est_voltage"], joining),
+            numbers(values["est_share"], joining),
+            numbers(values["setpoint"], np.isnan(values["setpoint"])),
+            numbers(values["committed"], np.isnan(values["committed"])),
+            numbers(values["heard"].astype(np.int32)),
+            numbers(values["late_ms"]),
+            numbers(values["asked_share"], np.isnan(values["asked_share"])),
+            numbers(values["sample_age"].astype(np.int32)),
+        )
+
+    def _write_plant(self, rows: NDArray[np.float64]) -> None:
+        rounds, start = rows[:, 0].astype(np.int64) - 1, 1
+        for table, names, count in (
+            ("plant", self._nodes, len(PLANT_COLUMNS)),
+            ("buses", self._buses, 1),
+        ):
+            end = start + count * len(names)
+            self._files[table].write(
+                numbers(np.repeat(rounds, len(names))),
+                _text(np.tile(np.arange(len(names)), len(rows)), names),
+                *(numbers(part.ravel()) for part in np.hsplit(rows[:, start:end], count)),
+            )
+            start = end
+
+    def _write_claims(self, notes: bytes) -> None:
+        claims = np.frombuffer(bytes.fromhex(b"".join(_CLAIM_LINE.findall(notes)).decode()), _CLAIM)
+        claims = claims[np.lexsort((claims["node"], claims["round"]))]
+        self._files["claims"].write(
+            numbers(claims["round"]),
+            _text(claims["node"], self._nodes),
+            _text(claims["to"], self._nodes),
+            numbers(claims["event"].astype(np.int64)),
+            *(numbers(claims[name], ~claims["whole"]) for name in _CLAIMED),
+        )
+
+    def _write_notes(self, text: bytes, end: int | None) -> None:
+        """Those from ``end`` on wait for the next block, so that the tables rise by round."""
+        found = msgspec.json.decode(b"[%s]" % b",".join(_JSON_LINE.findall(text)))
+        notes = sorted([*self._pending, *found], key=_when_and_who)
+        due = len(notes) if end is None else sum(note[0] < end for note in notes)
+        notes, self._pending = notes[:due], notes[due:]
+        names, lies = self._names, self._remainder.lies
+        verdicts = [
+            (
+                round,
+                names[observer],
+                names[subject],
+                verdict,
+                reason,
+                None if synced < 0 else synced,
+            )
+            for round, observer, subject, _, verdict, reason, synced in _standing(notes)
+        ]
+        if verdicts:
+            self._remainder.verdicts.append(tables.batch("verdicts", verdicts))
+        left_out = [
+            (note[0], names[note[1]], names[note[2]], note[4] == "left_out")
+            for note in notes
+            if note[3] == "verdict" and note[4] in _COUNTING
+        ]
+        if left_out:
+            self._remainder.left_out.append(tables.batch("left_out", left_out))
+        for round, liar, to, stage, *rest in notes:
+            if stage in ("sent", "delivered"):
+                lies.setdefault((rest[0], names[liar], names[to]), {}).setdefault(stage, round)
+        if scores := [note for note in notes if note[3] == "score"]:
+            rounds, observers, subjects, _, labels, values = zip(*scores, strict=True)
+            self._files["scores"].write(
+                numbers(np.array(rounds, np.int64)),
+                _text(np.array(observers), self._nodes),
+                _text(np.array(subjects), self._nodes),
+                column(labels, pa.string()).dictionary_encode(),
+                numbers(np.array(values, np.float64)),
+            )
 
 
 class _Files:
     """An island's part of a table. A long run goes on in new files, so that memory stays flat."""
 
-    def __init__(self, folder: Path, number: int, schema: pa.Schema) -> None:
-        folder.mkdir(exist_ok=True)
-        self._stem = f"{folder}/{number:05d}"
-        self._schema = schema
+    def __init__(self, out: Path, table: str, number: int) -> None:
+        self._folder = out / f"{table}.parquet"
+        self._schema = _SCHEMAS[table]
+        self._number = number
         self._blocks = 0
-        self.writer = _open(f"{self._stem}.parquet", schema)
+        self._path = self._folder
+        self._writer: pq.ParquetWriter | None = None
+        if number == 0 or table in ("rounds", "plant"):  # so that an empty table has its columns
+            self._open()
 
-    def begin_block(self) -> None:
-        """Empty blocks count too, so that a host that converts again replaces every file."""
-        full, within = divmod(self._blocks, _FILE_BLOCKS)
-        if full and not within:
-            self.writer.close()
-            self.writer = _open(f"{self._stem}_{full:05d}.parquet", self._schema)
-        self._blocks += 1
-
-
-class Series:
-    """One island's files in ``rounds.parquet`` and ``plant.parquet``."""
-
-    def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
-        self._nodes = pa.array(nodes, pa.string())
-        self._rounds = _Files(out / "rounds.parquet", number, _ROUNDS)
-        self._plant = _Files(out / "plant.parquet", number, _PLANT)
+    def write(self, *columns: "pa.Array[Any]") -> None:
+        if len(columns[0]):
+            if self._blocks and not self._blocks % _FILE_BLOCKS:
+                self.close()
+            writer = self._writer or self._open()
+            with folders.naming(self._path):
+                writer.write_batch(pa.record_batch(list(columns), schema=self._schema))
+            self._blocks += 1
 
     def close(self) -> None:
-        self._rounds.writer.close()
-        self._plant.writer.close()
+        if self._writer is not None:
+            with folders.naming(self._path):
+                self._writer.close()
+            self._writer = None
 
-    def add_rounds(self, windows: list[bytes]) -> None:
-        """Add the same window of every controller's ``RoundLog``."""
-        self._rounds.begin_block()
-        grid = np.frombuffer(b"".join(windows), _ROW).reshape(len(windows), -1).T
-        ran = (grid["round"] != 0) & (grid["status"] != 0)
-        if not ran.any():
-            return
-        column = {name: grid[name][ran] for name in _ROUNDS.names if name != "node"}
-        status = column["status"].astype(np.int32) - 1
-        joining = status == STATUSES.index("joining")
-        arrays = [
-            _array(column["round"].astype(np.int64) - 1),
-            _text(np.nonzero(ran)[1], self._nodes),
-            _text(status, _STATUSES),
-            _array(column["est_voltage"], joining),
-            _array(column["est_share"], joining),
-            _array(column["setpoint"], np.isnan(column["setpoint"])),
-            _array(column["committed"], np.isnan(column["committed"])),
-            _array(column["heard"].astype(np.int32)),
-            _array(column["late_ms"]),
-        ]
-        self._rounds.writer.write_batch(pa.record_batch(arrays, schema=_ROUNDS))
-
-    def add_plant(self, data: bytes) -> None:
-        """Add a run of ``plant_row``. A torn one at the end is left out."""
-        self._plant.begin_block()
-        count, width = len(self._nodes), plant_size(len(self._nodes)) // 8
-        rows = np.frombuffer(data, "<f8", len(data) // (8 * width) * width).reshape(-1, width)
-        rows = rows[(rows[:, 0] != 0) & (rows[:, 0] == rows[:, -1])]
-        if not len(rows):
-            return
-        values = rows[:, 1:-1].reshape(len(rows), len(_PLANT_COLUMNS), count)
-        arrays = [
-            _array(np.repeat(rows[:, 0].astype(np.int64) - 1, count)),
-            _text(np.tile(np.arange(count), len(rows)), self._nodes),
-            *[_array(values[:, place].ravel()) for place in range(len(_PLANT_COLUMNS))],
-        ]
-        self._plant.writer.write_batch(pa.record_batch(arrays, schema=_PLANT))
+    def _open(self) -> pq.ParquetWriter:
+        part = self._blocks // _FILE_BLOCKS
+        self._path = self._folder / f"{self._number:05d}{f'_{part:05d}' if part else ''}.parquet"
+        noisy = [f.name for f in self._schema if f.type == _FLOAT and f.name != "committed"]
+        self._writer = tables.writer(
+            self._path,
+            self._schema,
+            store_schema=False,  # so that readers see plain strings
+            use_dictionary=[name for name in self._schema.names if name not in noisy],
+            use_byte_stream_split=noisy,
+            write_statistics=["round"],
+        )
+        return self._writer
 
 
-class Drain:
-    """Turns an island's raw logs into its two files, while they grow or afterwards.
+class _Spans:
+    """The spans of rounds in which each column was marked, found a block at a time."""
 
-    Missing logs are missing rows. Islands may be drained side by side, in threads too.
-    """
+    def __init__(self, columns: int) -> None:
+        self._edges: list[list[int]] = [[] for _ in range(columns)]
+        self._last = np.zeros((1, columns), bool)
 
-    def __init__(self, out: Path, number: int, nodes: list[str]) -> None:
-        self._series = Series(out, number, nodes)
-        self._folder = island_folder(out, number)
-        self._count = len(nodes)
-        self._done = 0
+    def add(self, first: int, marked: NDArray[np.bool_]) -> None:
+        marked = np.concatenate([self._last, marked])
+        self._last = marked[-1:].copy()
+        for round, place in np.argwhere(marked[1:] != marked[:-1]).tolist():
+            self._edges[place].append(first + round)
 
-    def advance(self, rounds: int) -> None:
-        """Convert the whole blocks below this round. Rows written there later are not seen."""
-        block = block_rounds(self._count)
-        while self._done + block <= rounds:
-            self._convert(block)
-
-    def close(self, rounds: int) -> None:
-        """Convert the rest of a run of this many rounds, and complete the files."""
-        self.advance(rounds)
-        if self._done < rounds:
-            self._convert(rounds - self._done)
-        self._series.close()
-
-    def _convert(self, count: int) -> None:
-        first, folder = self._done, self._folder
-        paths = [folder / f"{index}.rounds" for index in range(self._count)]
-        self._series.add_rounds([_slice(path, first, count, ROW_SIZE) for path in paths])
-        self._series.add_plant(_slice(folder / "plant", first, count, plant_size(self._count)))
-        self._done += count
+    def close(self, end: int) -> list[list[Span]]:
+        return [list(zip(edges[::2], [*edges[1::2], end], strict=False)) for edges in self._edges]
 
 
-def _slice(path: Path, first: int, count: int, size: int) -> bytes:
-    data = b""
-    if path.exists():
-        with path.open("rb") as file:
-            file.seek(first * size)
-            data = file.read(count * size)
-    return data.ljust(count * size, b"\0")
+def _when_and_who(note: list[Any]) -> list[Any]:
+    return note[:2]
 
 
-def _open(path: str, schema: pa.Schema) -> pq.ParquetWriter:
-    return pq.ParquetWriter(
-        path,
-        schema,
-        store_schema=False,  # so that readers see plain strings
-        use_dictionary=_REPETITIVE,
-        use_byte_stream_split=[name for name in schema.names if name not in _REPETITIVE],
-        compression="snappy",
-        write_statistics=["round"],
-    )
-
-
-def _array(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa.Array[Any]":
-    valid = None
-    if nulls is not None and nulls.any():
-        valid = pa.py_buffer(np.packbits(~nulls, bitorder="little").data)
-    data = pa.py_buffer(np.ascontiguousarray(values).data)
-    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [valid, data])
+def _standing(notes: list[list[Any]]) -> list[list[Any]]:
+    """The verdicts, less a ``suspect`` that its own round replaced: sorting then loses nothing."""
+    kept = []
+    verdicts = (note for note in notes if note[3] == "verdict" and note[4] not in _COUNTING)
+    for _, group in groupby(verdicts, _when_and_who):
+        batch = list(group)
+        last = {note[2]: note for note in batch}
+        kept += [note for note in batch if note[4] != "suspect" or last[note[2]] is note]
+    return kept
 
 
 def _text(codes: NDArray[Any], names: "pa.Array[Any]") -> "pa.Array[Any]":
-    return pa.DictionaryArray.from_arrays(_array(codes.astype(np.int32)), names)
+    return pa.DictionaryArray.from_arrays(numbers(codes.astype(np.int32)), names)

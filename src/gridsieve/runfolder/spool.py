@@ -1,28 +1,30 @@
-"""Live logs go to memory that outlasts their writer, and the launcher copies them to disk.
+"""Live logs go to memory that outlasts their writer, and the launcher takes them from there.
 
 A process that writes to a file, mapped or not, waits whenever the file system commits its
 journal, and on a slow disk that is many rounds. So a member only ever touches its own areas of
-one sparse, nameless file. Pages are freed once they are on disk. If the disk falls behind, the
+one sparse, nameless file. Pages are freed once they are taken. If the launcher falls behind, the
 spool grows: no round waits and no record is dropped.
 
 An area starts with a page that says which of the bytes after it are complete.
 """
 
+import ctypes
 import mmap
 import os
 from dataclasses import dataclass
-from pathlib import Path
 from struct import Struct
 from typing import Any, Final, NamedTuple, final
 
 from mypy_extensions import i64
 
-from gridsieve.runfolder.logs import ROW_SIZE, Notes, RoundLog, plant_row, plant_size
+from gridsieve.runfolder.logs import ROW_SIZE, Notes, RoundLog, plant_row
+from gridsieve.runfolder.segment import PLANT, Rows
 
 _PAGE: Final = mmap.ALLOCATIONGRANULARITY
 _SPAN: Final = Struct("=qq")  # the first byte ever written, and the end of what is complete
 _NOTES_A_ROUND: Final = 1 << 13  # bytes of address space, not of memory
-_PIECE: Final = 1 << 20
+_SPARE_NOTES: Final = 1 << 20
+_CLOSE_ON_EXEC: Final = 1
 _FREE_AFTER: Final = 1 << 15  # freeing pages interrupts the core of the process that maps them
 
 
@@ -80,11 +82,12 @@ class PlantLog:
 
 
 @dataclass
-class _Copy:
+class _Source:
     area: Area
-    path: Path
-    flags: int
-    done: int = 0
+    island: int
+    node: int
+    row_bytes: int  # 0 for notes
+    taken: int = 0
     freed: int = 0
 
 
@@ -92,39 +95,48 @@ class Spool:
     """The launcher's side. Add every log, and hand ``descriptor`` and the areas to the members."""
 
     def __init__(self, rounds: int) -> None:
-        self.descriptor = os.memfd_create("gridsieve-spool")
+        self.descriptor = memory_file("gridsieve-spool")
         self._rounds = rounds
         self._size = 0
-        self._copies: list[_Copy] = []
+        self._sources: list[_Source] = []
 
-    def add_node(self, folder: Path, index: int) -> list[Area]:
+    def add_node(self, island: int, index: int) -> list[Area]:
         return [
-            self._add(folder / f"{index}.rounds", self._rounds * ROW_SIZE, 0),
-            self._add(
-                folder / f"{index}.notes", _PIECE + self._rounds * _NOTES_A_ROUND, os.O_APPEND
-            ),
+            self._add(island, index, ROW_SIZE, self._rounds * ROW_SIZE),
+            self._add(island, index, 0, _SPARE_NOTES + self._rounds * _NOTES_A_ROUND),
         ]
 
-    def add_plant(self, folder: Path, controllers: int) -> Area:
-        return self._add(folder / "plant", self._rounds * plant_size(controllers), 0)
+    def add_plant(self, island: int, row_bytes: int) -> Area:
+        return self._add(island, PLANT, row_bytes, self._rounds * row_bytes)
 
-    def flush(self) -> None:
-        """Copy to disk all that was complete when the call began. One thread at a time."""
-        for copy in self._copies:
-            first, end = self._span(copy.area)
-            if end > copy.done:
-                self._copy(copy, max(first, copy.done), end)
+    def take(self) -> tuple[list[Rows], list[tuple[int, bytes]]]:
+        """The new rows and notes, for a segment. One thread at a time.
+
+        A controller's rows are read before its notes, so no row comes without its round's notes.
+        """
+        rows: list[Rows] = []
+        notes: list[tuple[int, bytes]] = []
+        for source in self._sources:
+            first, end = self._span(source.area)
+            if end <= source.taken:
+                continue
+            start, size = max(first, source.taken), source.row_bytes
+            data = self._take(source, start, end)
+            if size:
+                blank = (len(data) - len(data.lstrip(b"\0"))) // size * size
+                rows.append(Rows(source.island, source.node, (start + blank) // size, data[blank:]))
+            else:
+                notes.append((source.island, data))
+        return rows, notes
 
     def close(self) -> None:
         os.close(self.descriptor)
 
-    def _add(self, path: Path, size: int, flags: int) -> Area:
+    def _add(self, island: int, node: int, row_bytes: int, size: int) -> Area:
         area = Area(self._size, size + -size % _PAGE)
         self._size += _PAGE + area.size
         os.ftruncate(self.descriptor, self._size)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.touch()
-        self._copies.append(_Copy(area, path, os.O_WRONLY | flags))
+        self._sources.append(_Source(area, island, node, row_bytes))
         return area
 
     def _span(self, area: Area) -> tuple[int, ...]:
@@ -134,18 +146,21 @@ class Spool:
             last = span
         return _SPAN.unpack(span)
 
-    def _copy(self, copy: _Copy, start: int, end: int) -> None:
-        base = copy.area.offset + _PAGE
-        file = os.open(copy.path, copy.flags)
-        try:
-            while start < end:
-                data = os.pread(self.descriptor, min(_PIECE, end - start), base + start)
-                start += os.pwrite(file, data, start)  # with O_APPEND, the offset is ignored
-                copy.done = start
-        finally:
-            os.close(file)
-        spent = end - end % _PAGE - copy.freed
+    def _take(self, source: _Source, start: int, end: int) -> bytes:
+        base = source.area.offset + _PAGE
+        data = os.pread(self.descriptor, end - start, base + start)
+        source.taken = end
+        spent = end - end % _PAGE - source.freed
         if spent >= _FREE_AFTER:
-            with mmap.mmap(self.descriptor, spent, offset=base + copy.freed) as pages:
+            with mmap.mmap(self.descriptor, spent, offset=base + source.freed) as pages:
                 pages.madvise(mmap.MADV_REMOVE)
-            copy.freed += spent
+            source.freed += spent
+        return data
+
+
+def memory_file(name: str) -> int:
+    """The descriptor of a nameless file. Python built for an old C library lacks this call."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _CLOSE_ON_EXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), name)
+    return descriptor

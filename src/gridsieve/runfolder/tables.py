@@ -1,56 +1,45 @@
-"""The small tables of a run folder: verdicts, claims, lies, events and links."""
+"""The small tables, which all islands share: verdicts, lies, events, links and faults."""
 
-import heapq
-import shutil
-from collections.abc import Iterable, Iterator
-from contextlib import closing, suppress
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
-from gridsieve.runfolder.logs import CLAIM, FOLDER, island_folder
-from gridsieve.scenario.model import Event, Scenario
+from gridsieve.runfolder import folders
+from gridsieve.runfolder.segment import Fault
+from gridsieve.scenario.model import Scenario
 
-_BATCH = 1 << 16
+_GROUP_ROWS = 1 << 16
 _NUMBER, _TEXT = pa.int64(), pa.string()
 _SCHEMAS: dict[str, dict[str, pa.DataType]] = {
     "verdicts": {
         "round": _NUMBER,
-        "observer": _TEXT,
-        "subject": _TEXT,
-        "verdict": _TEXT,
-        "reason": _TEXT,
+        **dict.fromkeys(["observer", "subject", "verdict", "reason"], _TEXT),
         "synced_round": _NUMBER,
     },
-    "claims": {
-        "round": _NUMBER,
-        "node": _TEXT,
-        "to": _TEXT,
-        "event": _NUMBER,
-        **dict.fromkeys(
-            ["sensed_voltage", "sensed_share", "est_voltage", "est_share"], pa.float64()
-        ),
-    },
+    "left_out": {"round": _NUMBER, "observer": _TEXT, "subject": _TEXT, "left_out": pa.bool_()},
     "lies": {"event": _NUMBER, "node": _TEXT, "to": _TEXT, "round": _NUMBER, "delivered": _NUMBER},
     "events": {
-        "event": _NUMBER,
-        "round": _NUMBER,
-        "until": _NUMBER,
-        "do": _TEXT,
-        "node": _TEXT,
-        "kind": _TEXT,
+        **dict.fromkeys(["event", "round", "until"], _NUMBER),
+        **dict.fromkeys(["do", "node", "kind"], _TEXT),
         "first_lie": _NUMBER,
     },
     "links": {"a": _TEXT, "b": _TEXT},
+    "faults": {
+        **dict.fromkeys(["round", "until"], _NUMBER),
+        **dict.fromkeys(["node", "peer", "kind", "detail"], _TEXT),
+    },
 }
 
-_Row = tuple[float | str | None, ...]
-_Lies = dict[tuple[int, str, str], dict[str, int]]  # event, liar, receiver: each stage's round
+Row = tuple[int | str | None, ...]
+Lies = dict[tuple[int, str, str], dict[str, int]]  # event, liar, receiver: each stage's round
 
 
 @dataclass
@@ -63,118 +52,90 @@ class Hit:
     until: int | None
 
 
-def hits(scenario: Scenario, rounds_run: int | dict[str, int]) -> list[Hit]:
-    """The hits of a run that kept to its schedule for this many rounds, in all or by island."""
+def hits(scenario: Scenario, island_rounds: dict[str, int]) -> list[Hit]:
+    """The hits of a run whose islands kept to the schedule for this many rounds."""
     found = []
     for number, event in enumerate(scenario.events):
-        ends = [end for link in event.links for end in link]
-        for node in dict.fromkeys([*event.nodes, *ends]):
-            island = node.rpartition("/")[0]
-            rounds = rounds_run if isinstance(rounds_run, int) else rounds_run[island]
+        for node in dict.fromkeys(event.named):
+            rounds = island_rounds[node.rpartition("/")[0]]
             if event.at < rounds:
-                found.append(Hit(number, node, event.at, _ended(event, rounds)))
+                ended = event.until is not None and event.until <= rounds
+                found.append(Hit(number, node, event.at, event.until if ended else None))
     return found
 
 
-def write(out: Path, scenario: Scenario, happened: list[Hit]) -> None:
-    """Write the tables and remove the raw logs. The series must be converted first."""
-    with closing(_Table(out, "verdicts")) as verdicts, closing(_Table(out, "claims")) as claims:
-        lies = _sort_notes(out, scenario, verdicts, claims)
-    sent = {key: stages for key, stages in sorted(lies.items()) if "sent" in stages}
-    _write(out, "lies", ((*key, at["sent"], at.get("delivered")) for key, at in sent.items()))
+def write(
+    out: Path,
+    scenario: Scenario,
+    verdicts: list[pa.RecordBatch],
+    left_out: list[pa.RecordBatch],
+    lies: Lies,
+    happened: list[Hit],
+    faults: list[Fault],
+) -> None:
+    sent = [(*key, at["sent"], at.get("delivered")) for key, at in lies.items() if "sent" in at]
     first_lies: dict[tuple[int, str], int] = {}
-    for (event, liar, _), at in sent.items():
-        first_lies[event, liar] = min(at["sent"], first_lies.get((event, liar), at["sent"]))
-    _write(out, "events", (_event_row(scenario, hit, first_lies) for hit in happened))
-    links = (
-        (f"{island.name}/{a}", f"{island.name}/{b}")
-        for island in scenario.islands
-        for a, b in island.links
-    )
-    _write(out, "links", links)
-    with suppress(FileNotFoundError):
-        shutil.rmtree(out / FOLDER)
+    for event, liar, _, round, _ in sent:
+        first_lies[event, liar] = min(round, first_lies.get((event, liar), round))
+    rows: dict[str, Iterable[Row]] = {
+        "lies": sorted(sent),
+        "events": (_event_row(scenario, hit, first_lies) for hit in happened),
+        "links": (
+            (f"{island.name}/{a}", f"{island.name}/{b}")
+            for island in scenario.islands
+            for a, b in island.links
+        ),
+        "faults": map(msgspec.structs.astuple, sorted(faults, key=_when_and_where)),
+    }
+    batches = {name: [batch(name, list(table))] for name, table in rows.items()}
+    batches |= {"verdicts": verdicts} | ({"left_out": left_out} if left_out else {})
+    for name, parts in batches.items():
+        path, schema = out / f"{name}.parquet", pa.schema(_SCHEMAS[name])
+        with folders.naming(path), writer(path, schema) as file:
+            if (table := pa.Table.from_batches(parts, schema)).num_rows:
+                file.write_table(table, _GROUP_ROWS)
 
 
-def _ended(event: Event, rounds_run: int) -> int | None:
-    return event.until if event.until is not None and event.until <= rounds_run else None
+def writer(path: Path, schema: pa.Schema, **options: Any) -> pq.ParquetWriter:
+    """PyArrow would take a relative path for a URI, and expand a tilde in it."""
+    with folders.naming(path):
+        return pq.ParquetWriter(path.absolute(), schema, write_page_checksum=True, **options)
 
 
-def _event_row(scenario: Scenario, hit: Hit, first_lies: dict[tuple[int, str], int]) -> _Row:
+def batch(table: str, rows: Sequence[Row]) -> pa.RecordBatch:
+    kinds = _SCHEMAS[table]
+    columns = [column([row[i] for row in rows], kind) for i, kind in enumerate(kinds.values())]
+    return pa.record_batch(columns, names=list(kinds))
+
+
+def column(values: Sequence[Any], kind: pa.DataType) -> "pa.Array[Any]":
+    """Text, whole numbers or truths. ``pa.array`` would import pandas, which is slow."""
+    nulls = np.array([value is None for value in values], bool)
+    if kind != _TEXT:
+        return numbers(np.array([value or 0 for value in values], np.int64), nulls).cast(kind)
+    words = [(value or "").encode() for value in values]
+    offsets = np.array([0, *accumulate(map(len, words))], np.int32)
+    buffers = [_validity(nulls), pa.py_buffer(offsets.data), pa.py_buffer(b"".join(words))]
+    return pa.Array.from_buffers(kind, len(words), buffers)
+
+
+def numbers(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa.Array[Any]":
+    buffers = [_validity(nulls), pa.py_buffer(np.ascontiguousarray(values).data)]
+    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)
+
+
+def _validity(nulls: NDArray[np.bool_] | None) -> pa.Buffer | None:
+    if nulls is None or not nulls.any():
+        return None
+    return pa.py_buffer(np.packbits(~nulls, bitorder="little").data)
+
+
+def _when_and_where(fault: Fault) -> tuple[int, str, str, str]:
+    return fault.round, fault.node, fault.peer or "", fault.kind
+
+
+def _event_row(scenario: Scenario, hit: Hit, first_lies: dict[tuple[int, str], int]) -> Row:
     event = scenario.events[hit.event]
     kind = event.disk if event.do == "crash" else event.attack or event.fault
     first_lie = first_lies.get((hit.event, hit.node))
     return hit.event, hit.round, hit.until, event.do, hit.node, kind, first_lie
-
-
-def _sort_notes(out: Path, scenario: Scenario, verdicts: "_Table", claims: "_Table") -> _Lies:
-    """Stream the notes by island, round and node into their tables, and gather the lies."""
-    lies: _Lies = {}
-    for number, island in enumerate(scenario.islands):
-        names = island.nodes
-        files = map(_notes, sorted(island_folder(out, number).glob("*.notes")))
-        for round, index, other, kind, *rest in _standing(heapq.merge(*files, key=_when_and_who)):
-            node, to = names[index], names[other]
-            if kind == "claim":
-                data = bytes.fromhex(rest[1])
-                values = CLAIM.unpack(data) if len(data) == CLAIM.size else [None] * 4
-                claims.add((round, node, to, rest[0], *values))
-            elif kind == "verdict":
-                verdict, reason, synced = rest
-                verdicts.add((round, node, to, verdict, reason, synced if synced >= 0 else None))
-            else:
-                lies.setdefault((rest[0], node, to), {}).setdefault(kind, round)
-    return lies
-
-
-def _when_and_who(note: list[Any]) -> list[Any]:
-    return note[:2]
-
-
-def _standing(notes: Iterable[list[Any]]) -> Iterator[list[Any]]:
-    """Without a ``suspect`` that its own round replaced, so that sorting by round loses nothing."""
-    for _, group in groupby(notes, _when_and_who):
-        batch = list(group)
-        last = {note[2]: note for note in batch if note[3] == "verdict"}
-        for note in batch:
-            if note[3:5] != ["verdict", "suspect"] or last[note[2]] is note:
-                yield note
-
-
-def _notes(path: Path) -> Iterator[list[Any]]:
-    decode = msgspec.json.Decoder(list[Any]).decode
-    with path.open("rb") as file:
-        for line in file:
-            try:
-                yield decode(line.rstrip(b"\0\n"))
-            except msgspec.DecodeError:
-                continue  # torn by a kill, or blanked by a power loss
-
-
-class _Table:
-    def __init__(self, out: Path, name: str) -> None:
-        self._schema = pa.schema(_SCHEMAS[name])
-        self._writer = pq.ParquetWriter(out / f"{name}.parquet", self._schema)
-        self._rows: list[_Row] = []
-
-    def add(self, row: _Row) -> None:
-        self._rows.append(row)
-        if len(self._rows) == _BATCH:
-            self._flush()
-
-    def close(self) -> None:
-        if self._rows:
-            self._flush()
-        self._writer.close()
-
-    def _flush(self) -> None:
-        names = self._schema.names
-        columns = {name: [row[i] for row in self._rows] for i, name in enumerate(names)}
-        self._writer.write_table(pa.Table.from_pydict(columns, self._schema))
-        self._rows = []
-
-
-def _write(out: Path, name: str, rows: Iterable[_Row]) -> None:
-    with closing(_Table(out, name)) as table:
-        for row in rows:
-            table.add(row)

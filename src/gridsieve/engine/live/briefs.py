@@ -19,7 +19,7 @@ from gridsieve.engine.live.members import (
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.node import outfit, timeline
 from gridsieve.engine.node.timeline import Step
-from gridsieve.runfolder.manifest import PublicKeys
+from gridsieve.runfolder.info import PublicKeys
 
 Briefing = tuple[
     str, ControllerBrief | BayBrief | RelayBrief, list[Step]

@@ -21,6 +21,8 @@ from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, Fit
 from gridsieve.engine.live.nursery import Child, Orders
 from gridsieve.engine.live.panel import DONE, STAGE, Panel
 from gridsieve.engine.live.part import Part
+from gridsieve.runfolder import logs
+from gridsieve.runfolder.logs import ROW_SIZE
 from gridsieve.runfolder.spool import Spool
 
 ENDING_S = 3.0
@@ -36,6 +38,7 @@ class Crew:
         self, part: Part, briefs: Briefs, sockets: list[socket.socket], absence: news.Absent | None
     ) -> None:
         self._controllers = len(part.layout.seats_on(part.host))
+        self._part = part
         self._spool = Spool(part.scenario.rounds)
         self._gates = [os.eventfd(0) for _ in range(MOST_REHEARSALS + 3)]
         *self._rehearsal_gates, self._set_gate, self._start_gate, self._end_gate = self._gates
@@ -156,7 +159,19 @@ class Crew:
     def flush(self) -> list[news.News]:
         """Put the members' records so far on the disk. The news is of a failure."""
         try:
-            self._spool.flush()
+            rows, notes = self._spool.take()
+            for some in rows:
+                island = self._part.scenario.islands[some.island]
+                plant = some.node < 0
+                name = "plant" if plant else f"{some.node}.rounds"
+                path = logs.island_folder(self._part.folder, some.island) / name
+                news.append(path, b"")
+                with path.open("r+b") as file:
+                    file.seek(some.first_round * (logs.plant_size(island) if plant else ROW_SIZE))
+                    file.write(some.data)
+            for number, lines in notes:
+                index = int(lines.split(b",")[1]) if lines[1:2] == b"[" else _liar(lines)
+                news.append(logs.island_folder(self._part.folder, number) / f"{index}.notes", lines)
         except OSError as error:
             return [news.Failed(f"cannot write the records: {error.strerror}", True)]
         return []
@@ -178,6 +193,10 @@ class Crew:
         self._spool.close()
         for descriptor in (*self._gates, self._news):
             os.close(descriptor)
+
+
+def _liar(claims: bytes) -> int:
+    return int.from_bytes(bytes.fromhex(claims.split(b",")[1][16:20].decode()), "little")
 
 
 def python(module: str, interpreter: str = sys.executable) -> list[str]:

@@ -86,7 +86,7 @@ class ControllerBrief(NamedTuple):
     addresses: list[Address]  # of the neighbors, by slot
 
     def reserve(self, spool: Spool, folder: Path) -> list[Area]:
-        return spool.add_node(logs.island_folder(folder, self.island), self.kit.place)
+        return spool.add_node(self.island, self.kit.place)
 
     def live(self, birth: Birth, fittings: Fittings) -> None:
         pickled_keys = pickle.dumps(self.kit.keys)
@@ -169,7 +169,7 @@ class BayBrief(NamedTuple):
 
     def reserve(self, spool: Spool, folder: Path) -> list[Area]:
         return [
-            spool.add_plant(logs.island_folder(folder, number), len(part.islands[0].converters))
+            spool.add_plant(number, logs.plant_size(part.islands[0]))
             for number, part in self.parts.items()
         ]
 
@@ -198,7 +198,7 @@ class BayBrief(NamedTuple):
             for take in _takes(panel, birth.member, fittings):
                 _rehearse(dial, panel, birth.member, self.phase, take, partial(understudy.run, []))
         else:
-            first = _replay(plants, folders)
+            first = _replay(plants, folders, parts)
         panel.set(birth.member, STAGE, SET)
         _wait(fittings.start_gate)
         bay(plants, False).run(plant_logs, first, parts[0].rounds)
@@ -289,19 +289,21 @@ def _rehearse(
     panel.set(member, LATE, sorted(delays[WARM_ROUNDS:])[-2])
 
 
-def _replay(plants: list[Plant], folders: list[Path]) -> int:
+def _replay(plants: list[Plant], folders: list[Path], parts: list[Scenario]) -> int:
     """Bring a rejoining host's plants through the rounds that all of their logs hold."""
     round = 0
+    if not all((folder / "plant").exists() for folder in folders):
+        return round
     files = [(folder / "plant").open("rb") for folder in folders]
     while True:
         followed = []
-        for plant, file in zip(plants, files, strict=True):
+        for plant, file, part in zip(plants, files, parts, strict=True):
             converters = len(plant.setpoints)
-            size = logs.plant_size(converters)
+            size = logs.plant_size(part.islands[0])
             row = struct.unpack(f"<{size // 8}d", file.read(size).ljust(size, b"\0"))
-            if not row[0] == row[-1] == round + 1:
+            if row[0] != round + 1:
                 return round
-            followed.append(row[-1 - converters : -1])
+            followed.append(row[1 + 4 * converters : 1 + 5 * converters])
         for plant, setpoints in zip(plants, followed, strict=True):
             for index, setpoint in enumerate(setpoints):
                 plant.setpoints[index] = setpoint

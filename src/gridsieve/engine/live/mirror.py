@@ -39,7 +39,7 @@ class Files:
                 state / part.nodes[island][place] / store.FILE_NAME
             )
         for island in part.layout.plants_on(host):
-            size = logs.plant_size(len(part.nodes[island]))
+            size = logs.plant_size(part.scenario.islands[island])
             self.rows["plant", island, 0] = logs.island_folder(part.folder, island) / "plant", size
 
     def take(self, piece: Piece, rounds: int) -> None:
@@ -122,8 +122,8 @@ def _grid(data: bytes, size: int) -> NDArray[np.uint8]:
 
 
 def _written(rows: NDArray[np.uint8]) -> NDArray[np.bool_]:
-    """In both kinds of log, a whole row has a mark in its first eight bytes and in its last."""
-    written: NDArray[np.bool_] = rows[:, :8].any(axis=1) & (rows[:, -1] != 0)
+    """In both kinds of log, a whole row has a mark in its first eight bytes."""
+    written: NDArray[np.bool_] = np.asarray(rows[:, :8].any(axis=1))
     return written
 
 

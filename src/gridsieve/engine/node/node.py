@@ -20,7 +20,7 @@ from gridsieve.control.sample import Sample
 from gridsieve.engine.node.weather import NO_LIE, Weather
 from gridsieve.errors import SimulatorError
 from gridsieve.plugins import failure, policy
-from gridsieve.runfolder.logs import CLAIM_ROUNDS, Notes, RoundLog
+from gridsieve.runfolder.logs import Notes, RoundLog
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
@@ -56,6 +56,7 @@ class Node:
         self._notes = notes
         self._announce = announce
         self._writing = False
+        self._sample_age: i64 = -1
         self._orders = list(kit.orders)
         self._rounds_lied: dict[tuple[int, int], int] = {}  # by event and slot
         self._delivered: set[tuple[int, int]] = set()
@@ -82,6 +83,7 @@ class Node:
     ) -> list[tuple[int, bytes]]:
         """Run a round. Returns the slot and bytes of each datagram that is to leave now."""
         controller = self._controller
+        self._sample_age = -1 if sample is None else max(0, round - sample.round)
         if self._writing:
             self.confirm(round, 0.0)
         try:
@@ -115,9 +117,11 @@ class Node:
             controller.status,
             controller.est_voltage,
             controller.est_share,
+            math.nan,
             controller.setpoint,
             controller.committed,
             controller.heard,
+            self._sample_age,
             late_ms,
         )
 
@@ -175,8 +179,7 @@ class Node:
             self._rounds_lied[event, slot] = before + 1
             if before == 0:
                 self._notes.lie(round, place, neighbors[slot], "sent", event)
-            if before < CLAIM_ROUNDS:
-                self._notes.claim(round, place, neighbors[slot], event, datagram)
+            self._notes.claim(round, place, neighbors[slot], event, datagram)
         for event, slot in self._weather.lies:
             if (event, slot) not in self._delivered:
                 self._delivered.add((event, slot))

@@ -89,6 +89,11 @@ def records(image: bytes) -> Iterator[Record]:
             yield record
 
 
+def last_write(image: bytes) -> tuple[int, int]:
+    """The round and sequence number of the newest record, by which two copies compare."""
+    return max(((record.round, record.sequence) for record in records(image)), default=(-1, 0))
+
+
 def trim(image: bytes) -> bytes:
     """The same store without the blank pages at its end."""
     while len(image) % PAGE == 0 and image.endswith(_BLANK):

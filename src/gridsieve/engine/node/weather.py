@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from gridsieve.scenario.model import Event, Scenario
 
 NO_LIE: Final = -1
+_HARMLESS_ROUNDS: Final = 10  # a delay or gap of up to this is no fault
 _EPOCH: Final = 256  # streams are seeded afresh this often, so that a restart need not replay all
 _NEVER: Final = 1 << 62
 
@@ -66,6 +67,34 @@ class _Direction:
         self.loss = float(max(losses) if losses else scenario.network.loss)
         self.delay = rounds_of(delay_ms, scenario.round_ms)
         self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
+
+
+def can_spike_long(scenario: Scenario) -> bool:
+    network = scenario.network
+    delay = rounds_of(network.spike_ms, scenario.round_ms)
+    return network.spike_rate > 0 and network.spike_rounds > 0 and delay >= _HARMLESS_ROUNDS
+
+
+def long_spikes(scenario: Scenario, sender: str, receiver: str, end: i64) -> list[tuple[int, int]]:
+    """The spans in which spikes keep a sender's word from its receiver for over 10 rounds.
+
+    These are the draws of ``Weather``. A span ends when the last datagram that it delays is due.
+    """
+    network = scenario.network
+    seed: i64 = derive(scenario.seed, sender, "weather", receiver)
+    random, rate = Random(seed), float(network.spike_rate)
+    spikes: list[list[int]] = []
+    for round in range(end):
+        if round % _EPOCH == 0:
+            random.seed(seed + round)
+        if random.random() < rate:
+            if not spikes or spikes[-1][1] < round:
+                spikes.append([round, round])
+            spikes[-1][1] = round + network.spike_rounds
+        random.random()
+        random.random()
+    delay = rounds_of(network.spike_ms, scenario.round_ms)
+    return [(a, b + delay) for a, b in spikes if max(delay, b - a) > _HARMLESS_ROUNDS]
 
 
 @final

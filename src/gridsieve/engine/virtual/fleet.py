@@ -1,9 +1,9 @@
 """Spread the islands over the cores, and put the run folder together."""
 
+import hashlib
 import multiprocessing
 import signal
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,10 +13,11 @@ from typing import Any
 from gridsieve import workers as pools
 from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Progress, Silent
-from gridsieve.engine.virtual.island import Job, Outcome, run_island
+from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.errors import SimulatorError
-from gridsieve.runfolder import tables
-from gridsieve.runfolder.manifest import Manifest, PublicKeys
+from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
 
 
@@ -26,6 +27,7 @@ def run(
     *,
     workers: int | None = None,
     progress: Progress | None = None,
+    sync: bool = True,
     build: Callable[..., Any] | None = None,
     tap: Callable[[int, str, str, bytes], object] | None = None,
 ) -> None:
@@ -33,19 +35,27 @@ def run(
 
     Ctrl-C and a ``SimulatorError`` stop every island, and are raised once the folder is readable.
 
+    A run whose folder is thrown away need not ``sync``.
+
     Tests may pass ``build``, which is called in place of ``Controller``, and ``tap``, which sees
     the round, sender, receiver and bytes of each datagram that gets through the weather.
     """
-    job = Job(outfit.split(scenario), out, build, tap)
+    files = {path.name: path.read_bytes() for path in manifest.scenario_files(out)}
+    name = hashlib.sha256(files["scenario.toml"]).hexdigest()
+    job = Job(outfit.split(scenario), out, files, name, sync, build, tap)
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))
-    Manifest(engine="virtual").save(out)
-    with _deferred_signals(tally.stop):
+    RunInfo(engine="virtual").save(out, sync=sync)
+    with folders.running(out), _deferred_signals(tally.stop):
         tally.progress.started(tally.controllers, 1.0)
-        outcomes = _in_pool(job, tally, count) if count > 1 else _in_process(job, tally)
-        failures = _assemble(scenario, out, outcomes)
-    if failures:
-        raise SimulatorError(failures[0])
+        if count > 1:
+            _in_pool(job, tally, count)
+        else:
+            for number in range(len(job.parts)):
+                run_island(job, number, tally)
+        info = gather(out, scenario=scenario, workers=workers, sync=sync)
+    if info.failures:
+        raise SimulatorError(info.failures[0])
 
 
 class _Tally:
@@ -112,23 +122,12 @@ class _Relay:
 _RUNS: dict[int, tuple[Job, _Relay]] = {}
 
 
-def _work(key: int, number: int) -> Outcome:
+def _work(key: int, number: int) -> None:
     job, relay = _RUNS[key]
-    return _run_or_stop_all(job, number, relay)
+    run_island(job, number, relay)
 
 
-def _run_or_stop_all(job: Job, number: int, watcher: _Tally | _Relay) -> Outcome:
-    outcome = run_island(job, number, watcher)
-    if outcome.failure is not None:
-        watcher.stop()
-    return outcome
-
-
-def _in_process(job: Job, tally: _Tally) -> list[Outcome]:
-    return [_run_or_stop_all(job, number, tally) for number in range(len(job.parts))]
-
-
-def _in_pool(job: Job, tally: _Tally, count: int) -> list[Outcome]:
+def _in_pool(job: Job, tally: _Tally, count: int) -> None:
     relay = _Relay()
     _RUNS[id(job)] = job, relay
     largest_first = sorted(range(len(job.parts)), key=lambda number: -tally.sizes[number])
@@ -143,29 +142,6 @@ def _in_pool(job: Job, tally: _Tally, count: int) -> list[Outcome]:
                 pass
     finally:
         del _RUNS[id(job)]
-    return [futures[number].result() for number in range(len(job.parts))]
-
-
-def _assemble(scenario: Scenario, out: Path, outcomes: list[Outcome]) -> list[str]:
-    began = time.thread_time()
-    reached = {
-        island.name: outcome.rounds
-        for island, outcome in zip(scenario.islands, outcomes, strict=True)
-    }
-    tables.write(out, scenario, tables.hits(scenario, reached))
-    PublicKeys(
-        nodes={name: key for outcome in outcomes for name, key in outcome.keys.nodes.items()},
-        operators={name: key for o in outcomes for name, key in o.keys.operators.items()},
-    ).save(out)
-    failures = [outcome.failure for outcome in outcomes if outcome.failure is not None]
-    Manifest(
-        engine="virtual",
-        rounds_run=max(reached.values()),
-        cpu_seconds=sum(outcome.cpu_seconds for outcome in outcomes) + time.thread_time() - began,
-        interrupted=not failures and min(reached.values()) < scenario.rounds,
-        failures=failures,
-    ).save(out)
-    return failures
 
 
 @contextmanager

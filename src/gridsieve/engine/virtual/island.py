@@ -1,9 +1,9 @@
-"""Run one island and write its share of the run folder."""
+"""Run one island and write its log."""
 
 import gc
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
@@ -12,9 +12,11 @@ from gridsieve.control import seal
 from gridsieve.engine.node import outfit, store
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
-from gridsieve.runfolder.logs import Notes, island_folder
-from gridsieve.runfolder.manifest import PublicKeys
-from gridsieve.runfolder.series import Series, block_rounds
+from gridsieve.runfolder.info import PublicKeys
+from gridsieve.runfolder.log import Log, encode
+from gridsieve.runfolder.logs import Notes
+from gridsieve.runfolder.segment import Segment, SegmentKey, Start
+from gridsieve.runfolder.series import block_rounds
 from gridsieve.scenario.model import Scenario
 
 _STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop
@@ -26,6 +28,8 @@ class Watcher(Protocol):
 
     def isolated(self, round: int, observer: str, subject: str, reason: str) -> None: ...
 
+    def stop(self) -> None: ...
+
     def stopping(self) -> bool: ...
 
 
@@ -33,16 +37,11 @@ class Watcher(Protocol):
 class Job:
     parts: list[Scenario]  # one for each island
     out: Path
+    files: dict[str, bytes]  # the scenario's
+    run: str  # its name in the log
+    sync: bool
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
-
-
-@dataclass
-class Outcome:
-    keys: PublicKeys
-    rounds: int = 0
-    cpu_seconds: float = 0.0
-    failure: str | None = None
 
 
 @contextmanager
@@ -57,46 +56,48 @@ def _rare_collections() -> Iterator[None]:
 
 
 @_rare_collections()
-def run_island(job: Job, number: int, watcher: Watcher) -> Outcome:
-    """Whatever ends the island's run, its files are complete up to there."""
+def run_island(job: Job, number: int, watcher: Watcher) -> None:
+    """Whatever ends the island's run, its log is whole up to there. A failure stops all islands."""
     part = job.parts[number]
-    with closing(Series(job.out, number, part.islands[0].nodes)) as series:
-        if watcher.stopping():
-            return Outcome(PublicKeys())
-        seal.share_verifications()
-        # A virtual run has no outsiders, and its keys follow from the seed as all else does.
-        kits = outfit.kits(part, f"virtual run with seed {part.seed}".encode())
-        outcome = Outcome(PublicKeys.of(kits))
-        folder = island_folder(job.out, number)
-        folder.mkdir(parents=True)
-        with (folder / "all.notes").open("wb") as notes:
-            world = World(kits, Notes(notes.write), watcher.isolated, job.build, job.tap)
-            began = time.thread_time()
-            try:
+    log = Log(job.out, number, 0, sync=job.sync)
+    segment = Segment(SegmentKey(number, 0, 0), end="interrupted")
+    if watcher.stopping():
+        log.append(encode(job.run, segment))
+        return
+    seal.share_verifications()
+    # A virtual run has no outsiders, and its keys follow from the seed as all else does.
+    kits = outfit.kits(part, f"virtual run with seed {part.seed}".encode())
+    files = job.files if number == 0 else {}
+    segment = Segment(
+        segment.key, start=Start(engine="virtual", files=files, keys=PublicKeys.of(kits))
+    )
+    notes: list[bytes] = []
+    world = World(kits, Notes(notes.append), watcher.isolated, job.build, job.tap)
+    began = time.thread_time()
+    while segment.end is None:
+        end = min(part.rounds, world.round + block_rounds(part.islands[0]))
+        world.open_window(end - world.round)
+        try:
+            if world.round == 0:
                 world.start()
                 began = time.thread_time()
-                while world.round < part.rounds and not watcher.stopping():
-                    _run_block(world, series, number, part.rounds, watcher)
-            except SimulatorError as error:
-                outcome.failure = str(error)
+            while world.round < end and not watcher.stopping():
+                world.run_until(min(end, world.round + _STRIDE // len(kits)))
+                watcher.advanced(number, world.round)
+        except SimulatorError as error:
+            segment.failures = [str(error)]
+            watcher.stop()
+        segment.rounds, segment.rows = world.round, world.window(number)
+        segment.notes = [(number, b"".join(notes))] if notes else []
+        segment.stores = [
+            (number, host.kit.place, store.trim(host.drive.file.read())) for host in world.hosts
+        ]
+        segment.cpu_seconds = time.thread_time() - began
+        if world.round == part.rounds:
+            segment.end = "finished"
+        elif watcher.stopping():
+            segment.end = "interrupted"
+        log.append(encode(job.run, segment))
+        notes.clear()
+        segment = Segment(SegmentKey(number, 0, segment.key.number + 1), end=segment.end)
     world.close()
-    for host in world.hosts:
-        state = job.out / "state" / host.kit.name
-        state.mkdir(parents=True)
-        (state / store.FILE_NAME).write_bytes(store.trim(host.drive.file.read()))
-    outcome.rounds, outcome.cpu_seconds = world.round, time.thread_time() - began
-    return outcome
-
-
-def _run_block(world: World, series: Series, number: int, rounds: int, watcher: Watcher) -> None:
-    count = len(world.hosts)
-    end = min(rounds, world.round + block_rounds(count))
-    world.open_window(end - world.round)
-    try:
-        while world.round < end and not watcher.stopping():
-            world.run_until(min(end, world.round + _STRIDE // count))
-            watcher.advanced(number, world.round)
-    finally:
-        controllers, plant = world.window()
-        series.add_rounds(controllers)
-        series.add_plant(plant)

@@ -19,6 +19,7 @@ from gridsieve.engine.node.seeds import derive
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.logs import Notes, RoundLog, plant_row
+from gridsieve.runfolder.segment import PLANT, Rows
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
@@ -60,6 +61,7 @@ class World:
         self.hosts = [Host(kit, announce) for kit in kits]
         self._plant = Plant(scenario, scenario.islands[0])
         self._plant_rows: list[bytes] = []
+        self._window: i64 = 0  # its first round
         self._steps = timeline.steps(scenario)[::-1]
         self._notes = notes
         self._build = build
@@ -77,12 +79,15 @@ class World:
     def open_window(self, rounds: i64) -> None:
         """Drop the rows so far, and make room for those of the next rounds."""
         self._plant_rows = []
+        self._window = self.round
         for host in self.hosts:
             host.log.clear(self.round, rounds)
 
-    def window(self) -> tuple[list[bytes], bytes]:
+    def window(self, island: int) -> list[Rows]:
         """The rows since ``open_window``: each controller's, and the plant's."""
-        return [bytes(host.log.rows) for host in self.hosts], b"".join(self._plant_rows)
+        logs = [(host.kit.place, bytes(host.log.rows)) for host in self.hosts]
+        logs.append((PLANT, b"".join(self._plant_rows)))
+        return [Rows(island, node, self._window, data) for node, data in logs]
 
     def run_until(self, end: i64) -> None:
         while self.round < end:

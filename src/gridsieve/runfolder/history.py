@@ -1,0 +1,138 @@
+"""What the segments say of a run as a whole, read without their rows."""
+
+import math
+from dataclasses import dataclass, field
+
+import msgspec
+
+from gridsieve.runfolder.info import Pace, PublicKeys, RunInfo
+from gridsieve.runfolder.log import Entry
+from gridsieve.runfolder.segment import End, Observation, SegmentKey, Start
+from gridsieve.runfolder.series import Span
+from gridsieve.scenario import extended
+from gridsieve.scenario.model import Event, Scenario
+
+
+@dataclass
+class Incarnation:
+    """One start of a host. Nothing that it logged counts from its successor's first round on."""
+
+    host: int
+    first_round: int
+    successor: int | None = None  # the first round of the host's next start
+    rounds: int = 0  # how far its log goes
+    end: End | None = None
+    segments: int = 0  # up to the last that was found
+    holes: list[Span] = field(default_factory=list)  # the rounds of those that were not
+    observations: list[Observation] = field(default_factory=list)
+    cpu_seconds: float = 0.0
+
+    @property
+    def whole(self) -> bool:
+        return self.end is not None and not self.holes
+
+
+class History:
+    """``start`` is None if no segment that was found has one."""
+
+    def __init__(self, entries: dict[SegmentKey, Entry]) -> None:
+        self.start: Start | None = None
+        self.files: dict[str, bytes] = {}
+        self.run = next((entry.head.run.hex() for entry in entries.values()), "")
+        self.keys = PublicKeys()
+        self.incarnations: dict[tuple[int, int], Incarnation] = {}  # by host and first round
+        self._injected: dict[int, Event] = {}
+        self._paces: set[Pace] = set()
+        self._failures: list[str] = []
+        before: Incarnation | None = None
+        for host, first in sorted({(key.host, key.incarnation) for key in entries}):
+            if before is not None and before.host == host:
+                before.successor = first
+            before = self.incarnations[host, first] = Incarnation(host, first, rounds=first)
+        for key in sorted(entries):
+            self._add(entries[key])
+
+    def _add(self, entry: Entry) -> None:
+        segment = entry.outline()
+        own = self.incarnations[segment.key.host, segment.key.incarnation]
+        cut = math.inf if own.successor is None else own.successor
+        reached = int(min(max(own.rounds, segment.rounds), cut))
+        if segment.key.number > own.segments:
+            own.holes.append((own.rounds, reached))
+        own.segments, own.rounds = segment.key.number + 1, reached
+        own.end = segment.end or own.end
+        own.observations += [seen for seen in segment.observations if seen.round < cut]
+        own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
+        if segment.start is not None:
+            self.start = self.start or segment.start
+            self.files = self.files or segment.start.files
+            self.keys.nodes |= segment.start.keys.nodes
+            self.keys.operators |= segment.start.keys.operators
+        for injected in segment.injected:
+            self._injected.setdefault(injected.number, injected.event)
+        self._paces.update(segment.paces)
+        self._failures += segment.failures
+
+    @property
+    def rounds(self) -> int:
+        """How far the run got: as far as any host's log, unless one was told to stop before."""
+        lives = self.incarnations.values()
+        stops = [seen.round for own in lives for seen in own.observations if seen.what == "stop"]
+        return min([*stops, max((own.rounds for own in lives), default=0)])
+
+    def as_run(self, scenario: Scenario) -> Scenario:
+        """The scenario of round 0, with the events that were injected, and with its real end."""
+        for number in sorted(self._injected):
+            scenario = extended(scenario, self._injected[number])
+        if scenario.open_ended:
+            rounds = max(1, self.rounds, *(event.at + 1 for event in scenario.events))
+            return msgspec.structs.replace(scenario, rounds=rounds, open_ended=False)
+        return scenario
+
+    def info(self, scenario: Scenario, engine: str) -> RunInfo:
+        """``engine`` serves if the log does not say."""
+        start = self.start or Start(engine=engine)
+        virtual = start.engine == "virtual"
+        lives = list(self.incarnations.values())
+        latest = {own.host: own for own in lives}
+        hosts = range(len(scenario.islands if virtual else start.hosts))
+        reached = [latest[host].rounds if host in latest else 0 for host in hosts]
+        rounds = self.rounds
+        short = (min(reached) if virtual else rounds) < scenario.rounds
+        ends = {own.end for own in lives}
+        asked = "asked" in ends or (scenario.open_ended and "interrupted" in ends)
+        paces = sorted(self._paces)
+        return RunInfo(
+            engine=start.engine,
+            run=self.run,
+            slowdown=_mean_slowdown(paces, rounds, scenario.round_ms) or start.slowdown,
+            paces=paces,
+            started_unix=start.started_unix,
+            rounds_run=rounds,
+            island_rounds={
+                island.name: own
+                for island, own in zip(scenario.islands, reached * virtual, strict=False)
+                if own < rounds
+            },
+            cpu_seconds=math.fsum(own.cpu_seconds for own in lives),
+            interrupted=not self._failures and (short or ends == {None}),
+            asked_to_stop=asked,
+            complete=bool(hosts)
+            and all((host, 0) in self.incarnations for host in hosts)
+            and all(own.whole for own in lives),
+            failures=list(dict.fromkeys(self._failures)),
+            hosts=[
+                msgspec.structs.asdict(host) | {"lost": not (at in latest and latest[at].end)}
+                for at, host in enumerate(start.hosts)
+            ],
+        )
+
+
+def _mean_slowdown(paces: list[Pace], rounds: int, round_ms: float) -> float | None:
+    """Rounded up, so that a slowed run never passes for real time."""
+    passed = [pace for pace in paces if pace.round <= rounds]
+    if len(passed) < 2 or not rounds:
+        return passed[0].slowdown if passed else None
+    last = passed[-1]
+    mean = (last.seconds * 1000 / round_ms + (rounds - last.round) * last.slowdown) / rounds
+    return math.ceil(mean * 1000 - 1e-6) / 1000

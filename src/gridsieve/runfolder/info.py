@@ -1,0 +1,63 @@
+"""``run.json`` and ``keys.json``: how a run went, and whose signatures are whose."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from gridsieve.runfolder import folders
+
+if TYPE_CHECKING:
+    from gridsieve.engine.node.kit import Kit
+
+FORMAT = 2
+
+
+class Pace(msgspec.Struct, frozen=True, order=True):
+    round: int
+    seconds: float  # from when round 0 was due until this one was
+    slowdown: float  # until the next change
+
+
+class RunInfo(msgspec.Struct, kw_only=True):
+    """With its defaults, it describes a run that has not been gathered."""
+
+    format: int = FORMAT
+    engine: str
+    run: str = ""  # what its logs call it
+    slowdown: float = 1.0  # over the whole run
+    paces: list[Pace] = []  # empty if it never changed
+    started_unix: float | None = None  # when round 0 of a live run was due
+    rounds_run: int = 0
+    island_rounds: dict[str, int] = {}  # of the islands of a virtual run that got less far
+    cpu_seconds: float = 0.0
+    interrupted: bool = True
+    asked_to_stop: bool = False  # it was open-ended, or was stopped from its page
+    complete: bool = False  # every host's log was whole, so there is nothing more to gather
+    failures: list[str] = []
+    hosts: list[dict[str, Any]] = []
+
+    def save(self, out: Path, *, sync: bool = True) -> None:
+        folders.replace(out / "run.json", _json(self), sync=sync)
+
+
+class PublicKeys(msgspec.Struct):
+    nodes: dict[str, str] = {}
+    operators: dict[str, str] = {}
+
+    @classmethod
+    def of(cls, kits: list[Kit]) -> PublicKeys:
+        """The public keys of the nodes with these kits, and of their islands' operators."""
+        return cls(
+            nodes={kit.name: kit.keys.public[kit.place].hex() for kit in kits},
+            operators={kit.scenario.islands[0].name: kit.keys.operator.hex() for kit in kits},
+        )
+
+    def save(self, out: Path, *, sync: bool = True) -> None:
+        folders.replace(out / "keys.json", _json(self), sync=sync)
+
+
+def _json(content: msgspec.Struct) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
