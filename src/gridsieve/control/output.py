@@ -5,6 +5,8 @@ from typing import Final, NamedTuple, final
 
 from mypy_extensions import i64
 
+from gridsieve.control2.frame import Frame
+
 STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
 
 
@@ -28,8 +30,8 @@ class VerdictChange(NamedTuple):
 class Output:
     """A controller has one, and fills it anew in each step. All values are per unit."""
 
-    def __init__(self) -> None:
-        self.datagrams: list[bytes] = []  # by slot
+    def __init__(self, neighbors: int) -> None:
+        self.frames = [Frame() for _ in range(neighbors)]  # the datagrams, by slot
         self.setpoint = nan  # NaN commands nothing
         self.commit: Commit | None = None
         # For the records.
@@ -42,3 +44,13 @@ class Output:
         self.sample_age_rounds: i64 = 0
         self.changes: list[VerdictChange] = []
         self.scores: list[tuple[int, str, float]] = []  # a plug-in's: subject, name and value
+
+    @property
+    def datagrams(self) -> list[bytes]:
+        return [frame.dump() for frame in self.frames]
+
+    def clear(self) -> None:
+        """Drop what the caller has dealt with."""
+        self.commit = None
+        self.changes.clear()
+        self.scores.clear()

@@ -58,6 +58,12 @@ MARGIN: Final = 0.01
 
 # Derived.
 
+GATE_VOLTAGE: Final = 0.4 * 0.02
+"""The slack of a gate: under half of the least forgery that must be caught."""
+GATE_SHARE: Final = 0.4 * 0.15
+"""The same for the share."""
+OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
+"""With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3
 """The oldest message in use. It leaves a live node a few rounds to be late in."""
 RESEND_ROUNDS: Final = 3

@@ -1,0 +1,59 @@
+"""Commissioning: from a scenario to what each controller is told."""
+
+from math import exp
+from zlib import crc32
+
+from gridsieve.control2.site import Accuracy, Feeder, Grid, Site
+from gridsieve.plant import kron
+from gridsieve.scenario.model import Island, Scenario
+
+_LEAST_RESPONSE: float = 0.01  # a converter that is alone cannot move its own share at all
+
+
+def sites(scenario: Scenario, island: Island) -> list[Site]:
+    """Each controller's site, by index: the island's drawings, without loads or events."""
+    ratings = [float(bus.rating_kw or 0.0) for bus in island.converters]
+    index = {bus.name: i for i, bus in enumerate(island.converters)}
+    kw_per_siemens = island.volts**2 / 1000
+    feeders: list[list[Feeder]] = [[] for _ in ratings]
+    for line in island.lines:
+        for near, far in ((line.start, line.end), (line.end, line.start)):
+            if near in index:
+                resistance = line.ohm * ratings[index[near]] / kw_per_siemens
+                feeders[index[near]].append(Feeder(index.get(far, -1), resistance))
+    sensors, converters, limits = scenario.sensors, scenario.converters, scenario.limits
+    grid = Grid(
+        f=scenario.control.f,
+        volts=float(island.volts),
+        round_ms=float(scenario.round_ms),
+        droop=float(island.droop),
+        droop_error=float(converters.droop_error),
+        lag=exp(-scenario.round_ms / converters.lag_ms) if converters.lag_ms else 0.0,
+        low_voltage=float(limits.voltage[0]),
+        high_voltage=float(limits.voltage[1]),
+        share_limit=float(limits.share),
+        accuracy=Accuracy(
+            sensors.voltage_noise,
+            sensors.current_noise,
+            sensors.voltage_error,
+            sensors.current_error,
+            sensors.line_error,
+        ),
+        ratings=ratings,
+        links=island.neighbors(),
+        feeders=feeders,
+        impedances=_impedances(island, ratings),
+        phase=crc32(island.name.encode()),
+    )
+    return [Site(grid, i, name) for i, name in enumerate(island.nodes)]
+
+
+def _impedances(island: Island, ratings: list[float]) -> list[float]:
+    """The step of each setpoint that moves its converter's share by 1, at the stated ohms."""
+    import numpy as np  # only here, so that a controller's process does not load NumPy
+
+    stiffness = np.array(ratings) / island.droop  # kW per unit of voltage
+    admittance = kron(island) * island.volts**2 / 1000 + np.diag(stiffness)
+    response = 1.0 - np.diag(np.linalg.inv(admittance)) * stiffness
+    # Neighbors redo the filter bit for bit, and machines differ in the last bits of an inverse.
+    return [float(f"{island.droop / max(part, _LEAST_RESPONSE):.4g}") for part in response]

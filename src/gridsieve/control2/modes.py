@@ -1,0 +1,42 @@
+"""The one table of a controller's modes. Each round it is read off the facts; first match wins."""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.output import STATUSES
+
+
+@final
+class Mode:
+    def __init__(self, status: str, falls_back: bool) -> None:
+        self.status: i64 = STATUSES.index(status)
+        self.falls_back = falls_back  # on the committed setpoint
+
+
+JOINING: Final = Mode("joining", False)  # offers no estimates, and keeps the converter's setpoint
+RETURNING: Final = Mode("joining", False)  # has caught up; falling back would be a move
+HOLD: Final = Mode("degraded", True)
+FALL_BACK: Final = Mode("ok", True)  # now, as any later hold would jolt the island
+WAIT: Final = Mode("ok", False)
+STEER: Final = Mode("ok", False)
+
+
+def mode_of(
+    *,
+    caught_up: bool,
+    has_neighbor: bool,  # that passes on readings
+    returning: bool,  # it has not moved since it joined, and its disk holds another setpoint
+    disk_failed: bool,  # it answered in this life, and has now failed for too long
+    disk_overdue: bool,
+    sample_fit: bool,  # new, timely, sound, and taken after the converter had the last setpoint
+) -> Mode:
+    if not caught_up:
+        return JOINING
+    if not has_neighbor:
+        return RETURNING if returning else HOLD
+    if disk_failed:
+        return FALL_BACK
+    if disk_overdue or not sample_fit:
+        return WAIT
+    return STEER

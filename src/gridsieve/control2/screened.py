@@ -1,0 +1,55 @@
+"""The policy that gridsieve is about. docs/controller.md has its law."""
+
+from math import nan
+from typing import Any
+
+from mypy_extensions import mypyc_attr
+
+from gridsieve.control2.consensus import Estimator, average
+from gridsieve.control2.message import Message
+from gridsieve.control2.own import Own
+from gridsieve.control2.params import GATE_SHARE, GATE_VOLTAGE
+from gridsieve.control2.policy import Policy
+from gridsieve.control2.secondary import filtered, share_error, wanted_move
+from gridsieve.control2.site import Site
+
+
+@mypyc_attr(allow_interpreted_subclasses=True)
+class Screened(Policy):
+    def __init__(self, site: Site, options: dict[str, Any]) -> None:
+        super().__init__(site, options)
+        self._grid = site.grid
+        self._estimator = Estimator(site.grid)
+        self._steers_by_the_law = type(self).steer is Screened.steer
+        self.keeps_messages = type(self) is not Screened
+
+    def screens(self) -> bool:
+        return True
+
+    def gate_slack(self) -> tuple[float, float]:
+        return GATE_VOLTAGE, GATE_SHARE
+
+    def prepare(self, own: Own, message: Message) -> None:
+        self._estimator.fill(own.board, message)
+
+    def rule(self, message: Message) -> tuple[float, float]:
+        aim = message.input_voltage
+        return (
+            average(message.last_voltage, aim, message.quoted_voltages, aim),
+            average(
+                message.last_share, message.input_share, message.quoted_shares, message.aim_share
+            ),
+        )
+
+    def report(self, message: Message) -> tuple[float, float]:
+        return self._estimator.in_range(message)
+
+    def steer(self, own: Own, message: Message) -> float:
+        return self._setpoint(message)
+
+    def redo_setpoint(self, message: Message) -> float:
+        return self._setpoint(message) if self._steers_by_the_law else nan
+
+    def _setpoint(self, message: Message) -> float:
+        grid = self._grid
+        return filtered(grid, message, wanted_move(grid, message, share_error(message)))
