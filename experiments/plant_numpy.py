@@ -12,13 +12,13 @@ import numpy as np
 
 from gridsieve import scenario
 from gridsieve.plant import Plant
-from gridsieve.plant.circuit import bus_order, line_ends
+from gridsieve.plant.circuit import line_ends
 from gridsieve.plant.draws import true_ohms
 
 
 class NumpyPlant:
     def __init__(self, fleet, island):
-        buses = bus_order(island)
+        buses = island.bus_order
         count = len(island.converters)
         per_siemens = island.volts**2 / 1000
         self.droop = island.droop

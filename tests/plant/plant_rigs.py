@@ -6,7 +6,9 @@ import numpy as np
 from scipy.optimize import root
 
 from gridsieve.plant import Plant
+from gridsieve.plant.circuit import Circuit
 from gridsieve.scenario.model import Bus, Island, Line, Scenario, Sensors
+from gridsieve.scenario.schedule import Schedule
 
 PERFECT = Sensors(voltage_noise=0, current_noise=0, voltage_error=0, current_error=0, line_error=0)
 
@@ -31,10 +33,15 @@ def random_island(seed, converters=8, passive=4, chords=3):
     return Island(name="isle", buses=buses, lines=lines)
 
 
-def plant_of(island, events=(), sensors=PERFECT, seed=1):
+def plant_of(island, events=(), sensors=PERFECT, **settings):
     return Plant(
-        Scenario(islands=[island], events=list(events), sensors=sensors, seed=seed), island
+        Scenario(islands=[island], events=list(events), sensors=sensors, **settings), island
     )
+
+
+def circuit_of(island):
+    ohms = [line.ohm for line in island.lines]
+    return Circuit(island, ohms, Schedule(Scenario(islands=[island]), island))
 
 
 def settle(plant, setpoints, rounds=8):

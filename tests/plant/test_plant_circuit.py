@@ -4,11 +4,10 @@ import random
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from plant_rigs import PERFECT, plant_of, random_island, settle, twin_volts
+from plant_rigs import PERFECT, circuit_of, plant_of, random_island, settle, twin_volts
 
-from gridsieve.errors import InputError, SimulatorError
+from gridsieve.errors import InputError
 from gridsieve.plant import kron, precheck
-from gridsieve.plant.circuit import Circuit
 from gridsieve.scenario.model import Bus, Event, Island, Line, Scenario
 
 
@@ -128,11 +127,12 @@ def test_an_overloaded_island_is_named_with_its_bus(island, words):
     message = f"island isle {words} at the start.*isle/school"
     with pytest.raises(InputError, match=message):
         precheck(Scenario(islands=[island]))
-    with pytest.raises(SimulatorError, match=message):
-        plant_of(island).step(0)
+    plant = plant_of(island)
+    plant.step(0)
+    assert not 0.7 <= plant.bus_voltage[0] <= 1.3
 
 
-def test_an_overload_by_an_event_is_found_before_the_run_and_in_it():
+def test_an_overload_by_an_event_is_refused_before_the_run_and_is_a_brownout_in_it():
     island = feeder(load_kw=30)
     events = [
         Event(at=at, do="load", nodes=["isle/school"], scale=s) for at, s in [(3, 2.0), (5, 3.0)]
@@ -143,8 +143,8 @@ def test_an_overload_by_an_event_is_found_before_the_run_and_in_it():
     plant = plant_of(island, events)
     settle(plant, [1.0], rounds=5)
     assert plant.share[0] > 1.2
-    with pytest.raises(SimulatorError, match=r"from round 5.*isle/school"):
-        plant.step(5)
+    plant.step(5)
+    assert plant.voltage[0] < 0.7 and plant.sample(0).at_ceiling
 
 
 def test_a_busbar_of_a_nanoohm_acts_as_one_bus():
@@ -155,7 +155,7 @@ def test_a_busbar_of_a_nanoohm_acts_as_one_bus():
 
 
 def test_a_load_of_exactly_the_current_limit_settles():
-    circuit = Circuit(feeder(load_a=1.5 * 50_000 / 380), [0.05])
+    circuit = circuit_of(feeder(load_a=1.5 * 50_000 / 380))
     circuit.settle()
     assert circuit.share[0] == pytest.approx(1.5, abs=1e-9)
 

@@ -7,14 +7,13 @@ import subprocess
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from plant_rigs import random_island, settle
+from plant_rigs import circuit_of, random_island, settle
 
 from gridsieve import scenario
 from gridsieve.engine import virtual
 from gridsieve.plant import Plant
-from gridsieve.plant.circuit import Circuit
-from gridsieve.plant.draws import true_ohms
-from gridsieve.scenario.model import Bus, Island, Line, Scenario
+from gridsieve.plant.draws import true_droops, true_ohms
+from gridsieve.scenario.model import Bus, Converters, Event, Island, Line, Scenario
 
 # The authors' stored run for arXiv:2005.00068 (DecodEPFL).
 RIG_VOLTS = [50.692210, 50.207584, 50.735052, 50.119793, 50.249016, 50.820569]
@@ -56,7 +55,7 @@ def test_the_21_bus_feeder_has_its_published_voltages_and_loss():
         lines=[Line(start=str(a), end=str(b), ohm=r) for a, b, r, *_ in FEEDER],
     )
     ohms = [line.ohm for line in island.lines]
-    circuit = Circuit(island, ohms)
+    circuit = circuit_of(island)
     circuit.settle()
     error = np.abs(np.subtract(circuit.voltage, [1.0] + [row[-1] for row in FEEDER])).max()
     loss = np.sum(np.square(np.divide(circuit.flow, 1000)) * ohms)
@@ -81,10 +80,11 @@ def test_the_six_converter_rig_settles_at_its_published_state(tmp_path):
     assert amps_off < 0.001
 
 
-def netlist(island, ohms, setpoints):
+def netlist(island, ohms, droops, setpoints):
     cards = ["island", ".options reltol=1e-10 vntol=1e-10 abstol=1e-10"]
     for number, (line, ohm) in enumerate(zip(island.lines, ohms, strict=True)):
-        cards.append(f"Rline{number} n{line.start} n{line.end} {ohm!r}")
+        if ohm is not None:
+            cards.append(f"Rline{number} n{line.start} n{line.end} {ohm!r}")
     for bus in island.buses:
         node = f"n{bus.name}"
         cards.append(f".nodeset v({node})={island.volts}")
@@ -92,14 +92,30 @@ def netlist(island, ohms, setpoints):
         cards.append(f"Iload{node} {node} 0 {bus.load_a!r}")
         if bus.load_ohm:
             cards.append(f"Rload{node} {node} 0 {bus.load_ohm!r}")
-    for bus, setpoint in zip(island.converters, setpoints, strict=True):
-        share = f"({setpoint!r}-v(n{bus.name})/{island.volts})/{island.droop}"
+    for bus, droop, setpoint in zip(island.converters, droops, setpoints, strict=True):
         rated = bus.rating_kw * 1000 / island.volts
-        cards.append(f"Bsource{bus.name} 0 n{bus.name} I={rated!r}*max(-1.5,min(1.5,{share}))")
+        amps = f"{rated!r}*({setpoint!r}-v(n{bus.name})/{island.volts})/{droop!r}"
+        low = -1.5 * rated if bus.min_kw is None else bus.min_kw * 1000 / island.volts
+        high = 1.5 * rated if bus.max_kw is None else bus.max_kw * 1000 / island.volts
+        cards.append(f"Bsource{bus.name} 0 n{bus.name} I=max({low!r},min({high!r},{amps}))")
     return "\n".join([*cards, ".control", "set numdgt=13", "op", "print all", "quit", ".endc"])
 
 
-@pytest.mark.skipif(not shutil.which("ngspice"), reason="ngspice is not installed")
+def error_against_ngspice(plant, island, cards, folder):
+    path = folder / "island.cir"
+    path.write_text(cards + "\n.end\n")
+    done = subprocess.run(["ngspice", "-b", path], capture_output=True, text=True, timeout=60)
+    volts = dict(re.findall(r"^n(\w+) = (\S+)$", done.stdout, re.MULTILINE))
+    expected = [float(volts[bus.name]) / island.volts for bus in island.bus_order]
+    error = np.abs(np.subtract([*plant.voltage, *plant.bus_voltage], expected)).max()
+    print(f"worst voltage error {error:.1e} per unit")
+    return error
+
+
+needs_ngspice = pytest.mark.skipif(not shutil.which("ngspice"), reason="ngspice is not installed")
+
+
+@needs_ngspice
 @pytest.mark.parametrize("wiring", ["ring", "radial", "mesh", "mixed loads"])
 def test_a_generated_island_matches_ngspice(wiring, tmp_path):
     if wiring == "mixed loads":
@@ -110,12 +126,35 @@ def test_a_generated_island_matches_ngspice(wiring, tmp_path):
     setpoints = [1.2, *np.linspace(1.0, 1.04, 15).tolist()]
     plant = Plant(fleet, island)
     settle(plant, setpoints)
-    path = tmp_path / "island.cir"
-    path.write_text(netlist(island, true_ohms(fleet, island), setpoints) + "\n.end\n")
-    done = subprocess.run(["ngspice", "-b", path], capture_output=True, text=True, timeout=60)
-    volts = dict(re.findall(r"^n(\w+) = (\S+)$", done.stdout, re.MULTILINE))
-    expected = [float(volts[bus.name]) / island.volts for bus in island.converters]
-    error = np.abs(np.subtract(plant.voltage, expected)).max()
-    print(f"worst voltage error {error:.1e} per unit")
+    cards = netlist(island, true_ohms(fleet, island), true_droops(fleet, island), setpoints)
     assert plant.share[0] == 1.5
-    assert error < 1e-9
+    assert error_against_ngspice(plant, island, cards, tmp_path) < 1e-9
+
+
+@needs_ngspice
+@pytest.mark.parametrize("seed", range(6))
+def test_limits_a_trip_an_open_line_and_droop_error_match_ngspice(seed, tmp_path):
+    island = random_island(seed, converters=16, passive=8, chords=4)
+    nodes, chord = island.nodes, island.lines[-1]
+    ends = {chord.start, chord.end}
+    events = [
+        Event(at=1, do="limit", nodes=nodes[:1], min_kw=0, max_kw=2),
+        Event(at=2, do="limit", nodes=nodes[1:2], min_kw=18),
+        Event(at=3, do="trip", nodes=nodes[2:3]),
+        Event(at=4, do="line", lines=[(f"isle/{chord.start}", f"isle/{chord.end}")]),
+    ]
+    fleet = Scenario(islands=[island], events=events, converters=Converters(droop_error=0.1))
+    setpoints = [1.05, 0.95, *np.linspace(1.0, 1.02, 14).tolist()]
+    plant = Plant(fleet, island)
+    settle(plant, setpoints)
+    flags = [(plant.at_floor(index), plant.at_ceiling(index)) for index in range(4)]
+    assert flags == [(False, True), (True, False), (True, True), (False, False)]
+
+    sun, diesel, tripped = island.converters[:3]
+    sun.min_kw, sun.max_kw, diesel.min_kw, tripped.min_kw, tripped.max_kw = 0, 2, 18, 0, 0
+    ohms = [
+        None if {line.start, line.end} == ends else ohm
+        for line, ohm in zip(island.lines, true_ohms(fleet, island), strict=True)
+    ]
+    cards = netlist(island, ohms, true_droops(fleet, island), setpoints)
+    assert error_against_ngspice(plant, island, cards, tmp_path) < 1e-9

@@ -5,9 +5,9 @@ so a converter's rated current is its ``rating_kw``. Converter buses come first,
 
 The currents that fail to balance at the buses are the gradient of a potential, and the stable
 operating points are its minima. `Circuit.settle` walks downhill from the last operating point by
-Newton steps. It keeps its factorisation for as long as the steps shrink fast, and cuts back a
-step that overshoots at a current limit. Loads give way below `BROWNOUT` and generation above
-`CURTAIL`, so a minimum always exists.
+Newton steps. It keeps its factorisation for as long as the steps shrink fast, never steps across
+the band between a converter's two limits, and cuts back a step that overshoots at one of them.
+Loads give way below `BROWNOUT` and generation above `CURTAIL`, so a minimum always exists.
 """
 
 from __future__ import annotations
@@ -18,12 +18,12 @@ from typing import TYPE_CHECKING, Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.sample import CURRENT_LIMIT
 from gridsieve.errors import SimulatorError
 from gridsieve.plant.mesh import Mesh, zeros
+from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
-    from gridsieve.scenario.model import Bus, Island
+    from gridsieve.scenario.model import Island
 
 BROWNOUT: Final = 0.7  # below this, loads are resistors and generation is a constant current
 CURTAIL: Final = 1.3  # above this, generation fades
@@ -32,17 +32,12 @@ TOLERANCE: Final = 1e-9  # on the last step; the error that is left is far small
 
 _STRIDE: Final = 0.1  # the longest step, so that no operating point is jumped over
 _SHRINK: Final = 0.02  # steps that shrink more slowly than this need a new factorisation
-_STEPS: Final = 1000
+_STEPS: Final = 5000
 _HALVINGS: Final = 50
 
 
-def bus_order(island: Island) -> list[Bus]:
-    """Converter buses by index, then the others."""
-    return island.converters + [bus for bus in island.buses if bus.rating_kw is None]
-
-
 def line_ends(island: Island) -> list[tuple[int, int]]:
-    place = {bus.name: i for i, bus in enumerate(bus_order(island))}
+    place = {bus.name: i for i, bus in enumerate(island.bus_order)}
     return [(place[line.start], place[line.end]) for line in island.lines]
 
 
@@ -63,38 +58,68 @@ def _demand(power: float, current: float, voltage: float) -> tuple[float, float]
 
 @final
 class Circuit:
-    """Write `reference` and `scale`, call `settle`, then read `voltage`, `share` and `flow`."""
+    """Write `reference`, call `settle`, then read `voltage`, `share`, `limited` and `flow`.
 
-    def __init__(self, island: Island, ohms: list[float]) -> None:
-        buses = bus_order(island)
+    The loads and limits are those that the schedule has at the time. `rewire` takes its lines.
+    """
+
+    def __init__(self, island: Island, ohms: list[float], schedule: Schedule) -> None:
+        buses = island.bus_order
         ends = line_ends(island)
         per_siemens = island.volts * island.volts / 1000.0
-        conductance = [per_siemens / ohm for ohm in ohms]
         self.island = island.name
         self.names = [bus.name for bus in buses]
-        self.droop = float(island.droop)
         self.rating = vec[float]([bus.rating_kw or 0.0 for bus in island.converters])
         self.reference = vec[float]([1.0] * len(self.rating))
-        self.scale = vec[float]([1.0] * len(buses))  # of each bus's starting loads
+        self.stiffness = vec[float]([1.0 / island.droop] * len(self.rating))
+        self.floor = schedule.min_share
+        self.ceiling = schedule.max_share
+        self.limited = vec[i64]([0] * len(self.rating))  # -1 at its floor, 1 at its ceiling
         self.voltage = vec[float]([1.0] * len(buses))
         self.share = zeros(len(self.rating))
         self.flow = zeros(len(ends))  # on each line, from its start to its end
-        self._power = vec[float]([bus.load_kw for bus in buses])
-        self._current = vec[float]([bus.load_a * island.volts / 1000.0 for bus in buses])
-        self._shunt = vec[float](
-            [0.0 if bus.load_ohm is None else per_siemens / bus.load_ohm for bus in buses]
-        )
+        self._schedule = schedule
+        self._rewirings: i64 = 0
+        self._power = schedule.power_kw
+        self._current = schedule.current_kw
+        self._shunt = schedule.resistance_kw
         self._start = vec[i64]([a for a, _ in ends])
         self._end = vec[i64]([b for _, b in ends])
-        self.conductance = vec[float](conductance)
-        self._mesh = Mesh(len(buses), ends, conductance)
+        self._closed = vec[float]([per_siemens / ohm for ohm in ohms])
+        self.conductance = self._closed[:]
+        self._mesh = Mesh(len(buses), ends, self.conductance)
         self._surplus = zeros(len(buses))  # the current that enters a bus and does not leave
         self._slope = zeros(len(buses))  # each bus's incremental conductance to ground
         self._step = zeros(len(buses))
-        self._limited = vec[i64]([0] * len(self.rating))  # -1, 0 or 1
         self._stale = True
 
+    def rewire(self) -> None:
+        """Open and close the lines as the schedule has them."""
+        schedule = self._schedule
+        if self._rewirings != schedule.rewirings:
+            self._rewirings = schedule.rewirings
+            for line in range(i64(len(self._closed))):
+                self.conductance[line] = 0.0 if schedule.openings[line] else self._closed[line]
+            self._mesh.wire(self.conductance)
+            self._stale = True
+
     def settle(self) -> None:
+        """Find the stable operating point. A brownout stands only if there is no higher one."""
+        self._descend()
+        for level in self.voltage:
+            if level < BROWNOUT:
+                highest = max(self.reference)
+                for bus in range(i64(len(self.voltage))):
+                    self.voltage[bus] = highest
+                self._stale = True
+                self._descend()
+                return
+
+    def browned_out(self) -> bool:
+        """Whether a bus is so low that its loads give way, or so high that its generation does."""
+        return min(self.voltage) < BROWNOUT or max(self.voltage) > CURTAIL
+
+    def _descend(self) -> None:
         """Find the stable operating point that lies downhill of the present one."""
         step, surplus = self._step, self._surplus
         count: i64 = len(step)
@@ -111,7 +136,7 @@ class Circuit:
             for bus in range(count):
                 if not abs(step[bus]) <= size:
                     size = abs(step[bus])
-            part = 1.0 if size <= _STRIDE else _STRIDE / size
+            part = self._into_band(1.0 if size <= _STRIDE else _STRIDE / size)
             self._move(part)
             if size <= TOLERANCE and not self._stale:
                 return
@@ -130,16 +155,28 @@ class Circuit:
 
     def load(self, bus: i64) -> tuple[float, float]:
         """What a bus's loads draw at its present voltage, and the slope of that."""
-        level, scale, shunt = self.voltage[bus], self.scale[bus], self._shunt[bus]
-        drawn, rise = _demand(scale * self._power[bus], scale * self._current[bus], level)
-        return drawn + scale * shunt * level, rise + scale * shunt
+        level, shunt = self.voltage[bus], self._shunt[bus]
+        drawn, rise = _demand(self._power[bus], self._current[bus], level)
+        return drawn + shunt * level, rise + shunt
 
     def nominal_load(self) -> float:
         """The island's net load at nominal voltage, as a fraction of its ratings."""
-        total = 0.0
-        for bus in range(i64(len(self.scale))):
-            total += self.scale[bus] * (self._power[bus] + self._current[bus] + self._shunt[bus])
-        return total / fsum(self.rating)
+        return (fsum(self._power) + fsum(self._current) + fsum(self._shunt)) / fsum(self.rating)
+
+    def _into_band(self, part: float) -> float:
+        """Shorten a step that would take a converter from one limit to the other.
+
+        Between them it holds the voltage, so an operating point may lie there. Beyond, it does
+        not, and a constant-power load would lead on to a collapse.
+        """
+        for bus in range(i64(len(self.rating))):
+            if self.limited[bus] and self.floor[bus] < self.ceiling[bus]:
+                asked = (self.reference[bus] - self.voltage[bus]) * self.stiffness[bus]
+                fall = self._step[bus] * self.stiffness[bus]
+                after = asked - part * fall
+                if after < self.floor[bus] if self.limited[bus] > 0 else after > self.ceiling[bus]:
+                    part = (asked - 0.5 * (self.floor[bus] + self.ceiling[bus])) / fall
+        return part
 
     def _balance(self) -> None:
         """Work out every current from the present voltages."""
@@ -148,19 +185,26 @@ class Circuit:
             drawn, rise = self.load(bus)
             surplus[bus] = -drawn
             slope[bus] = rise
-        stiffness = 1.0 / self.droop
-        limit = CURRENT_LIMIT
         for bus in range(i64(len(self.rating))):
-            share = (self.reference[bus] - voltage[bus]) * stiffness
+            level, rise = voltage[bus], self.stiffness[bus]
+            share = (self.reference[bus] - level) * rise
+            floor, ceiling = self.floor[bus], self.ceiling[bus]
+            floor_rise = ceiling_rise = 0.0
+            # A current that a limit forces gives way as a load's or a generator's does.
+            if floor > 0.0 and level > CURTAIL:
+                floor, floor_rise = _demand(0.0, -floor, level)
+                floor = -floor
+            elif ceiling < 0.0 and level < BROWNOUT:
+                ceiling, ceiling_rise = _demand(0.0, -ceiling, level)
+                ceiling = -ceiling
             limited: i64 = 0
-            if share > limit:
-                share, limited = limit, 1
-            elif share < -limit:
-                share, limited = -limit, -1
-            else:
-                slope[bus] += self.rating[bus] * stiffness
-            if limited != self._limited[bus]:
-                self._limited[bus] = limited
+            if share > ceiling or floor == ceiling:
+                share, rise, limited = ceiling, ceiling_rise, 1
+            elif share < floor:
+                share, rise, limited = floor, floor_rise, -1
+            slope[bus] += self.rating[bus] * rise
+            if limited != self.limited[bus]:
+                self.limited[bus] = limited
                 self._stale = True
             self.share[bus] = share
             surplus[bus] += self.rating[bus] * share

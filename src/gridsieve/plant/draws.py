@@ -47,3 +47,10 @@ def true_ohms(scenario: Scenario, island: Island) -> list[float]:
     stream = Stream(scenario.seed, island.name, "lines")
     error = scenario.sensors.line_error
     return [line.ohm * (1.0 + error * stream.uniform()) for line in island.lines]
+
+
+def true_droops(scenario: Scenario, island: Island) -> list[float]:
+    """Each converter's real droop, within ``droop_error`` of what the controllers are told."""
+    stream = Stream(scenario.seed, island.name, "droops")
+    error = scenario.converters.droop_error
+    return [island.droop * (1.0 + error * stream.uniform()) for _ in island.converters]

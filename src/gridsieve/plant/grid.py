@@ -10,18 +10,15 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.sample import Sample
-from gridsieve.errors import SimulatorError
 from gridsieve.plant.circuit import Circuit, line_ends
-from gridsieve.plant.draws import Stream, true_ohms
-from gridsieve.plant.loads import Loads, places
+from gridsieve.plant.draws import Stream, true_droops, true_ohms
 from gridsieve.plant.mesh import zeros
-from gridsieve.plant.overload import browned_out, overload
 from gridsieve.plant.sensors import Bank, Fault
+from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
-    from gridsieve.scenario.model import Island, Scenario
+    from gridsieve.scenario.model import Event, Island, Scenario
 
-LAG_MS: Final = 1.5  # the time constant with which a reference follows its setpoint
 HIGHEST_SETPOINT: Final = 2.0  # a converter accepts 0 up to this
 
 
@@ -34,12 +31,13 @@ class Plant:
     """
 
     def __init__(self, scenario: Scenario, island: Island) -> None:
-        self._island = island
-        self._ohms = true_ohms(scenario, island)
-        self._circuit = Circuit(island, self._ohms)
-        self._loads = Loads(island, scenario.events)
-        self._loads_proven = False  # that the present loads can be carried
-        self._lag = math.exp(-scenario.round_ms / LAG_MS)
+        self._seed, self._name = scenario.seed, island.name
+        self._index = {node: index for index, node in enumerate(island.nodes)}
+        self._schedule = Schedule(scenario, island)
+        self._circuit = Circuit(island, true_ohms(scenario, island), self._schedule)
+        self._circuit.stiffness = vec[float]([1.0 / d for d in true_droops(scenario, island)])
+        lag_ms = scenario.converters.lag_ms
+        self._lag = math.exp(-scenario.round_ms / lag_ms) if lag_ms else 0.0
         self._round: i64 = -1
 
         rating = self._circuit.rating
@@ -58,9 +56,11 @@ class Plant:
         self._tap_current = zeros(offsets[-1])
 
         self.line_start = vec[i64](offsets)
-        self._voltmeters = self._bank(scenario, "voltage", list(range(count + 1)))
-        self._ammeters = self._bank(scenario, "current", list(range(count + 1)))
-        self._line_meters = self._bank(scenario, "line", offsets)
+        self._voltmeters = self._bank(scenario, "voltage", count)
+        self._ammeters = self._bank(scenario, "current", count)
+        self._line_meters = self._bank(scenario, "line", offsets[-1])
+        for event in scenario.events:
+            self._break_sensors(event)
 
         self.setpoints = array("d", [1.0] * count)  # the only buffer that NumPy may write to
         self.followed = vec[float]([1.0] * count)  # the setpoints that the converters accepted
@@ -72,29 +72,51 @@ class Plant:
         self.sensed_share = self._ammeters.readings
         self.line_currents = self._line_meters.readings
 
-    def _bank(self, scenario: Scenario, kind: str, offsets: list[int]) -> Bank:
-        """The sensors of one kind. A fault hits a node's first, if it has any."""
-        seed, name, sensors = scenario.seed, self._island.name, scenario.sensors
-        bank = Bank(
-            offsets[-1],
+    def _bank(self, scenario: Scenario, kind: str, count: int) -> Bank:
+        sensors = scenario.sensors
+        return Bank(
+            count,
             sensors.voltage_error if kind == "voltage" else sensors.current_error,
             sensors.voltage_noise if kind == "voltage" else sensors.current_noise,
-            Stream(seed, name, kind),
+            Stream(self._seed, self._name, kind),
         )
-        place = places(self._island)
-        faults: list[Fault] = []
-        for event in scenario.events:
-            if event.do == "sensor" and event.sensor == kind:
-                for node in event.nodes:
-                    index = place.get(node, len(offsets))
-                    if index + 1 < len(offsets) and offsets[index] < offsets[index + 1]:
-                        stream = Stream(seed, name, f"{kind}/{node}/{event.at}/{event.size}")
-                        faults.append(Fault(event, offsets[index], stream))
-        bank.schedule(faults)
-        return bank
 
-    def step(self, round: int) -> None:
-        """Advance by one round. Raises SimulatorError if the island cannot carry its load."""
+    def apply(self, number: int, event: Event) -> None:
+        """Schedule one more event, if it is one for this plant."""
+        self._schedule.apply(number, event)
+        self._break_sensors(event)
+
+    def _break_sensors(self, event: Event) -> None:
+        if event.sensor is None:
+            return
+        for node in event.nodes:
+            index = self._index.get(node)
+            if index is None:
+                continue
+            purpose = f"{event.sensor}/{node}/{event.at}/{event.size}"
+            stream = Stream(self._seed, self._name, purpose)
+            if event.sensor != "line":
+                bank = self._voltmeters if event.sensor == "voltage" else self._ammeters
+                bank.add(Fault(event, index, stream))
+            elif self.line_start[index] < self.line_start[index + 1]:
+                self._line_meters.add(Fault(event, self.line_start[index], stream))
+
+    def resume(
+        self, setpoints: list[float], sensed_voltage: list[float], sensed_share: list[float]
+    ) -> None:
+        """Carry on from an earlier plant's last row. The next `step` may be of any later round.
+
+        Stuck sensors hold what they read in that row; a stuck line sensor, its next reading.
+        """
+        for index, setpoint in enumerate(setpoints):
+            self.setpoints[index] = setpoint
+            self.followed[index] = setpoint
+            self.reference[index] = setpoint
+        self._voltmeters.recall(sensed_voltage)
+        self._ammeters.recall(sensed_share)
+
+    def step(self, round: i64) -> None:
+        """Let one round pass, and settle under this round's loads, limits and lines."""
         circuit = self._circuit
         setpoints, followed, reference = vec[float](self.setpoints), self.followed, self.reference
         count: i64 = len(setpoints)
@@ -105,11 +127,9 @@ class Plant:
             elif not math.isnan(wanted):
                 followed[index] = 0.0 if wanted < 0.0 else HIGHEST_SETPOINT
             reference[index] = followed[index] + self._lag * (reference[index] - followed[index])
-        if self._loads.apply(round, circuit.scale):
-            self._loads_proven = False
+        self._schedule.advance(round)
+        circuit.rewire()
         circuit.settle()
-        if not self._loads_proven and browned_out(circuit):
-            self._prove_loads(round)
 
         for index in range(count):
             self.voltage[index] = circuit.voltage[index]
@@ -122,14 +142,13 @@ class Plant:
         self._line_meters.read(round, self._tap_current)
         self._round = round
 
-    def _prove_loads(self, round: int) -> None:
-        """A brownout that better setpoints would end is a result. Any other is an error."""
-        trial = Circuit(self._island, self._ohms)
-        trial.scale = self._circuit.scale
-        cause = overload(trial, round)
-        if cause is not None:
-            raise SimulatorError(cause)
-        self._loads_proven = True
+    def at_floor(self, index: i64) -> bool:
+        """Whether the converter is at its lower limit. A tripped one is at both."""
+        circuit = self._circuit
+        return circuit.limited[index] < 0 or circuit.floor[index] == circuit.ceiling[index]
+
+    def at_ceiling(self, index: i64) -> bool:
+        return self._circuit.limited[index] > 0
 
     def sample(self, index: i64) -> Sample:
         """What converter `index` tells its controller about the last step."""
@@ -141,4 +160,6 @@ class Plant:
             self.reference[index],
             self.followed[index],
             [currents[tap] for tap in range(self.line_start[index], self.line_start[index + 1])],
+            self.at_floor(index),
+            self.at_ceiling(index),
         )

@@ -47,7 +47,7 @@ def _removal_order(count: int, ends: list[tuple[int, int]]) -> list[tuple[int, l
 class Mesh:
     """Solves ``(L + diag(ground)) x = current``, where L is the lines' Laplacian."""
 
-    def __init__(self, count: int, ends: list[tuple[int, int]], conductance: list[float]) -> None:
+    def __init__(self, count: int, ends: list[tuple[int, int]], conductance: vec[float]) -> None:
         order = _removal_order(count, ends)
         # An arm runs from a bus to one that is removed later.
         arms: dict[tuple[int, int], int] = {}
@@ -63,18 +63,28 @@ class Mesh:
         self._last = vec[i64](last)
         self._near = vec[i64]([near for near, _ in arms])
         self._far = vec[i64]([far for _, far in arms])
+        self._arm_of = vec[i64]([arms[a, b] if (a, b) in arms else arms[b, a] for a, b in ends])
         self._wired = zeros(len(arms))
-        for (a, b), value in zip(ends, conductance, strict=True):
-            self._wired[arms[a, b] if (a, b) in arms else arms[b, a]] += value
         self._weight = zeros(len(arms))
         self._resistance = zeros(count)
         self._star = zeros(count)
+        self._ground = zeros(count)
+        self.wire(conductance)
+
+    def wire(self, conductance: vec[float]) -> None:
+        """Give each line this conductance, 0 if it is open. `factor` must follow."""
+        for arm in range(i64(len(self._wired))):
+            self._wired[arm] = 0.0
+        for line in range(i64(len(conductance))):
+            self._wired[self._arm_of[line]] += conductance[line]
 
     def factor(self, to_ground: vec[float]) -> bool:
         """Prepare `solve`. False if the matrix is not positive definite: an unstable circuit."""
         first, last, far = self._first, self._last, self._far
         weight, star = self._weight, self._star
-        ground = to_ground[:]
+        ground = self._ground
+        for bus in range(i64(len(ground))):
+            ground[bus] = to_ground[bus]
         for arm in range(i64(len(weight))):
             weight[arm] = self._wired[arm]
         for bus in self._order:

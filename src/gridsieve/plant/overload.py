@@ -1,24 +1,18 @@
-"""Tells an island that cannot carry its load from one that is only badly controlled."""
+"""Tells an island that is built too small for its load from one that is only badly controlled."""
 
 from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
+from librt.vecs import vec
+
 from gridsieve.errors import InputError
 from gridsieve.plant.circuit import BROWNOUT, CURTAIL, Circuit
 from gridsieve.plant.draws import true_ohms
-from gridsieve.plant.loads import Loads, events_by_island
+from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Scenario
-
-
-def browned_out(circuit: Circuit) -> bool:
-    """Whether any bus is so low that its loads give way, or so high that its generation does."""
-    for level in circuit.voltage:  # noqa: SIM110 (a plain loop compiles to no allocation)
-        if not BROWNOUT <= level <= CURTAIL:
-            return True
-    return False
 
 
 def _settle_at(circuit: Circuit, reference: float) -> None:
@@ -29,17 +23,17 @@ def _settle_at(circuit: Circuit, reference: float) -> None:
     circuit.settle()
 
 
-def overload(circuit: Circuit, round: int) -> str | None:
+def _overload(circuit: Circuit, droop: float, round: int) -> str | None:
     """Why these loads cannot be carried even with every converter helping, or None if they can.
 
     Helping means a reference at which a converter gives, or takes, its rated current at nominal
-    voltage. This overwrites the circuit's references and voltages.
+    voltage.
     """
     _settle_at(circuit, 1.0)
-    if not browned_out(circuit):
+    if not circuit.browned_out():
         return None
     when = f"from round {round}" if round else "at the start"
-    _settle_at(circuit, 1.0 + circuit.droop)
+    _settle_at(circuit, 1.0 + droop)
     level, bus = min(zip(circuit.voltage, circuit.names, strict=True))
     if level < BROWNOUT:
         return (
@@ -47,7 +41,7 @@ def overload(circuit: Circuit, round: int) -> str | None:
             f"{circuit.island}/{bus} collapses to {level:.2f} per unit. Lower the loads, or "
             "raise rating_kw, or lower the ohm of the lines to that bus"
         )
-    _settle_at(circuit, 1.0 - circuit.droop)
+    _settle_at(circuit, 1.0 - droop)
     level, bus = max(zip(circuit.voltage, circuit.names, strict=True))
     if level > CURTAIL:
         return (
@@ -59,13 +53,22 @@ def overload(circuit: Circuit, round: int) -> str | None:
 
 
 def precheck(scenario: Scenario) -> None:
-    """Raise InputError if an island cannot carry its load, at the start or after a load event."""
-    events = events_by_island(scenario)
-    for island in scenario.islands:
-        circuit = Circuit(island, true_ohms(scenario, island))
-        loads = Loads(island, events[island.name])
-        for round in loads.rounds:
-            loads.apply(round, circuit.scale)
-            cause = overload(circuit, round)
+    """Raise InputError for a load that the whole island, with nothing failed, cannot carry.
+
+    That is nearly always a wrong unit. What a limit, a trip or an open line leaves unserved is a
+    result, and is for the run to show.
+    """
+    from gridsieve.scenario import split
+    from gridsieve.scenario.conditions import telling_rounds
+
+    for part in split(scenario):
+        island = part.islands[0]
+        schedule = Schedule(part, island)
+        circuit = Circuit(island, true_ohms(part, island), schedule)
+        circuit.floor = vec[float]([-CURRENT_LIMIT] * len(circuit.rating))
+        circuit.ceiling = vec[float]([CURRENT_LIMIT] * len(circuit.rating))
+        for round in telling_rounds(part):
+            schedule.advance(round)
+            cause = _overload(circuit, island.droop, round)
             if cause is not None:
                 raise InputError(cause)

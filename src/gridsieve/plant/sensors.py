@@ -6,6 +6,7 @@ those, and ``dead`` hides everything.
 
 from __future__ import annotations
 
+from heapq import heappop, heappush
 from typing import TYPE_CHECKING, Final, final
 
 from librt.vecs import vec
@@ -22,6 +23,7 @@ _BIAS: Final = 0
 _DRIFT: Final = 1
 _NOISE: Final = 2
 _STUCK: Final = 3
+_NEVER: Final = 1 << 62
 
 
 @final
@@ -31,7 +33,7 @@ class Fault:
     def __init__(self, event: Event, sensor: int, stream: Stream) -> None:
         self.sensor: i64 = sensor
         self.at = event.at
-        self.until = event.until
+        self.until: i64 = _NEVER if event.until is None else event.until
         self.kind = _FAULTS.index(event.fault or "")
         self.held: float | None = None  # the last reading before the fault
         self._size = float(event.size or 0.0)
@@ -60,24 +62,41 @@ class Bank:
         self._gain = vec[float]([1.0 + error * stream.uniform() for _ in range(count)])
         self._noise = noise
         self._stream = stream
-        self._waiting: list[Fault] = []  # the next to start is last
+        self._has_read = False
+        self._waiting: list[tuple[int, int, Fault]] = []  # a heap, by start and order of adding
+        self._added = 0
         self._active: list[Fault] = []
+        self._due: i64 = _NEVER  # no fault starts or ends before this round
 
-    def schedule(self, faults: list[Fault]) -> None:
-        self._waiting = sorted(faults, key=lambda fault: -fault.at)
+    def add(self, fault: Fault) -> None:
+        heappush(self._waiting, (fault.at, self._added, fault))
+        self._added += 1
+        self._due = 0
 
-    def read(self, round: int, truth: vec[float]) -> None:
-        readings, gain, stream = self.readings, self._gain, self._stream
-        while self._waiting and self._waiting[-1].at <= round:
-            fault = self._waiting.pop()
-            if round > 0:
-                fault.held = readings[fault.sensor]
+    def recall(self, readings: list[float]) -> None:
+        """Take these for the last readings, which a stuck sensor will hold."""
+        for sensor, reading in enumerate(readings):
+            self.readings[sensor] = reading
+        self._has_read = True
+
+    def _switch(self, round: i64) -> None:
+        while self._waiting and self._waiting[0][0] <= round:
+            fault = heappop(self._waiting)[2]
+            if self._has_read:
+                fault.held = self.readings[fault.sensor]
             self._active.append(fault)
-            self._active.sort(key=lambda fault: fault.kind)
+        self._active = [fault for fault in self._active if round < fault.until]
+        self._active.sort(key=lambda fault: fault.kind)
+        start = self._waiting[0][0] if self._waiting else _NEVER
+        self._due = min([start, *[int(fault.until) for fault in self._active]])
+
+    def read(self, round: i64, truth: vec[float]) -> None:
+        readings, gain, stream = self.readings, self._gain, self._stream
+        if round >= self._due:
+            self._switch(round)
+        self._has_read = True
         # A broken sensor draws its healthy noise too, so that a fault moves nobody else's.
         for sensor in range(i64(len(readings))):
             readings[sensor] = gain[sensor] * truth[sensor] + self._noise * stream.normal()
-        if self._active:
-            self._active = [one for one in self._active if one.until is None or round < one.until]
-            for fault in self._active:
-                readings[fault.sensor] = fault.distort(round, readings[fault.sensor])
+        for fault in self._active:
+            readings[fault.sensor] = fault.distort(round, readings[fault.sensor])

@@ -14,6 +14,7 @@ from gridsieve.scenario.files import (
     to_dict,
 )
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.parts import split
 from gridsieve.scenario.resolve import extended
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "locate",
     "read_event",
     "read_resolved",
+    "split",
     "starter",
     "to_dict",
 ]

@@ -53,3 +53,19 @@ def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Con
         for row, buffer in zip(rows, buffers, strict=True)
     )
     return Conditions(power, current, resistance, floor, ceiling, trips > 0, openings == 0)
+
+
+def telling_rounds(part: Scenario) -> list[int]:
+    """The rounds of a one-island scenario that are worth a look before it runs.
+
+    They are the first, those in which an event moves a load, a limit or a line, and those in
+    which a series is at its least or its greatest.
+    """
+    rounds = {0}
+    for event in part.events:
+        if event.kind.moves_grid and event.named:
+            rounds |= {event.at, event.until or 0}
+    for series in part.series:
+        when, values = np.frombuffer(series.rounds, np.int32), np.frombuffer(series.values)
+        rounds |= {int(when[values.argmin()]), int(when[values.argmax()])}
+    return sorted(rounds)

@@ -29,6 +29,11 @@ class Kind(NamedTuple):
         return self.target in ("process", "network")
 
     @property
+    def moves_grid(self) -> bool:
+        """Whether it changes a load, a converter's limits or a line."""
+        return self.target == "plant" and not self.compromises
+
+    @property
     def bears_on_trust(self) -> bool:
         """Whether it changes who is healthy, or who can reach whom."""
         return self.compromises or self.disrupts or self.target == "operator"

@@ -145,7 +145,7 @@ class Schedule:
 
     def apply(self, number: int, event: Event) -> None:
         """Schedule an event, if it moves a load, a limit or a line of this island."""
-        if event.do not in ("load", "limit", "trip", "line") or not self._buses(event.named):
+        if not event.kind.moves_grid or not self._buses(event.named):
             return
         self._events[number] = event
         heappush(self._edges, (event.at, number, 0))

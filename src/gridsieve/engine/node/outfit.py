@@ -1,38 +1,12 @@
 """Split a scenario into islands, and an island into kits. This runs in a launcher, not a node."""
 
-from collections import defaultdict
-
 from msgspec.structs import replace
 
 from gridsieve import commission
 from gridsieve.engine.node.kit import Kit
-from gridsieve.scenario.model import Scenario, Series
+from gridsieve.scenario import Scenario, split
 
-
-def split(scenario: Scenario) -> list[Scenario]:
-    """One scenario for each island. Every event keeps its index, and only that island's nodes."""
-    bare = [replace(event, nodes=[], links=[], lines=[]) for event in scenario.events]
-    events = {island.name: list(bare) for island in scenario.islands}
-    for number, event in enumerate(scenario.events):
-        for name, part in event.by_island().items():
-            events[name][number] = part
-    series: dict[str, list[Series]] = defaultdict(list)
-    for whole in scenario.series:
-        nodes: dict[str, list[str]] = defaultdict(list)
-        for node in whole.nodes:
-            nodes[node.partition("/")[0]].append(node)
-        for name, own in nodes.items():
-            series[name].append(replace(whole, nodes=own))
-    return [
-        replace(
-            scenario,
-            control=scenario.control_of(island),
-            islands=[island],
-            events=events[island.name],
-            series=series[island.name],
-        )
-        for island in scenario.islands
-    ]
+__all__ = ["kits", "split"]
 
 
 def kits(part: Scenario, secret: bytes) -> list[Kit]:

@@ -6,7 +6,7 @@ when no pause holds it either. The disks of all the crashes of one outage are ap
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from gridsieve.engine.node.seeds import derive
@@ -32,7 +32,7 @@ def steps(part: Scenario) -> list[Step]:
     """What happens to the nodes of a one-island scenario, by round. All start out running."""
     held: dict[str, list[Event]] = defaultdict(list)
     for event in part.events:
-        if event.do in ("crash", "pause"):
+        if event.kind.target == "process":
             for node in event.nodes:
                 held[node].append(event)
     return sorted(
@@ -44,16 +44,20 @@ def steps(part: Scenario) -> list[Step]:
 
 
 def _steps(seed: int, index: int, node: str, events: list[Event]) -> Iterator[Step]:
-    edges = {edge for event in events for edge in (event.at, event.until) if edge is not None}
+    edges: dict[int, list[Event]] = defaultdict(list)
+    for event in events:
+        edges[event.at].append(event)
+        if event.until is not None:
+            edges[event.until].append(event)
     down = paused = False
+    active = Counter[str]()
     disks: list[tuple[str, int]] = []
     for round in sorted(edges):
-        active = {event.do for event in events if event.active(round)}
-        disks += [
-            (event.disk, derive(seed, node, "disk", event.at, round))
-            for event in events
-            if event.do == "crash" and event.until == round
-        ]
+        for event in edges[round]:
+            active[event.do] += 1 if event.at == round else -1
+            if event.do == "crash" and event.until == round:
+                disks.append((event.disk, derive(seed, node, "disk", event.at, round)))
+        active = +active
         if down:
             if not active:
                 yield Step(round, index, "start", disks)

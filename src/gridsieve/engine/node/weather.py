@@ -8,6 +8,7 @@ events, restarts, skipped rounds and the choice of engine do not shift it.
 from __future__ import annotations
 
 import math
+from heapq import heappop, heappush
 from typing import TYPE_CHECKING, Final, final
 
 from librt.random import Random
@@ -34,7 +35,7 @@ def _covers(event: Event, sender: str, receiver: str) -> bool:
     if event.do == "cut":
         return sends != receives and (sends or not event.one_way)
     named = (sender, receiver) in event.links or (receiver, sender) in event.links
-    return event.do == "link" and (sends or receives or named)
+    return sends or receives or named
 
 
 @final
@@ -42,7 +43,9 @@ class _Direction:
     """One direction of one link."""
 
     def __init__(self, scenario: Scenario, sender: str, receiver: str) -> None:
-        self.events = [event for event in scenario.events if _covers(event, sender, receiver)]
+        self.sender = sender
+        self.receiver = receiver
+        self.events: dict[int, Event] = {}  # those in force
         self.seed: i64 = derive(scenario.seed, sender, "weather", receiver)
         self.random = Random(self.seed)
         self.extra = Random(derive(scenario.seed, sender, "extra weather", receiver))
@@ -57,13 +60,12 @@ class _Direction:
         self.duplicate_draw = 0.0
         self.spent = False  # malware may send several datagrams in a round
 
-    def apply_events(self, scenario: Scenario, round: int) -> None:
+    def apply_events(self, scenario: Scenario) -> None:
         """Of overlapping link events, the worst loss counts and the delays add up."""
-        active = [event for event in self.events if event.active(round)]
-        links = [event for event in active if event.do == "link"]
+        links = [event for event in self.events.values() if event.do == "link"]
         losses = [event.loss for event in links if event.loss is not None]
         delay_ms = math.fsum([event.delay_ms for event in links])
-        self.cut = len(links) < len(active)
+        self.cut = len(links) < len(self.events)
         self.loss = float(max(losses) if losses else scenario.network.loss)
         self.delay = rounds_of(delay_ms, scenario.round_ms)
         self.spike_delay = rounds_of(delay_ms + scenario.network.spike_ms, scenario.round_ms)
@@ -113,6 +115,25 @@ class Weather:
         self._round: i64 = -1
         self._next_edge: i64 = 0
         self._held: dict[int, list[tuple[int, bytes, int]]] = {}  # by the round they are due
+        self._edges: list[tuple[int, int, int]] = []  # a heap of round, event and slot
+        self._events: dict[int, Event] = {}
+        for direction in self._directions:
+            direction.apply_events(scenario)
+        for number, event in enumerate(scenario.events):
+            self.apply(number, event)
+
+    def apply(self, number: int, event: Event) -> None:
+        """Schedule an event, if it is one on this node's links."""
+        if event.kind.target != "network":
+            return
+        key = len(self._events)  # a kit's events are not numbered as the scenario's are
+        for slot, direction in enumerate(self._directions):
+            if _covers(event, direction.sender, direction.receiver):
+                self._events[key] = event
+                heappush(self._edges, (event.at, key, slot))
+                if event.until is not None:
+                    heappush(self._edges, (event.until, key, slot))
+                self._next_edge = 0
 
     def begin(self, round: i64) -> None:
         """Move on to a later round, and release what was delayed until then."""
@@ -176,9 +197,12 @@ class Weather:
             direction.spent = False
 
     def _apply_events(self, round: int) -> None:
-        edges = [_NEVER]
-        for direction in self._directions:
-            direction.apply_events(self._scenario, round)
-            for event in direction.events:
-                edges += [event.at, _NEVER if event.until is None else event.until]
-        self._next_edge = min([edge for edge in edges if edge > round])
+        while self._edges and self._edges[0][0] <= round:
+            _, key, slot = heappop(self._edges)
+            direction, event = self._directions[slot], self._events[key]
+            if event.active(round):
+                direction.events[key] = event
+            else:
+                direction.events.pop(key, None)
+            direction.apply_events(self._scenario)
+        self._next_edge = self._edges[0][0] if self._edges else _NEVER

@@ -1,8 +1,11 @@
 """An island's steady state under each of its loads, against the safe limits."""
 
-from gridsieve.plant.loads import Loads
+from collections.abc import Sequence
+
 from gridsieve.plant.steady import SteadyState
-from gridsieve.scenario.model import Event, Island
+from gridsieve.scenario.conditions import telling_rounds
+from gridsieve.scenario.model import Event, Island, Scenario, Series
+from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.check.result import Level, Operation, Stage
 
 VOLTAGE_BAND = 0.05
@@ -38,14 +41,16 @@ def _operation(stated: SteadyState, hot: SteadyState) -> Operation | None:
     )
 
 
-def stages(island: Island, events: list[Event], line_error: float) -> list[Stage]:
-    stated = SteadyState(island, [line.ohm for line in island.lines])
-    hot = SteadyState(island, [line.ohm * (1.0 + line_error) for line in island.lines])
-    hot.circuit.scale = stated.circuit.scale
-    loads = Loads(island, events)
+def stages(
+    island: Island, events: list[Event], line_error: float, series: Sequence[Series] = ()
+) -> list[Stage]:
+    part = Scenario(islands=[island], events=events, series=list(series))
+    schedule = Schedule(part, island)
+    stated = SteadyState(island, [line.ohm for line in island.lines], schedule)
+    hot = SteadyState(island, [line.ohm * (1.0 + line_error) for line in island.lines], schedule)
     found = []
-    for round in loads.rounds:
-        loads.apply(round, stated.circuit.scale)
+    for round in telling_rounds(part):
+        schedule.advance(round)
         load = stated.circuit.nominal_load()
         found.append(Stage(round=round, load=load, steady=_operation(stated, hot)))
     return found

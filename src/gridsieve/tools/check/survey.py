@@ -1,18 +1,13 @@
 """Put every question to every island."""
 
-from functools import partial
-
 from gridsieve import workers
-from gridsieve.plant.loads import events_by_island
-from gridsieve.scenario import graph
-from gridsieve.scenario.model import Event, Island, Scenario, Settings
+from gridsieve.scenario import graph, split
+from gridsieve.scenario.model import Scenario, Settings
 from gridsieve.tools.check import cuts, margins, mending, robustness, span
 from gridsieve.tools.check.departures import MOST_HOPS, departures
 from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness
 
 BATCH = 256  # controllers handed to a worker at a time
-
-Job = tuple[Island, list[Event]]
 
 
 def _mends(
@@ -41,7 +36,8 @@ def _mends(
     ]
 
 
-def analyse_island(island: Island, events: list[Event], settings: Settings) -> IslandAnalysis:
+def analyse_island(settings: Scenario) -> IslandAnalysis:
+    island, events = settings.islands[0], [event for event in settings.events if event.named]
     names = island.nodes
     links = [graph.mask(row) for row in island.neighbors()]
     degrees = [row.bit_count() for row in links]
@@ -56,7 +52,7 @@ def analyse_island(island: Island, events: list[Event], settings: Settings) -> I
     at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
     longest = int(span.hops(links).max())
     hops = None if longest == span.NO_PATH else longest
-    stages = margins.stages(island, events, settings.sensors.line_error)
+    stages = margins.stages(island, events, settings.sensors.line_error, settings.series)
     found = IslandAnalysis(
         name=island.name,
         controllers=len(links),
@@ -78,23 +74,21 @@ def analyse_island(island: Island, events: list[Event], settings: Settings) -> I
     return found
 
 
-def _analyse_batch(settings: Settings, batch: list[Job]) -> list[IslandAnalysis]:
-    return [analyse_island(island, events, settings) for island, events in batch]
+def _analyse_batch(batch: list[Scenario]) -> list[IslandAnalysis]:
+    return [analyse_island(part) for part in batch]
 
 
 def analyse(scenario: Scenario) -> Analysis:
     """Analyse each island. This imports no plug-in and starts no controller."""
-    settings = Settings(**{key: getattr(scenario, key) for key in Settings.__struct_fields__})
-    events = events_by_island(scenario)
-    batches: list[list[Job]] = []
+    batches: list[list[Scenario]] = []
     room = 0
-    for island in scenario.islands:
+    for part in split(scenario):
         if room <= 0:
             batches.append([])
             room = BATCH
-        batches[-1].append((island, events[island.name]))
-        room -= len(island.converters)
-    done = workers.each(partial(_analyse_batch, settings), batches)
+        batches[-1].append(part)
+        room -= len(part.islands[0].converters)
+    done = workers.each(_analyse_batch, batches)
     return Analysis(
         scenario=scenario.name,
         policy=scenario.control.policy,
