@@ -105,8 +105,13 @@ def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
 
 
 def save(scenario: Scenario, path: str | Path) -> None:
-    """Write a scenario to a new file, with every island and every drawn node spelled out."""
+    """Write a scenario to a new file, with every island and every drawn node spelled out.
+
+    Long profiles go into tables beside it, which it names.
+    """
     folders.write_new(Path(path), scenarios.dumps(scenario))
+    for name, content in scenarios.attachments(scenario):
+        folders.publish(Path(path).with_name(name), content)
 
 
 def run(

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Mapping
 
 from gridsieve.errors import InputError
 
+UNSET = "unset"  # as a value, it removes the key
+
 
 def parse_one(option: str, given: Iterable[str]) -> dict[str, object]:
     """``KEY=VALUE`` arguments. A value is TOML, or else a bare word."""
@@ -20,6 +22,8 @@ def parse_many(option: str, given: Iterable[str]) -> dict[str, list[object]]:
 
 def spell(value: object) -> str:
     """The text that `parse_one` reads back as this value."""
+    if value is None:
+        return UNSET
     bare = isinstance(value, str) and value != "" and _value(value.strip()) == value
     return str(value) if bare else _toml(value)
 
@@ -45,6 +49,8 @@ def _by_key(option: str, given: Iterable[str]) -> dict[str, str]:
 
 
 def _value(text: str) -> object:
+    if text == UNSET:
+        return None
     try:
         value: object = tomllib.loads(f"value = {text}")["value"]
         json.dumps(value)  # no key takes a date, so one that looks like it is a word

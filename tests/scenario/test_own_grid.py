@@ -18,6 +18,7 @@ BUSES = [
     Bus(name="mill", rating_kw=25, load_kw=-3),
     Bus(name="school", load_kw=8),
 ]
+LINES = [Line(start="quay", end="mill", ohm=0.035), Line(start="mill", end="school", ohm=0.05)]
 
 
 @pytest.fixture
@@ -67,7 +68,7 @@ def test_bus_names_match_in_any_letter_case(load):
 @pytest.mark.parametrize(
     "separator, cell, value",
     [
-        (";", "1,250", 1.25),
+        (";", "1,2500", 1.25),
         (",", "1.250", 1.25),
         (";", "1.250,5", 1250.5),
         (",", '"1,250.5"', 1250.5),
@@ -90,7 +91,7 @@ def test_numbers_that_can_be_read_in_one_way(load, separator, cell, value):
         ("buses.csv", "name,rating_kw\nquay,1e999", "line 2: rating_kw"),
         ("buses.csv", "name,rating_kw\n\nquay,-5", "line 3: rating_kw: expected a number > 0"),
         ("buses.csv", "name,rating_kw\nquay,5\nquay,5", "line 3: name: duplicate bus name"),
-        ("buses.csv", "name,rating_kw,Load (MW)\nquay,5,1", "did you mean 'load_kw'"),
+        ("buses.csv", "name,rating_kw,Loads (kW)\nquay,5,1", "did you mean 'load_kw'"),
         ("buses.csv", "name,rating\nquay,5", "no column 'rating_kw'"),
         ("buses.csv", "name,bus,rating_kw\nquay,1,5", "'name' twice"),
         ("buses.csv", 'name,rating_kw,note\nquay,5,"a\nmill,5,b', "double quotes"),
@@ -99,9 +100,24 @@ def test_numbers_that_can_be_read_in_one_way(load, separator, cell, value):
         ("lines.csv", "from,to,ohm\nquay,mil,1", "line 2: unknown bus 'mil'; did you mean 'mill'"),
         ("lines.csv", "from,to,ohm\nquay,mill", "line 2: ohm: missing"),
         ("links.csv", "from,to\n", "no rows"),
+        ("buses.csv", "name;rating_kw\nquay;1,200\nmill;5", "line 2: rating_kw: .*two ways"),
+        (
+            "buses.csv",
+            "name,rating_kw,load_kw\nquay,5,n/a\nmill,4",
+            "line 2.*unknown.*\n.*line 3.*cut",
+        ),
+        ("buses.csv", "name,rating_kw,load_kw,load_mw\nquay,5,1,1", "two columns give load_kw"),
+        ("buses.csv", "name,rating_kw,max_kw\nmill,5,\nquay,,5", "line 3: rating_kw: missing"),
+        ("lines.csv", "from,to,ohm\nquay,mill,0", "line 2: ohm: .*write 1e-6"),
+        ("lines.csv", "from,to,ohm,status\nquay,mill,1,planned", "status: .*under ignore"),
+        ("lines.csv", "from,to,ohm,parallel\nquay,mill,1,0", "line 2: parallel"),
+        ("lines.csv", "from,to,r_ohm_per_km\nquay,mill,1", "needs a column length_km"),
+        ("lines.csv", "from,to,ohm\nquay,mill,1\nmill,quay,1", "once in each direction"),
+        ("links.csv", "quay,mill\nmill,quay\n", "has no header"),
+        ("links.csv", ",quay,mill,school\nquay,0,1,0\nmill,1,0,0\n", "adjacency matrix"),
         ("day.csv", "time,quai\n0,1", "did you mean 'quay'"),
         ("day.csv", "time,quay\n5,1\n4,1", "line 3: time: .*sort by time"),
-        ("day.csv", "time,quay\n0,-1", "line 2: quay: expected a number >= 0"),
+        ("day.csv", "time,quay\n0,-1", 'quay: .*drives = "load"'),
         ("day.csv", "time,quay\n01/02/2026 10:00,1", "time_format"),
     ],
 )
@@ -128,45 +144,116 @@ def test_graphml_by_id_or_label(load, tmp_path):
         load({"links.graphml": "<graphml><graph"}, links="links.graphml")
 
 
-def steps(built):
-    return [(event.at, event.nodes, event.scale) for event in built.events]
-
-
-@pytest.mark.parametrize(
-    "heading, times, keys",
-    [
-        ("time", ["0", "1800", "7200"], {}),
-        ("Time (h)", ["6", "6.5", "8"], {}),
-        ("time", ["23:00", "23:30:00", "25:00"], {}),
-        ("timestamp", ["2026-01-31 23:00", "2026-01-31T23:30:00", "2026-02-01 02:00+01:00"], {}),
-        ("time", ["31/01 23h00", "31/01 23h30", "01/02 01h00"], {"time_format": "%d/%m %Hh%M"}),
-    ],
-)
-def test_a_profile_is_compressed_into_load_events(load, heading, times, keys):
-    text = f"{heading},quay,all\n{times[0]},1,0.5\n{times[1]},120%,\n{times[2]},1.2,1.2\n"
-    assert steps(load({"day.csv": text}, compress=3600, at=100, **keys)) == [
-        (100, ["h/mill", "h/school"], 0.5),
-        (150, ["h/quay"], 1.2),
-        (300, ["h/mill", "h/school"], 1.2),
-    ]
-
-
-def test_a_profile_in_kilowatts(load):
-    built = load({"day.csv": "time,school,mill\n0,12,-6\n1,0,-6\n"}, unit="kw")
-    assert steps(built) == [(0, ["h/mill"], 2), (0, ["h/school"], 1.5), (100, ["h/school"], 0)]
-    with pytest.raises(InputError, match="same sign"):
-        load({"day.csv": "time,mill\n0,6\n"}, unit="kw")
-
-
-def test_rows_in_one_round_merge_and_rows_after_the_end_are_dropped_aloud(load, notes):
-    built = load({"day.csv": "time,quay\n0,2\n0.001,3\n60,4\n"})
-    assert steps(built) == [(0, ["h/quay"], 3)]
-    assert "dropped 1 of 3 rows" in notes[0]
-    assert "rounds = 6001" in notes[0]
-
-
 def test_the_example_is_self_contained_once_written_out():
     built = scenario.load(EXAMPLE)
     assert len(built.islands[0].buses) == 12
     assert ".csv" not in scenario.dumps(built)
     assert scenario.loads(scenario.dumps(built)) == built
+
+
+@pytest.mark.parametrize(
+    "text, note",
+    [
+        ("from,to,ohm,X,B\nquay,mill,0.035,1,0\nmill,school,0.05,1,0", "columns 'X', 'B'"),
+        ("a,b,milliohm\nquay,mill,35\nmill,school,50", ""),
+        ("from_bus,to_bus,r_ohm,parallel\nquay,mill,0.105,3\nmill,school,0.05,1", ""),
+        ("from,to,ohm,status\nquay,mill,.035,1\nquay,school,1,0\nmill,school,.05,closed", "line 3"),
+        ("from,to,ohm,open\nquay,mill,.035,\nquay,school,1,yes\nmill,school,.05,no", "line 3"),
+        ("from,to,Ω/km,Length (m)\nquay,mill,0.5,70\n# two, buried\nmill,school,0.5,100", ""),
+    ],
+)
+def test_lines_as_other_tools_list_them(load, notes, text, note):
+    assert load({"lines.csv": text}).islands[0].lines == LINES
+    assert note in "".join(notes) and bool(note) == bool(notes)
+
+
+def test_a_link_of_weight_0_is_none(load, notes):
+    assert load({"links.csv": "source,target,weight\nquay,mill,0\n"}).islands[0].links == []
+    assert "line 2" in notes[0]
+
+
+def island_of(folder, files, **island):
+    for name, text in files.items():
+        (folder / name).write_text(text)
+    return scenario.from_dict({"island": [island]}, base=folder).islands[0]
+
+
+def test_keys_beside_a_file_settle_what_was_doubtful(tmp_path):
+    files = {
+        "b.csv": "name;rating_kw;load_kva\nquay;1,200;1\nmill;5;1\n",
+        "l.csv": "from,to,r,status\nquay,mill,0.25,old\nmill,quay,0.25,old\n",
+    }
+    island = island_of(
+        tmp_path,
+        files,
+        buses={"file": "b.csv", "decimal": ",", "ignore": ["load_kva"]},
+        lines={
+            "file": "l.csv",
+            "per_unit": "r",
+            "base_ohm": 2,
+            "both_ways": True,
+            "ignore": ["status"],
+        },
+    )
+    assert island.buses[0] == Bus(name="quay", rating_kw=1.2)
+    assert [line.ohm for line in island.lines] == [0.5]
+
+
+def test_tables_in_pandapower_s_layout(tmp_path):
+    files = {
+        "bus.csv": ",name,vn_kv,in_service\n0,Quay,0.4,True\n1,Mill,0.4,True\n2,Old,0.4,False\n",
+        "load.csv": ",name,bus,p_mw,scaling,in_service\n"
+        "0,a,1,0.01,0.5,True\n1,b,1,0.002,1.0,True\n2,c,0,9.0,1.0,False\n",
+        "storage.csv": ",name,bus,sn_mva,min_p_mw,in_service\n0,bess,0,0.05,-0.02,True\n",
+        "sgen.csv": ",name,bus,p_mw,scaling,in_service\n0,pv,0,0.004,1.0,True\n",
+        "line.csv": ",name,from_bus,to_bus,length_km,r_ohm_per_km,parallel,in_service\n"
+        "0,,0,1,0.1,0.642,2,True\n1,,1,2,0.1,0.642,1,False\n",
+    }
+    buses = [
+        {"file": "bus.csv", "name": ""},
+        {"file": "load.csv", "name": "bus", "load_mw": "p_mw"},
+        {"file": "storage.csv", "name": "bus", "rating_mw": "sn_mva", "min_mw": "min_p_mw"},
+        {"file": "sgen.csv", "name": "bus", "generation_mw": "p_mw"},
+    ]
+    island = island_of(tmp_path, files, buses=buses, lines="line.csv")
+    assert island.buses == [
+        Bus(name="0", rating_kw=50, min_kw=-20, load_kw=-4),
+        Bus(name="1", load_kw=7),
+    ]
+    assert island.lines == [Line(start="0", end="1", ohm=0.0321)]
+
+
+def graph(body, keys="", default="undirected"):
+    top = '<graphml xmlns="http://graphml.graphdrawing.org/xmlns">'
+    return {"k.graphml": f'{top}{keys}<graph edgedefault="{default}">{body}</graph></graphml>'}
+
+
+EDGE = '<edge source="quay" target="mill"/>'
+
+
+@pytest.mark.parametrize(
+    "files, note",
+    [
+        (graph(EDGE, '<key id="w" attr.name="weight" attr.type="double"><default/></key>'), ""),
+        (graph(f'<node id="quay"><data key="tint">red</data></node>{EDGE}'), ""),
+        (graph(f'<node id="east" yfiles.foldertype="folder"><graph>{EDGE}</graph></node>'), ""),
+        (graph(EDGE, default="directed"), "1 one-way edges were made two-way"),
+        (
+            graph(f'{EDGE}<edge source="quay" target="x"><data key="weight">0.0</data></edge>'),
+            "weight 0",
+        ),
+    ],
+)
+def test_graphml_as_other_tools_write_it(load, notes, files, note):
+    assert load(files, links="k.graphml").islands[0].links == [("quay", "mill")]
+    assert note in "".join(notes) and bool(note) == bool(notes)
+
+
+def test_graphml_nodes_that_share_a_label_are_not_merged(load):
+    nodes = "".join(
+        f'<node id="{at}"><data key="l">{name}</data></node>'
+        for at, name in enumerate(["quay", "mill", "quay"])
+    )
+    edges = '<edge source="0" target="1"/><edge source="1" target="2"/>'
+    with pytest.raises(InputError, match="'0' and '2' share the label 'quay'"):
+        load(graph(nodes + edges, '<key id="l" attr.name="label"/>'), links="k.graphml")

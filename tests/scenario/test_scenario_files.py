@@ -154,10 +154,10 @@ def test_bad_input_names_the_file_the_key_and_the_cause(text, message, tmp_path)
 def test_files_that_cannot_be_read(tmp_path):
     (tmp_path / "latin.toml").write_bytes(b'\nname = "\xe9"')
     with (tmp_path / "huge.toml").open("wb") as file:
-        file.truncate(2**30)
+        file.truncate(3 * 2**30)
     for name, message in [
         ("latin.toml", "line 2: not UTF-8"),
-        ("huge.toml", "limit of 64 MiB"),
+        ("huge.toml", "limit of 2,048 MiB"),
         ("gone.toml", "no such file; the bundled scenarios are .*tarnvale"),
         (".", "a folder"),
     ]:

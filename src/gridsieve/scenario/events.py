@@ -118,6 +118,14 @@ def _complete(
         raise (place / "until").error(f"must come after at = {event.at}, got {event.until}")
 
 
+def keys_to_drop(old: object, new: str) -> list[str]:
+    """The keys that a hijack loses when an override gives it another attack."""
+    if old == new:
+        return []
+    taken = ATTACKS.get(new, _PLUG_IN_KEYS)
+    return ["options", *(key for key in _PLUG_IN_KEYS if key not in taken)]
+
+
 def built_in_or_plug_in(
     what: str,
     spec: str | None,

@@ -63,7 +63,7 @@ def from_dict(
     data: Mapping[str, Any], *, base: Path | None = None, **options: Unpack[Options]
 ) -> Scenario:
     """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
-    return _resolve(data, base or Path.cwd(), Place("scenario"), options)
+    return _resolve(_plain(data), base or Path.cwd(), Place("scenario"), options)
 
 
 def read_resolved(path: str | Path) -> Scenario:
@@ -83,7 +83,8 @@ def read_event(text: str, scenario: Scenario, at: int) -> Event:
 
 def to_dict(scenario: Scenario) -> dict[str, Any]:
     """The tables that `from_dict` turns back into this scenario. Series stay as they are."""
-    data: dict[str, Any] = msgspec.to_builtins(msgspec.structs.replace(scenario, series=[]))
+    bare = msgspec.structs.replace(scenario, series=[])
+    data: dict[str, Any] = msgspec.to_builtins(bare, enc_hook=_scalar)
     for island in data["island"]:
         island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
         if island["policy"] is None:
@@ -111,6 +112,19 @@ def dumps(scenario: Scenario) -> str:
     return msgspec.toml.encode({key: data[key] for key in data if data[key] != []}).decode()
 
 
+def _plain(value: Any) -> Any:
+    """Python's data as TOML would give it: NumPy's numbers and arrays, and paths, become plain."""
+    if isinstance(value, Mapping):
+        return {_plain(key): _plain(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_plain(item) for item in value]
+    return _scalar(value) if hasattr(value, "dtype") or isinstance(value, Path) else value
+
+
+def _scalar(value: Any) -> Any:
+    return os.fspath(value) if isinstance(value, Path) else value.tolist()
+
+
 def _parse(text: str, place: Place) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
@@ -126,4 +140,4 @@ def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options
     }
     changes = dict(options.get("overrides") or {})
     changes |= {key: value for key, value in short.items() if value is not None}
-    return resolve(data, base, place, changes, options.get("notify") or (lambda _: None))
+    return resolve(data, base, place, _plain(changes), options.get("notify") or (lambda _: None))

@@ -10,14 +10,11 @@ from msgspec import structs
 
 from gridsieve.scenario import generate, graph, limits
 from gridsieve.scenario.generate import Recipe
-from gridsieve.scenario.grid_files import GridFiles
-from gridsieve.scenario.model import Island
+from gridsieve.scenario.model import Bus, Island, Line
 from gridsieve.scenario.place import Place, shown
 
 _WRITTEN_KEYS = ("buses", "lines", "links")
 _SHARED_KEYS = ("name", "count", "volts", "droop", "policy", "options")
-
-Locate = Callable[[str, int], Place]  # where the n-th of the buses, lines or links was written
 
 
 class Fleet(Mapping[str, Island]):
@@ -50,19 +47,22 @@ def plan(
     controllers = 0
     for number, table in enumerate(tables):
         here = place / number
-        recipe, written = _read(table, GridFiles(base, here, notify), here)
+        recipe, written = _read(table, base, here, notify)
         size = len(written.converters) if written else recipe.controllers
         controllers += size * (recipe.count or 1)
         (here / "count").at_most(controllers, limits.CONTROLLERS, "controllers in all")
         names = [f"{recipe.name}-{copy}" for copy in range(recipe.count or 0)] or [recipe.name]
         for name in names:
+            _check_name(name, here / "name")
             if name in planned:
                 raise (here / "name").error(f"duplicate island name {name!r}")
             planned[name] = structs.replace(written, name=name) if written else recipe
     return planned
 
 
-def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe, Island | None]:
+def _read(
+    table: dict[str, Any], base: Path, place: Place, notify: Callable[[str], None]
+) -> tuple[Recipe, Island | None]:
     known = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
     for key in table:
         (place / key).choose("key", key, known)
@@ -79,9 +79,25 @@ def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe
     for key in table:
         if key not in (*_SHARED_KEYS, *_WRITTEN_KEYS):
             raise (place / key).error("only for a generated island, and this one lists its buses")
-    buses = files.buses(lists["buses"])
+    files = None
+    if filed := [key for key in lists if _is_file(lists[key])]:
+        from gridsieve.scenario.grid_files import GridFiles  # it loads NumPy and Arrow
+
+        files = GridFiles(base, place, notify)
+    if files and "buses" in filed:
+        buses = files.buses(lists["buses"])
+    else:
+        buses = (place / "buses").convert(lists["buses"], list[Bus])
     (place / "buses").at_most(len(buses), limits.BUSES_PER_ISLAND, "buses")
     names = {bus.name for bus in buses}
+    if files and "lines" in filed:
+        lines = files.lines(lists["lines"], names)
+    else:
+        lines = (place / "lines").convert(lists.get("lines", []), list[Line])
+    if files and "links" in filed:
+        links = files.links(lists["links"], names)
+    else:
+        links = (place / "links").convert(lists.get("links", []), list[tuple[str, str]])
     island = Island(
         name=recipe.name,
         volts=recipe.volts,
@@ -89,16 +105,26 @@ def _read(table: dict[str, Any], files: GridFiles, place: Place) -> tuple[Recipe
         policy=recipe.policy,
         options=recipe.options,
         buses=buses,
-        lines=files.lines(lists.get("lines", []), names),
-        links=files.links(lists.get("links", []), names),
+        lines=lines,
+        links=links,
     )
-    check(island, place, files.locate)
+    check(island, place, files.places if files else None)
     return recipe, island
 
 
-def check(island: Island, place: Place, locate: Locate | None = None) -> None:
+def _is_file(given: object) -> bool:
+    """Whether a list is given as a file's name, a table with one, or a list of such."""
+    first = given[0] if isinstance(given, list) and given else given
+    named = isinstance(given, str | dict) or (isinstance(first, str) and "." in first)
+    return named or (isinstance(first, dict) and "file" in first)
+
+
+def check(island: Island, place: Place, places: Mapping[str, list[Place]] | None = None) -> None:
     """Refuse an island that cannot be run. A link that is listed twice is kept once."""
-    locate = locate or (lambda key, number: place / key / number)
+
+    def locate(key: str, number: int) -> Place:
+        return places[key][number] if places and key in places else place / key / number
+
     _check_name(island.name, place / "name")
     (place / "buses").at_most(len(island.converters), limits.CONTROLLERS_PER_ISLAND, "controllers")
     if not island.converters:

@@ -1,6 +1,7 @@
 """The largest scenario that is accepted. Anything beyond is refused before work starts on it."""
 
-FILE_BYTES = 64 * 2**20
+FILE_BYTES = 2 * 2**30
+STREAM_BYTES = 64 * 2**20  # of a pipe or a device, whose size is not known
 CONTROLLERS = 100_000
 CONTROLLERS_PER_ISLAND = 256
 BUSES_PER_ISLAND = 1024

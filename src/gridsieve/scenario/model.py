@@ -5,7 +5,7 @@ This is what the engines run and what a run folder's ``scenario.toml`` holds.
 
 from collections.abc import Mapping
 from functools import cache
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field, structs
 
@@ -184,6 +184,29 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
         for line in self.lines:
             part(line[0]).lines.append(line)
         return parts
+
+
+class Profile(Struct, kw_only=True, forbid_unknown_fields=True):
+    """A table over time, as a file names it. A resolved scenario has series in its place."""
+
+    file: str
+    island: str = "*"  # a name or a glob
+    compress: Positive = 1.0  # seconds of the profile in one second of the run
+    at: Round | None = None  # the round of `start`; left out, 0
+    start: str | None = None  # a time in the table; left out, its first row's
+    drives: str | None = None
+    unit: str | None = None
+    multiply: Size = 1.0
+    columns: dict[str, str | list[str]] = {}  # by bus: the heading, or several to add up
+    bus_column: str | None = None  # for a table with a row for each time and bus
+    value_column: str | None = None
+    missing: list[Number] | None = None  # numbers that mark a gap
+    decimal: Literal[".", ","] | None = None
+    time: str | list[str] | None = None  # the heading, or several to join with spaces
+    time_format: str | None = None  # for strptime
+    time_unit: str | None = None
+    timezone: str | None = None
+    step_s: Positive | None = None  # between rows, whatever their times say
 
 
 class Series(Struct, kw_only=True, forbid_unknown_fields=True):

@@ -1,20 +1,29 @@
-"""Values set from outside a file, by dotted key: ``network.loss``, ``event.0.share``."""
+"""Values set from outside a file, by dotted key: ``network.loss``, ``event.0.share``.
+
+None removes the key, or the entry of a list.
+"""
 
 import re
 from collections.abc import Mapping
 from typing import Any
 
+from gridsieve.scenario import events
 from gridsieve.scenario.place import Place
+
+_INDEX = re.compile(r"\[(\d+)\]")
 
 
 def apply(data: Mapping[str, Any], overrides: Mapping[str, object], place: Place) -> dict[str, Any]:
     """A copy of `data` with the overrides set. `data` itself is left as it is."""
     result = dict(data)
-    for key, value in overrides.items():
-        steps = re.sub(r"\[(\d+)\]", r".\1", key).split(".")
+    # A new attack also comes first, as it takes away the old one's keys. Removals come last, as
+    # they renumber a list.
+    attacks = [key for key in overrides if key.endswith(".attack")]
+    for key in attacks + sorted(overrides, key=lambda key: overrides[key] is None):
+        steps = _INDEX.sub(r".\g<0>", key).split(".")
         if steps[0] in ("island", "event", "profile") and steps[1:] and not result.get(steps[0]):
             raise (place / key).error(f"the scenario has no [[{steps[0]}]] to set this in")
-        result = _with(result, steps, value, place / key)
+        result = _with(result, steps, overrides[key], place / key)
     return result
 
 
@@ -24,18 +33,34 @@ def _with(holder: Any, steps: list[str], value: object, place: Place) -> Any:
     step, rest = steps[0], steps[1:]
     if holder is None or isinstance(holder, dict):
         table = holder or {}
-        return table | {step: _with(table.get(step), rest, value, place)}
+        if step == "attack" and table.get("do") == "hijack" and isinstance(value, str):
+            spare = events.keys_to_drop(table.get("attack"), value)
+            table = {key: table[key] for key in table if key not in spare}
+        table = table | {step: _with(table.get(step), rest, value, place)}
+        return {key: item for key, item in table.items() if key != step or item is not None}
     if not isinstance(holder, list):
         raise place.error(f"cannot set {step!r} inside a plain value")
-    names = [item.get("name") if isinstance(item, dict) else None for item in holder]
-    if step.isdecimal() or (rest and step in names):
-        chosen = int(step) if step.isdecimal() else names.index(step)
-        if chosen >= len(holder):
-            raise place.error(f"no entry {chosen}; there are {len(holder)}, counted from 0")
-        return [*holder[:chosen], _with(holder[chosen], rest, value, place), *holder[chosen + 1 :]]
+    chosen = _entry(holder, step, bool(rest) or value is None, place)
+    if chosen is not None:
+        entry = _with(holder[chosen], rest, value, place)
+        return [*holder[:chosen], *([] if entry is None else [entry]), *holder[chosen + 1 :]]
     # No entry is named: set the key where it is written, or everywhere if it is written nowhere.
     written = [isinstance(item, dict) and step in item for item in holder]
     return [
         _with(item, steps, value, place) if has or not any(written) else item
         for item, has in zip(holder, written, strict=True)
     ]
+
+
+def _entry(holder: list[Any], step: str, by_name: bool, place: Place) -> int | None:
+    """The entry that a step means. A name beats a number, and ``[2]`` is always a number."""
+    names = [item.get("name") if isinstance(item, dict) else None for item in holder]
+    if step in names and (by_name or step.isdecimal()):
+        return names.index(step)
+    if step.isdecimal() and any(isinstance(name, str) and name.isdecimal() for name in names):
+        raise place.error(f"nothing here is named {step!r}; to count from 0, write [{step}]")
+    if not (step.isdecimal() or _INDEX.fullmatch(step)):
+        return None
+    if (chosen := int(step.strip("[]"))) >= len(holder):
+        raise place.error(f"no entry {chosen}; there are {len(holder)}, counted from 0")
+    return chosen

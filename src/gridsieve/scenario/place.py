@@ -1,6 +1,7 @@
 """Where a value stands in a user's file, and the errors that point at it."""
 
 import difflib
+import os
 import re
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
@@ -107,17 +108,24 @@ def read_bytes(path: Path) -> bytes:
     place = Place(str(path))
     try:
         with path.open("rb") as file:
-            content = file.read(limits.FILE_BYTES + 1)
+            size = os.fstat(file.fileno()).st_size
+            limit = limits.FILE_BYTES if size else limits.STREAM_BYTES
+            content = b"" if size > limit else file.read((size or limit) + 1)
     except (OSError, ValueError) as error:
         raise place.error(f"cannot be read: {getattr(error, 'strerror', error)}") from None
-    if len(content) > limits.FILE_BYTES:
-        raise place.error(f"larger than the limit of {limits.FILE_BYTES // 2**20} MiB")
+    if max(size, len(content)) > limit:
+        raise place.error(f"larger than the limit of {limit // 2**20:,} MiB")
     return content
 
 
 def read_text(path: Path) -> str:
+    return decoded(read_bytes(path), Place(str(path)))
+
+
+def decoded(content: bytes, place: Place) -> str:
     try:
-        return read_bytes(path).decode("utf-8-sig")
+        return content.decode("utf-8-sig")
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
-        raise Place(str(path), f"line {line}").error("not UTF-8 text; save it as UTF-8") from None
+        cause = 'not UTF-8 text; save it as UTF-8, which a spreadsheet calls "CSV UTF-8"'
+        raise Place(place.file, f"line {line}").error(cause) from None

@@ -4,10 +4,11 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec import field, structs
 
-from gridsieve.scenario import draw, events, islands, limits, overrides, profiles, series
-from gridsieve.scenario.model import Event, Island, Scenario, Settings, Span
+from gridsieve.scenario import draw, events, islands, limits, overrides, series
+from gridsieve.scenario.model import Event, Island, Profile, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
 POLICIES = ("screened", "average", "trim", "threshold")
@@ -18,7 +19,7 @@ class Document(Settings, kw_only=True):
 
     island: list[dict[str, Any]] = field(default_factory=list)
     event: list[dict[str, Any]] = field(default_factory=list)
-    profile: list[profiles.Profile] = field(default_factory=list)
+    profile: list[Profile] = field(default_factory=list)
     series: list[Any] = field(default_factory=list)
 
 
@@ -75,11 +76,31 @@ def resolve(
         notify(f"dropped {dropped} {what} in {document.rounds} rounds")
     driven = series.read(document.series, built, document.rounds, base, place / "series")
     for number, profile in enumerate(document.profile):
-        here = place / "profile" / number
-        _check_start(profile.at, max(written_rounds, document.rounds), here)
-        fitting += profiles.expand(profile, built, document, base, here, notify)
-        here.at_most(len(fitting), limits.EVENTS, "events in all")
-    return Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
+        _check_start(
+            profile.at or 0, max(written_rounds, document.rounds), place / "profile" / number
+        )
+    if document.profile:
+        from gridsieve.scenario import profiles  # it loads NumPy and Arrow
+
+        driven += profiles.read(document.profile, built, document, base, place / "profile", notify)
+    scenario = Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
+    _check_writable(scenario, place)
+    return scenario
+
+
+def _check_writable(scenario: Scenario, place: Place) -> None:
+    """Refuse what a run folder could not hold."""
+    free = {"name": scenario.name, "control.options": scenario.control.options}
+    for number, event in enumerate(scenario.events):
+        free[f"event[{number}].options"] = event.options
+    for island in scenario.islands:
+        free[f"island {island.name!r}: options"] = island.options
+    for key, value in free.items():
+        try:
+            if value:
+                msgspec.toml.encode({"value": value})
+        except (TypeError, ValueError, RecursionError) as error:
+            raise Place(place.file, key).error(f"cannot be written as TOML: {error}") from None
 
 
 def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenario:

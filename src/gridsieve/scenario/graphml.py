@@ -1,0 +1,63 @@
+"""Links from a GraphML file. Of all its attributes, only labels, names and weights are read."""
+
+from collections.abc import Callable, Collection
+from pathlib import Path
+from xml.etree import ElementTree
+
+from gridsieve.scenario.place import Place, read_bytes, shown
+from gridsieve.scenario.table import speller
+
+
+def links(
+    path: Path, names: Collection[str], notify: Callable[[str], None]
+) -> list[tuple[str, str]]:
+    """The edges, in nested graphs too. Nodes go by label, name or id: whichever fits best."""
+    place = Place(str(path))
+    try:
+        root = ElementTree.fromstring(read_bytes(path))
+    except (ElementTree.ParseError, ValueError, LookupError) as error:
+        raise place.error(f"not valid GraphML: {error}") from None
+    if len(root.findall("{*}graph")) != 1:
+        raise place.error("not valid GraphML: expected one <graph>")
+    if root.find(".//{*}hyperedge") is not None:
+        raise place.error("a hyperedge is no link; draw an edge for each pair")
+    meanings = {key.get("id"): key.get("attr.name", "") for key in root.iterfind("{*}key")}
+
+    def attributes(element: ElementTree.Element) -> dict[str, str]:
+        found = {}
+        for data in element.iterfind("{*}data"):
+            key = data.get("key", "")
+            found[meanings.get(key, key).casefold()] = (data.text or "").strip()
+            if label := data.findtext(".//{*}NodeLabel", "").strip():  # as yEd draws it
+                found["label"] = label
+        return found
+
+    edges, arrows, weightless = [], set(), 0
+    for graph in root.iterfind(".//{*}graph"):
+        directed = "true" if graph.get("edgedefault") == "directed" else "false"
+        for edge in graph.iterfind("{*}edge"):
+            ends = edge.get("source", ""), edge.get("target", "")
+            if attributes(edge).get("weight", "1").strip("0.") == "":
+                weightless += 1
+                continue
+            edges.append(ends)
+            if edge.get("directed", directed) == "true":
+                arrows.add(ends)
+    if weightless:
+        notify(f"{path}: left out {weightless} edges of weight 0")
+    if one_way := sum((b, a) not in arrows for a, b in arrows):
+        notify(f"{path}: {one_way} one-way edges were made two-way, as every link is")
+
+    described = {node.get("id"): attributes(node) for node in root.iterfind(".//{*}node")}
+    nodes, spelled = dict.fromkeys(end for edge in edges for end in edge), speller(names)
+    namings = [
+        {node: spelled(described.get(node, {}).get(key) or node) for node in nodes}
+        for key in ("label", "name", "id")
+    ]
+    naming = max(namings, key=lambda naming: len(set(naming.values()).intersection(names)))
+    first: dict[str, str] = {}
+    for node, name in naming.items():
+        if first.setdefault(name, node) != node:
+            pair = f"{shown(first[name])} and {shown(node)}"
+            raise place.error(f"the nodes {pair} share the label {shown(name)}; a bus is one node")
+    return [(naming[a], naming[b]) for a, b in edges]
