@@ -191,6 +191,7 @@ def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
     from gridsieve import attacks, plugins
 
+    plugins.try_out(scenario)
     plugins.policy(scenario)
     attacks.check(scenario)
 

@@ -1,11 +1,15 @@
 """Finding a policy or an attack by name. Naming a plug-in runs its file."""
 
+import os
 import runpy
+import signal
 import traceback
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
+from gridsieve import workers
 from gridsieve.control.baselines import Average, Threshold, Trim
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
@@ -27,6 +31,21 @@ def policy(scenario: Scenario) -> type[Policy]:
     return POLICIES.get(spec) or load(spec, Policy)
 
 
+def specs(scenario: Scenario) -> list[str]:
+    """Each ``file.py:Class`` that the scenario names."""
+    policies = (scenario.control_of(island).policy for island in scenario.islands)
+    names = [*policies, *(event.attack or "" for event in scenario.events)]
+    return [name for name in dict.fromkeys(names) if ":" in name]
+
+
+def try_out(scenario: Scenario) -> None:
+    """Refuse a file that ends the process that runs it, by running it in another one first."""
+    for spec in specs(scenario):
+        path = Path(spec.rpartition(":")[0])
+        if path.is_file() and (how := _ending(path.resolve(), path.read_bytes())):
+            raise SimulatorError(f"plug-in {spec} {how} while it was being loaded")
+
+
 def load(spec: str, base_class: type[T]) -> type[T]:
     """The class that ``file.py:Class`` names."""
     file, _, name = spec.rpartition(":")
@@ -45,6 +64,34 @@ def load(spec: str, base_class: type[T]) -> type[T]:
 def failure(spec: str, exception: BaseException) -> SimulatorError:
     trace = "".join(traceback.format_exception(exception)).rstrip()
     return SimulatorError(f"plug-in {spec} raised {type(exception).__name__}:\n{trace}")
+
+
+@cache
+def _ending(path: Path, source: bytes) -> str | None:
+    reader, writer = os.pipe()
+    parent = os.getpid()
+    with workers.forking():
+        child = os.fork()
+    if child == 0:
+        try:
+            workers.adopt(parent)
+            for stream in (1, 2):  # the real run will print all that again
+                os.dup2(os.open(os.devnull, os.O_WRONLY), stream)
+            with suppress(Exception):
+                _run(path, source)
+            os.write(writer, b"!")
+        except SystemExit as error:
+            os._exit(error.code if isinstance(error.code, int) else int(error.code is not None))
+        finally:
+            os._exit(1)
+    os.close(writer)
+    try:
+        survived = os.read(reader, 1)
+    finally:
+        os.close(reader)
+        os.kill(child, signal.SIGKILL)
+        status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    return None if survived else workers.ending(status)
 
 
 @cache

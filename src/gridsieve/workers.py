@@ -7,11 +7,14 @@ again, so a notebook or a script without a ``__main__`` guard can use them.
 import ctypes
 import multiprocessing
 import os
+import re
 import signal
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import TypeVar
 
 from gridsieve.errors import SimulatorError
@@ -20,6 +23,8 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 PR_SET_PDEATHSIG = 1
+_OMP_PAUSE_SOFT = 1
+_OPENMP = re.compile(r"/lib[gi]?omp5?(-\w+)?\.so[.\d]*$")
 
 
 def cores() -> int:
@@ -34,10 +39,55 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
-def _adopt(parent: int) -> None:
+def adopt(parent: int) -> None:
+    """In a new worker: leave the terminal's signals to the parent, and keep to one core."""
     die_with(parent)
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
+    for library in _openmp():
+        library.omp_set_num_threads(1)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+@contextmanager
+def forking() -> Iterator[None]:
+    """Make it safe to fork in this block, whatever the caller has done, and wherever it runs."""
+    flush_output()
+    for library in _openmp():  # a child would wait forever for its parent's OpenMP threads
+        if hasattr(library, "omp_pause_resource_all"):
+            library.omp_pause_resource_all(_OMP_PAUSE_SOFT)
+    # A worker of multiprocessing.Pool may have no children, lest it leave orphans. Ours die too.
+    process = multiprocessing.current_process()
+    daemon, process.daemon = process.daemon, False
+    try:
+        yield
+    finally:
+        process.daemon = daemon
+
+
+def flush_output() -> None:
+    """Write out what Python and native code have printed."""
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError, ValueError, AttributeError):
+            stream.flush()
+    ctypes.CDLL(None).fflush(None)
+
+
+def ending(status: int) -> str:
+    """How a process ended, from its exit code as ``multiprocessing`` gives it."""
+    if status == -signal.SIGKILL:
+        return "was killed; is memory short?"
+    if status < 0:
+        return f"crashed: {signal.strsignal(-status)}"
+    return f"exited with status {status}"
+
+
+def _openmp() -> list[ctypes.CDLL]:
+    """The OpenMP runtimes that a plug-in, or the caller, has loaded."""
+    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
+    lines = (line for line in maps.splitlines() if "omp" in line and _OPENMP.search(line))
+    return [ctypes.CDLL(path) for path in {line[line.index("/") :] for line in lines}]
 
 
 @contextmanager
@@ -46,10 +96,12 @@ def pool(workers: int | None = None) -> Iterator[ProcessPoolExecutor]:
     executor = ProcessPoolExecutor(
         workers or cores(),
         mp_context=multiprocessing.get_context("fork"),
-        initializer=_adopt,
+        initializer=adopt,
         initargs=(os.getpid(),),
     )
     try:
+        with forking():
+            executor.submit(int)  # the first task starts all workers
         yield executor
     except BaseException as error:
         # Python has a public way to do this, kill_workers(), only from 3.14 on.

@@ -7,7 +7,7 @@ import sys
 import click
 
 from gridsieve import __version__
-from gridsieve.cli import records, runs, scenarios, searches, sweeps
+from gridsieve.cli import records, runs, scenarios, searches, sweeps, terminal
 
 
 @click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
@@ -28,6 +28,7 @@ for command in (
     scenarios.check,
     runs.run,
     runs.verify,
+    runs.gather,
     records.explain,
     records.report,
     records.export,
@@ -38,9 +39,18 @@ for command in (
     gridsieve.add_command(command)
 
 
+def _hang_up(*_: object) -> None:
+    """A closed terminal stops a run as Ctrl-C does, however often it says so."""
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.raise_signal(signal.SIGTERM)
+
+
 def main() -> None:
     # The matrices are small, and idle BLAS threads spin on cores that controllers need.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
+        signal.signal(signal.SIGHUP, _hang_up)
+    terminal.forgive_errors()
     gridsieve(prog_name="gridsieve")

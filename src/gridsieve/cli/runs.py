@@ -1,4 +1,4 @@
-"""The commands that give a verdict on one run: ``run`` and ``verify``."""
+"""The commands that give a verdict on one run: ``run``, ``gather`` and ``verify``."""
 
 from pathlib import Path
 from typing import Any
@@ -9,7 +9,13 @@ import msgspec
 from gridsieve import api
 from gridsieve.cli import hosts, shell, terminal, verdict
 from gridsieve.cli.progress import RunBar
-from gridsieve.cli.shell import Answer
+from gridsieve.cli.shell import INCONCLUSIVE, Answer
+from gridsieve.errors import SimulatorError
+from gridsieve.runfolder import folders, manifest
+
+report_option = click.option(
+    "--report/--no-report", default=True, help="Whether to write DIR/report.html."
+)
 
 
 @shell.command
@@ -30,7 +36,7 @@ from gridsieve.cli.shell import Answer
     help="Stretch each live round X times.  [default: the least that the machine can hold]",
 )
 @shell.workers_option
-@click.option("--report/--no-report", default=True, help="Whether to write DIR/report.html.")
+@report_option
 @hosts.options
 def run(
     source: str,
@@ -45,6 +51,7 @@ def run(
     """Run a scenario file, or a bundled one by name, and judge it."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options)
+    stop: BaseException | None = None
     try:
         with RunBar(scenario, engine) as bar:
             api.record(
@@ -57,19 +64,60 @@ def run(
                 progress=bar,
                 source=source,
             )
-        if machines is not None and machines.is_guest:
-            words = f"Host {machines.here} has done its part. Host 0 has the records."
-            return Answer({"host_index": machines.here, "exit_code": 0}, words)
+    except (KeyboardInterrupt, SimulatorError, OSError) as error:
+        if not (out / manifest.FILE_NAME).exists() or (out / "summary.json").exists():
+            raise _with_advice(error, out) from None
+        stop = error
+        terminal.complain(shell.diagnose(error)[0])
+    if stop is None and machines is not None and machines.is_guest:
+        words = f"Host {machines.here} has done its part. Host 0 has the records."
+        return Answer({"host_index": machines.here, "exit_code": 0}, words)
+    answer = _judge(out, workers, report)
+    if stop is None or (isinstance(stop, KeyboardInterrupt) and answer.status != INCONCLUSIVE):
+        return answer
+    status = answer.status or INCONCLUSIVE
+    failure = {"error": shell.diagnose(stop)[0], "exit_code": status}
+    return Answer(msgspec.to_builtins(answer.data) | failure, answer.words, status)
+
+
+@shell.command
+@shell.folder_argument
+@click.argument("parts", metavar="[PART]...", nargs=-1, type=shell.PATH)
+@shell.workers_option
+@report_option
+def gather(folder: Path, parts: tuple[Path, ...], workers: int | None, report: bool) -> Answer:
+    """Finish the folder of a run that was cut short, and judge it.
+
+    Each PART is a copy of another host's folder, whose records are added. With one, DIR may be new.
+    """
+    from gridsieve.runfolder import gather
+
+    gather.prepare(folder, parts)
+    try:
+        with folders.running(folder):
+            gather.gather(folder, parts, workers=workers)
+    except (KeyboardInterrupt, OSError) as error:
+        raise _with_advice(error, folder) from None
+    return _judge(folder, workers, report)
+
+
+def _judge(folder: Path, workers: int | None, report: bool) -> Answer:
+    try:
         terminal.note("judging the records")
-        result = api.open_run(out, workers=workers)
+        result = api.open_run(folder, workers=workers)
         result.save()
-        closing = _report(result, workers) if report else []
-    except KeyboardInterrupt as interrupt:
-        if (out / "run.json").exists():
-            again = terminal.command_line("verify", out)
-            interrupt.add_note(f"To judge what was recorded: {again}")
-        raise
-    return _answer(result, *closing)
+        return _answer(result, *(_report(result, workers) if report else []))
+    except (KeyboardInterrupt, OSError) as error:
+        raise _with_advice(error, folder) from None
+
+
+def _with_advice(error: BaseException, folder: Path) -> BaseException:
+    """The error, with the command that gives a verdict on what the folder holds."""
+    if (folder / manifest.FILE_NAME).exists():
+        error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
+    elif any(folder.glob("records/*.log")):
+        error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")
+    return error
 
 
 def _report(result: api.Run, workers: int | None) -> list[str]:

@@ -1,10 +1,13 @@
 """What every command shares: its exit status, ``--json``, and the common options."""
 
+import errno
 import functools
 import os
+import stat
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,7 +22,15 @@ from gridsieve.errors import InputError, SimulatorError
 BAD_INPUT = 2
 INCONCLUSIVE = 3
 
-PATH = click.Path(path_type=Path, readable=False)
+
+class _HomePath(click.Path):
+    """A shell leaves the tilde in ``--out=~/runs`` alone."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        return super().convert(os.path.expanduser(value), param, ctx)
+
+
+PATH = _HomePath(path_type=Path, readable=False)
 COUNT = click.IntRange(min=1)
 
 
@@ -37,7 +48,8 @@ def command(body: Callable[..., Answer]) -> click.Command:
     @functools.wraps(body)
     def answer(json: bool, **options: Any) -> None:
         try:
-            data, words, status = body(**options)
+            with terminal.output_aside() if json else nullcontext():
+                data, words, status = body(**options)
         except BaseException as error:  # a plug-in's sys.exit() is a failure like any other
             cause, status = diagnose(error)
             terminal.complain(cause)
@@ -47,11 +59,13 @@ def command(body: Callable[..., Answer]) -> click.Command:
                 click.echo(msgspec.json.format(msgspec.json.encode(data, enc_hook=os.fspath)))
             elif words:
                 terminal.show(words)
-        except BrokenPipeError:  # as under `| head`; the status still tells the verdict
-            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         except OSError as error:
-            terminal.complain(f"cannot print the result: {error.strerror}")
-            os._exit(INCONCLUSIVE)
+            closed = error.errno == errno.EIO and stat.S_ISCHR(os.fstat(1).st_mode)
+            if not (closed or isinstance(error, BrokenPipeError)):
+                terminal.complain(f"cannot print the result: {error.strerror}")
+                os._exit(INCONCLUSIVE)
+            # Nobody reads it, as under `| head`. The status still tells the verdict.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         sys.exit(status)
 
     made = click.command(answer)
@@ -64,6 +78,8 @@ def diagnose(error: BaseException) -> tuple[str, int]:
     notes = getattr(error, "__notes__", [])
     if isinstance(error, InputError):
         return str(error), BAD_INPUT
+    if isinstance(error, OSError) and error.filename and error.strerror:
+        return "\n".join([f"{error.filename}: {error.strerror}", *notes]), INCONCLUSIVE
     if isinstance(error, SimulatorError | OSError):
         return "\n".join([str(error), *notes]), INCONCLUSIVE
     if isinstance(error, KeyboardInterrupt):

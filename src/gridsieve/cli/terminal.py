@@ -4,15 +4,20 @@ Nothing is ever parsed as markup, and control characters are shown as escapes, s
 user's file stay text. A pipe gets no color and no wrapping.
 """
 
+import io
+import os
 import re
 import shlex
 import sys
-from collections.abc import Iterable, Sequence
-from typing import TextIO
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, TextIO
 
 from rich.console import Console, RenderableType
 from rich.table import Table
 from rich.text import Text
+
+from gridsieve.workers import flush_output
 
 CONTROL = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ud800-\udfff]")
 UNWRAPPED = 10_000
@@ -27,6 +32,35 @@ STYLES = {
 class _Console(Console):
     def on_broken_pipe(self) -> None:
         self.quiet = True  # Rich would exit with status 1, which here means a broken promise
+
+
+class _Unheard(io.FileIO):
+    """Progress is not worth a run: on a closed terminal or a full disk, it is dropped."""
+
+    def write(self, data: Any) -> int:
+        try:
+            return super().write(data)
+        except OSError:
+            return len(data)
+
+
+def forgive_errors() -> None:
+    """Let no failure to write to standard error end the command."""
+    raw = _Unheard(2, "w", closefd=False)
+    sys.stderr = io.TextIOWrapper(raw, sys.stderr.encoding, "backslashreplace", write_through=True)
+
+
+@contextmanager
+def output_aside() -> Iterator[None]:
+    """Send to standard error whatever a plug-in prints, from native code too."""
+    kept = os.dup(1)
+    os.dup2(2, 1)
+    try:
+        yield
+    finally:
+        flush_output()
+        os.dup2(kept, 1)
+        os.close(kept)
 
 
 def console(stream: TextIO) -> Console:

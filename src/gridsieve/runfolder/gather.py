@@ -120,8 +120,8 @@ def _adopt(folder: Path, entries: dict[SegmentKey, log.Entry], sync: bool) -> No
         )
         for entry in foreign:
             copy.append(entry.frame())
-        for path in (copy.path, copy.path.parent) if sync else ():
-            folders.sync_path(path)
+    for path in (*log.files(folder), folder / FOLDER) if sync else ():
+        folders.sync_path(path)
 
 
 def _unseal(folder: Path, sync: bool) -> None:

@@ -44,6 +44,7 @@ class History:
         self._injected: dict[int, Event] = {}
         self._paces: set[Pace] = set()
         self._failures: list[str] = []
+        self._failed_rounds: list[int] = []
         before: Incarnation | None = None
         for host, first in sorted({(key.host, key.incarnation) for key in entries}):
             if before is not None and before.host == host:
@@ -56,6 +57,9 @@ class History:
         segment = entry.outline()
         own = self.incarnations[segment.key.host, segment.key.incarnation]
         cut = math.inf if own.successor is None else own.successor
+        if segment.failures:
+            round = segment.failed_round
+            self._failed_rounds.append(own.rounds if round is None else round)
         reached = int(min(max(own.rounds, segment.rounds), cut))
         if segment.key.number > own.segments:
             own.holes.append((own.rounds, reached))
@@ -121,6 +125,7 @@ class History:
             and all((host, 0) in self.incarnations for host in hosts)
             and all(own.whole for own in lives),
             failures=list(dict.fromkeys(self._failures)),
+            failed_round=min(self._failed_rounds, default=None),
             hosts=[
                 msgspec.structs.asdict(host) | {"lost": not (at in latest and latest[at].end)}
                 for at, host in enumerate(start.hosts)

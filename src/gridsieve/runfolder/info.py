@@ -37,6 +37,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     asked_to_stop: bool = False  # it was open-ended, or was stopped from its page
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
     failures: list[str] = []
+    failed_round: int | None = None  # the first that any of them may have affected
     hosts: list[dict[str, Any]] = []
 
     def save(self, out: Path, *, sync: bool = True) -> None:

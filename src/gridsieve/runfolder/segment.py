@@ -77,6 +77,7 @@ class Segment(Struct, omit_defaults=True):
     injected: list[Injected] = []
     paces: list[Pace] = []
     failures: list[str] = []
+    failed_round: int | None = None  # the first that they may have affected, if that is known
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
 

@@ -104,6 +104,7 @@ class Series:
         self._grids: dict[int, list[bytearray]] = {}  # by block and node, with the plant last
         self._notes: dict[int, list[tuple[SegmentKey, bytes]]] = defaultdict(list)
         self._pending: list[list[Any]] = []
+        self._pending_claims = b""
         self._remainder = Remainder()
         self._spans = [_Spans(len(self._names)), _Spans(len(self._names)), _Spans(1)] * live
 
@@ -168,8 +169,9 @@ class Series:
         self._done += 1
         pieces = [piece for block in blocks for piece in self._notes.pop(block, [])]
         notes = b"".join(notes for _, notes in sorted(pieces, key=lambda piece: piece[0]))
-        self._write_claims(notes)
-        self._write_notes(notes, None if last else self._done * self._block)
+        end = 1 << 62 if last else self._done * self._block  # later notes wait for their block
+        self._write_claims(notes, end)
+        self._write_notes(notes, end)
 
     def _write_rounds(self, grid: NDArray[Any], ran: NDArray[np.bool_]) -> None:
         values = {name: grid[name][ran] for name in _ROW.names or ()}
@@ -202,8 +204,11 @@ class Series:
             )
             start = end
 
-    def _write_claims(self, notes: bytes) -> None:
-        claims = np.frombuffer(bytes.fromhex(b"".join(_CLAIM_LINE.findall(notes)).decode()), _CLAIM)
+    def _write_claims(self, notes: bytes, end: int) -> None:
+        found = bytes.fromhex(b"".join(_CLAIM_LINE.findall(notes)).decode())
+        claims = np.frombuffer(self._pending_claims + found, _CLAIM)
+        self._pending_claims = claims[claims["round"] >= end].tobytes()
+        claims = claims[claims["round"] < end]
         claims = claims[np.lexsort((claims["node"], claims["round"]))]
         self._files["claims"].write(
             numbers(claims["round"]),
@@ -213,11 +218,10 @@ class Series:
             *(numbers(claims[name], ~claims["whole"]) for name in _CLAIMED),
         )
 
-    def _write_notes(self, text: bytes, end: int | None) -> None:
-        """Those from ``end`` on wait for the next block, so that the tables rise by round."""
+    def _write_notes(self, text: bytes, end: int) -> None:
         found = msgspec.json.decode(b"[%s]" % b",".join(_JSON_LINE.findall(text)))
         notes = sorted([*self._pending, *found], key=_when_and_who)
-        due = len(notes) if end is None else sum(note[0] < end for note in notes)
+        due = sum(note[0] < end for note in notes)
         notes, self._pending = notes[:due], notes[due:]
         names, lies = self._names, self._remainder.lies
         verdicts = [

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+from gridsieve.runfolder.folders import naming, sync_path
+
 
 class File(Protocol):
     def read(self) -> bytes:
@@ -63,25 +65,23 @@ class RealFile:
             return b""
 
     def write(self, offset: int, data: bytes) -> None:
-        descriptor = self._open()
-        while data:
-            written = os.pwrite(descriptor, data, offset)
-            data, offset = data[written:], offset + written
+        with naming(self._path):
+            descriptor = self._open()
+            while data:
+                written = os.pwrite(descriptor, data, offset)
+                data, offset = data[written:], offset + written
 
     def replace(self, data: bytes) -> None:
         os.ftruncate(self._open(), len(data))
         self.write(0, data)
 
     def sync(self) -> None:
-        os.fdatasync(self._open())
+        with naming(self._path):
+            os.fdatasync(self._open())
 
     def anchor(self) -> None:
         for folder in self._folders:
-            descriptor = os.open(folder, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+            sync_path(folder)
 
     def close(self) -> None:
         if self._descriptor >= 0:

@@ -1,4 +1,4 @@
-"""A controller's durable store: its last setpoint, and notices that are only ever added.
+"""A controller's durable store: its last setpoint, and notices that stay until they are retired.
 
 The store is one file of 4,096-byte pages, and a page holds at most one record, at its start.
 Pages 0 and 1 take the setpoint in turn, and notices fill the pages after them. So:
@@ -14,8 +14,9 @@ docs/run-folder.md gives the layout byte by byte.
 
 import errno
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from struct import Struct
 from typing import Final, NamedTuple
@@ -37,6 +38,7 @@ _ROOM: Final = PAGE - _BODY
 _SETPOINT: Final = Struct("<dI")  # the setpoint, and how many notices the store held with it
 _SLOTS: Final = 2
 _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no metadata to write
+_SPARE: Final = 256  # pages kept ready for a write, by giving up retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
 
 
@@ -108,11 +110,19 @@ class _Survey:
         found = {record.page: record for record in records(image)}
         slots = [found[page] for page in range(_SLOTS) if page in found]
         notices = [parts for first in found.values() if (parts := _notice(first, found))]
+        notices.sort(key=lambda parts: parts[0].sequence)
         kept = {record.page: record for parts in [slots, *notices] for record in parts}
 
         self.newest = max(slots, key=lambda record: record.sequence, default=None)
         self.sequence = max((record.sequence for record in found.values()), default=0)
         self.end = max(_SLOTS, max(kept, default=0) + 1)
+        self.free = [page for page in range(_SLOTS, self.end) if page not in kept]
+        self.held = {
+            b"".join(part.payload for part in parts): range(parts[0].page, parts[-1].page + 1)
+            for parts in notices
+        }
+        last_slot = self.newest.sequence if self.newest else 0
+        self.doubtful = [record for record in kept.values() if record.sequence >= last_slot]
         self.litter: list[tuple[int, int]] = []  # offset and size of what is neither data nor zero
         for page, start in enumerate(range(0, len(image), PAGE)):
             used = _BODY + len(kept[page].payload) if page in kept else 0
@@ -123,7 +133,7 @@ class _Survey:
         setpoint, count = _SETPOINT.unpack(self.newest.payload) if self.newest else (math.nan, 0)
         self.contents = Contents(
             setpoint=None if math.isnan(setpoint) else setpoint,
-            notices=[b"".join(part.payload for part in parts) for parts in notices],
+            notices=list(self.held),
             damaged=bool(self.litter) or len(image) % PAGE != 0 or len(notices) < count,
         )
 
@@ -141,6 +151,14 @@ def _notice(first: Record, found: dict[int, Record]) -> list[Record]:
     return parts
 
 
+class _Staged(NamedTuple):
+    """A write that waits for its sync."""
+
+    setpoint: float
+    fresh: dict[bytes, range]
+    evicted: list[bytes]
+
+
 class Store:
     """An open store. A commit is ``write`` and then ``sync``; either may raise ``OSError``."""
 
@@ -151,64 +169,101 @@ class Store:
         self.sequence = survey.sequence  # of the last write
         self._file = file
         self._setpoint = math.nan if self.found.setpoint is None else self.found.setpoint
-        self._notices = list(self.found.notices)
+        self._held = survey.held  # the pages of each synced notice
+        self._retired: dict[bytes, None] = {}  # of those, the oldest first
         self._slot = 1 - survey.newest.page if survey.newest else 0  # the one to overwrite
         self._end = survey.end  # the first page after the synced notices
-        self._touched = self._end  # a failed write may have left pages up to here
+        self._free = survey.free  # unused pages below that, in rising order
+        self._stale: set[int] = set()  # unused pages that may not be blank
         self._size = len(image)
         self._goal = -(-self._size // PAGE) * PAGE  # the size to grow to, even after a failure
         self._anchored = survey.sequence > 0  # no record is written before that
-        self._staged: tuple[float, list[bytes], int] = (self._setpoint, [], self._end)
+        self._staged = _Staged(self._setpoint, {}, [])
 
-        # A full disk must not keep a controller from starting. The next write will report it.
-        with suppress(OSError):
+        # The last process may have died before its sync, or after one that failed. Linux then
+        # goes on showing pages that are not on the disk, and syncs them only if they are rewritten.
+        for record in survey.doubtful:
+            file.write(record.page * PAGE, record.encode())
+        if survey.doubtful:
+            file.sync()
+        with suppress(OSError):  # a full disk must not prevent a start; the next write reports it
             for offset, size in survey.litter:
                 file.write(offset, bytes(size))
             self._reserve(self._end)
-            file.sync()
+            if survey.litter or self._size > len(image):
+                file.sync()
             self._anchor()
-            return
-        if self._notices:
-            file.sync()  # the last process may have died before it synced them
 
-    def write(self, round: int, setpoint: float, notices: list[bytes]) -> None:
-        """Write a setpoint (NaN keeps the last one) and the notices that are not here yet."""
+    def write(
+        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
+    ) -> None:
+        """Write a setpoint (NaN keeps the last one) and the notices that are not here yet.
+
+        A ``retired`` notice no longer counts. It stays until its room is needed.
+        """
         self.sequence += 1
         if math.isnan(setpoint):
             setpoint = self._setpoint
-        fresh = [notice for notice in dict.fromkeys(notices) if notice not in self._notices]
-        pages = self._paginate(round, fresh)
-        end = self._end + len(pages)
-        if end > MAX_PAGES:
-            raise OSError(errno.EFBIG, "the store is full")
-        self._reserve(end)
+        for notice in retired:
+            if notice in self._held or notice in notices:
+                self._retired[notice] = None
+        fresh = self._place([new for new in dict.fromkeys(notices) if new not in self._held])
+        pages = dict.fromkeys(self._stale, _BLANK)
+        for notice, own in fresh.items():
+            for part, page in enumerate(own):
+                piece = notice[part * _ROOM : (part + 1) * _ROOM]
+                record = Record(page, part, len(own), self.sequence, round, piece)
+                pages[page] = record.encode().ljust(PAGE, b"\0")
+        self._reserve(max(pages, default=0) + 1)
         self._anchor()
-        self._touched = max(self._touched, end)
-        if self._touched > self._end:
-            data = b"".join(pages).ljust((self._touched - self._end) * PAGE, b"\0")
-            self._file.write(self._end * PAGE, data)
-        payload = _SETPOINT.pack(setpoint, len(self._notices) + len(fresh))
+        self._stale.update(pages)
+        for page in sorted(pages):
+            self._file.write(page * PAGE, pages[page])
+        evicted = self._evictions()
+        payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
         slot = Record(self._slot, 0, 1, self.sequence, round, payload)
         self._file.write(self._slot * PAGE, slot.encode())
-        self._staged = (setpoint, fresh, end)
+        self._staged = _Staged(setpoint, fresh, evicted)
 
     def sync(self) -> None:
         """Make the last write durable. After a failure, the next write reuses its pages."""
         self._file.sync()
-        self._setpoint, fresh, self._end = self._staged
-        self._notices += fresh
-        self._touched = self._end
+        self._setpoint, fresh, evicted = self._staged
+        self._staged = _Staged(self._setpoint, {}, [])
         self._slot = 1 - self._slot
+        self._stale.clear()
+        self._held.update(fresh)
+        taken = {page for own in fresh.values() for page in own}
+        self._end = max(self._end, max(taken, default=0) + 1)
+        for notice in evicted:
+            del self._retired[notice]
+            self._stale.update(self._held.pop(notice))
+        if evicted or (taken and self._free):
+            self._free = sorted((set(self._free) - taken) | self._stale)
 
-    def _paginate(self, round: int, notices: list[bytes]) -> list[bytes]:
-        pages: list[bytes] = []
+    def _place(self, notices: list[bytes]) -> dict[bytes, range]:
+        """Pages for each: after all others while the file may grow, and then unused ones."""
+        placed: dict[bytes, range] = {}
+        end, free = self._end, self._free
         for notice in notices:
-            starts = range(0, max(len(notice), 1), _ROOM)
-            for part, start in enumerate(starts):
-                page, piece = self._end + len(pages), notice[start : start + _ROOM]
-                record = Record(page, part, len(starts), self.sequence, round, piece)
-                pages.append(record.encode().ljust(PAGE, b"\0"))
-        return pages
+            count = max(1, -(-len(notice) // _ROOM))
+            first = end
+            if end + count <= MAX_PAGES:
+                end += count
+            else:
+                starts = range(len(free) - count + 1)
+                at = next((i for i in starts if free[i + count - 1] - free[i] == count - 1), -1)
+                if at < 0:
+                    raise OSError(errno.EFBIG, "the store is full")
+                first, free = free[at], free[:at] + free[at + count :]
+            placed[notice] = range(first, first + count)
+        return placed
+
+    def _evictions(self) -> list[bytes]:
+        """The retired notices to give up. Their pages are reused once a sync has said so."""
+        if MAX_PAGES - self._end + len(self._free) >= _SPARE:
+            return []
+        return list(islice((notice for notice in self._retired if notice in self._held), _SPARE))
 
     def _anchor(self) -> None:
         if not self._anchored:

@@ -2,15 +2,15 @@
 
 from __future__ import annotations
 
-import errno
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from queue import Empty, SimpleQueue
 from threading import Thread
 from typing import TYPE_CHECKING
 
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.weather import rounds_of
+from gridsieve.errors import SimulatorError
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
@@ -21,25 +21,45 @@ class Writer:
 
     This one keeps simulated time. A healthy disk answers in the round of the write, and a slow
     one after its delay. Until then the data is written but not synced.
+
+    Only a ``disk`` event makes a write fail. An error of the real disk is the host's, so it ends
+    the run, where it would otherwise pass for a broken promise.
     """
 
     def __init__(self, kit: Kit, drive: Drive) -> None:
         self._drive = drive
-        self._store = drive.mount()
+        self._name = kit.name
+        self._error: OSError | None = None
+        try:
+            self._store = drive.mount()
+        except OSError as error:
+            raise self._failure(error) from None
         self._round_ms = kit.scenario.round_ms
         self._slow = [event for event in kit.events() if event.fault == "slow"]
         self._full = [event for event in kit.events() if event.fault == "full"]
+        self._retired: list[bytes] = []
         self._written = False
         self._due = 0
         self.found = self._store.found
 
-    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
-        self._written = self._write(round, setpoint, notices)
+    def submit(
+        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
+    ) -> None:
+        self._written = self._write(round, setpoint, notices, retired)
         self._due = round + rounds_of(self._delay_ms(round), self._round_ms)
 
     def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
         """Whether the write was synced, or None if that is not known yet. Answers once."""
-        return None if round < self._due else self._written and self._sync()
+        return None if round < self._due else self._checked(self._written and self._sync())
+
+    def _checked(self, synced: bool) -> bool:
+        if self._error is not None:
+            raise self._failure(self._error)
+        return synced
+
+    def _failure(self, error: OSError) -> SimulatorError:
+        path = f"{error.filename}: " if error.filename else ""
+        return SimulatorError(f"{self._name}: cannot commit: {path}{error.strerror or error}")
 
     def _delay_ms(self, round: int) -> float:
         delay_ms = 0.0
@@ -48,19 +68,25 @@ class Writer:
                 delay_ms = max(delay_ms, float(event.delay_ms))
         return delay_ms
 
-    def _write(self, round: int, setpoint: float, notices: list[bytes]) -> bool:
+    def _write(
+        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes]
+    ) -> bool:
+        self._retired += retired  # a write that fails must not make the store forget them
+        if any(event.active(round) for event in self._full):
+            return False
         try:
-            if any(event.active(round) for event in self._full):
-                raise OSError(errno.ENOSPC, "the disk is full")
-            self._store.write(round, setpoint, notices)
-        except OSError:
+            self._store.write(round, setpoint, notices, self._retired)
+            self._retired = []
+        except OSError as error:
+            self._error = error
             return False
         return True
 
     def _sync(self) -> bool:
         try:
             self._drive.sync(self._store)
-        except OSError:
+        except OSError as error:
+            self._error = error
             return False
         return True
 
@@ -74,25 +100,27 @@ class ThreadWriter(Writer):
     def __init__(self, kit: Kit, drive: Drive, period: Callable[[], float]) -> None:
         super().__init__(kit, drive)
         self._period = period
-        self._writes: SimpleQueue[tuple[int, float, list[bytes]]] = SimpleQueue()
+        self._writes: SimpleQueue[tuple[int, float, list[bytes], Sequence[bytes]]] = SimpleQueue()
         self._results: SimpleQueue[bool] = SimpleQueue()
         Thread(target=self._serve, name="store", daemon=True).start()
 
-    def submit(self, round: int, setpoint: float, notices: list[bytes]) -> None:
-        self._writes.put((round, setpoint, notices))
+    def submit(
+        self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
+    ) -> None:
+        self._writes.put((round, setpoint, notices, retired))
 
     def poll(self, round: int, wait_s: float = 0.0) -> bool | None:
         if wait_s <= 0.0 and self._results.empty():
             return None
         try:
-            return self._results.get(True, wait_s)
+            return self._checked(self._results.get(True, wait_s))
         except Empty:
             return None
 
     def _serve(self) -> None:
         while True:
-            round, setpoint, notices = self._writes.get()
-            written = self._write(round, setpoint, notices)
+            round, setpoint, notices, retired = self._writes.get()
+            written = self._write(round, setpoint, notices, retired)
             if delay_ms := self._delay_ms(round):
                 time.sleep(delay_ms / self._round_ms * self._period())
             self._results.put(written and self._sync())

@@ -1,24 +1,28 @@
-"""Spread the islands over the cores, and put the run folder together."""
+"""Run every island, in this process or in workers, and gather the run folder."""
 
 import hashlib
-import multiprocessing
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
+from gridsieve import plugins
 from gridsieve import workers as pools
 from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.engine.virtual.island import Job, run_island
+from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
+
+_ECHO_S = 1.0  # `timeout` and shells send one signal twice: to the process, and to its group
 
 
 def run(
@@ -31,10 +35,10 @@ def run(
     build: Callable[..., Any] | None = None,
     tap: Callable[[int, str, str, bytes], object] | None = None,
 ) -> None:
-    """Fill ``out`` with the records of a run. One worker, or one island, means this process.
+    """Fill ``out``, which holds the scenario, with the records of a run.
 
+    One worker, or one island, means this process, unless the scenario has a plug-in.
     Ctrl-C and a ``SimulatorError`` stop every island, and are raised once the folder is readable.
-
     A run whose folder is thrown away need not ``sync``.
 
     Tests may pass ``build``, which is called in place of ``Controller``, and ``tap``, which sees
@@ -42,20 +46,21 @@ def run(
     """
     files = {path.name: path.read_bytes() for path in manifest.scenario_files(out)}
     name = hashlib.sha256(files["scenario.toml"]).hexdigest()
-    job = Job(outfit.split(scenario), out, files, name, sync, build, tap)
+    foreign = bool(plugins.specs(scenario)) and build is tap is None
+    job = Job(outfit.split(scenario), out, files, name, sync, foreign, build, tap)
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))
-    RunInfo(engine="virtual").save(out, sync=sync)
     with folders.running(out), _deferred_signals(tally.stop):
+        RunInfo(engine="virtual").save(out, sync=sync)
         tally.progress.started(tally.controllers, 1.0)
-        if count > 1:
-            _in_pool(job, tally, count)
+        if count > 1 or foreign:
+            Supervisor(job, tally, count).run()
         else:
             for number in range(len(job.parts)):
                 run_island(job, number, tally)
         info = gather(out, scenario=scenario, workers=workers, sync=sync)
-    if info.failures:
-        raise SimulatorError(info.failures[0])
+        if info.failures:
+            raise SimulatorError(info.failures[0])
 
 
 class _Tally:
@@ -63,14 +68,14 @@ class _Tally:
 
     def __init__(self, job: Job, progress: Progress) -> None:
         self.progress = progress
-        self.sizes = [len(part.islands[0].converters) for part in job.parts]
-        self.controllers = sum(self.sizes)
-        self._rounds = [0] * len(self.sizes)
+        self._sizes = [len(part.islands[0].converters) for part in job.parts]
+        self.controllers = sum(self._sizes)
+        self._rounds = [0] * len(self._sizes)
         self._total = 0
         self._stopping = False
 
     def advanced(self, number: int, rounds: int) -> None:
-        self._total += (rounds - self._rounds[number]) * self.sizes[number]
+        self._total += (rounds - self._rounds[number]) * self._sizes[number]
         self._rounds[number] = rounds
         self.progress.advanced(self._total // self.controllers)
 
@@ -84,70 +89,10 @@ class _Tally:
         return self._stopping
 
 
-class _Relay:
-    """Carries the workers' reports to the tally, and the order to stop back to them."""
-
-    def __init__(self) -> None:
-        context = multiprocessing.get_context("fork")
-        self._reader, self._writer = context.Pipe(duplex=False)
-        self._lock = context.Lock()
-        self._stop = context.RawValue("b", 0)
-
-    def advanced(self, number: int, rounds: int) -> None:
-        with self._lock:
-            self._writer.send((_Tally.advanced, number, rounds))
-
-    def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
-        with self._lock:
-            self._writer.send((_Tally.isolated, round, observer, subject, reason))
-
-    def stop(self) -> None:
-        self._stop.value = 1
-
-    def stopping(self) -> bool:
-        return bool(self._stop.value)
-
-    def deliver(self, tally: _Tally, wait_s: float) -> bool:
-        """Pass on one report, if one comes in time."""
-        if tally.stopping():
-            self.stop()
-        if not self._reader.poll(wait_s):
-            return False
-        method, *arguments = self._reader.recv()
-        method(tally, *arguments)
-        return True
-
-
-# Forked workers inherit their run from here: pipes and test hooks cannot be pickled.
-_RUNS: dict[int, tuple[Job, _Relay]] = {}
-
-
-def _work(key: int, number: int) -> None:
-    job, relay = _RUNS[key]
-    run_island(job, number, relay)
-
-
-def _in_pool(job: Job, tally: _Tally, count: int) -> None:
-    relay = _Relay()
-    _RUNS[id(job)] = job, relay
-    largest_first = sorted(range(len(job.parts)), key=lambda number: -tally.sizes[number])
-    try:
-        with pools.pool(count) as pool:
-            futures = {number: pool.submit(_work, id(job), number) for number in largest_first}
-            for future in futures.values():
-                while not future.done():
-                    relay.deliver(tally, 0.01)
-                future.result()
-            while relay.deliver(tally, 0.0):
-                pass
-    finally:
-        del _RUNS[id(job)]
-
-
 @contextmanager
 def _deferred_signals(stop: Callable[[], None]) -> Iterator[None]:
     """Turn Ctrl-C into ``stop()``, and raise it after the block. A second one does not wait."""
-    caught: list[int] = []
+    caught: list[tuple[int, float]] = []
     handlers = {
         number: handler
         for number in (signal.SIGINT, signal.SIGTERM)
@@ -155,20 +100,18 @@ def _deferred_signals(stop: Callable[[], None]) -> Iterator[None]:
         and threading.current_thread() is threading.main_thread()
     }
 
-    def restore() -> None:
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
-
     def defer(number: int, frame: FrameType | None) -> None:
-        caught.append(number)
+        caught.append((number, time.monotonic()))
         stop()
-        restore()
+        if caught[-1][1] > caught[0][1] + _ECHO_S:
+            handlers[signal.Signals(number)](number, frame)
 
     for number in handlers:
         signal.signal(number, defer)
     try:
         yield
     finally:
-        restore()
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
     if caught:
-        signal.raise_signal(caught[0])
+        signal.raise_signal(caught[0][0])

@@ -12,14 +12,18 @@ from gridsieve.control import seal
 from gridsieve.engine.node import outfit, store
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
+from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.info import PublicKeys
-from gridsieve.runfolder.log import Log, encode
 from gridsieve.runfolder.logs import Notes
 from gridsieve.runfolder.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
 from gridsieve.scenario.model import Scenario
 
 _STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop
+_MOST_STRIDE_ROUNDS = 100
+_SEGMENT_S = 0.5
+_LOGGING_SHARE = 0.1  # of the time, at most: every segment holds all stores, which can be large
+_SYNC_S = 2.0
 _COLLECT_AFTER = 100_000  # new objects, which is more than an island of 64 comes to hold
 
 
@@ -40,6 +44,7 @@ class Job:
     files: dict[str, bytes]  # the scenario's
     run: str  # its name in the log
     sync: bool
+    foreign: bool  # a plug-in runs, and may take its process down at any time
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
 
@@ -56,48 +61,76 @@ def _rare_collections() -> Iterator[None]:
 
 
 @_rare_collections()
-def run_island(job: Job, number: int, watcher: Watcher) -> None:
+def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) -> None:
     """Whatever ends the island's run, its log is whole up to there. A failure stops all islands."""
-    part = job.parts[number]
-    log = Log(job.out, number, 0, sync=job.sync)
-    segment = Segment(SegmentKey(number, 0, 0), end="interrupted")
+    part, key = job.parts[number], SegmentKey(number, 0, 0)
+    file = log.Log(job.out, number, 0, sync=False)
+    start = Start(engine="virtual", files=job.files if number == 0 else {})
     if watcher.stopping():
-        log.append(encode(job.run, segment))
+        file.append(log.encode(job.run, Segment(key, start=start, end="interrupted")))
         return
     seal.share_verifications()
     # A virtual run has no outsiders, and its keys follow from the seed as all else does.
     kits = outfit.kits(part, f"virtual run with seed {part.seed}".encode())
-    files = job.files if number == 0 else {}
-    segment = Segment(
-        segment.key, start=Start(engine="virtual", files=files, keys=PublicKeys.of(kits))
-    )
+    start.keys = PublicKeys.of(kits)
     notes: list[bytes] = []
-    world = World(kits, Notes(notes.append), watcher.isolated, job.build, job.tap)
-    began = time.thread_time()
+    world = World(kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
+    segment, wait_s = Segment(key, start=start), _SEGMENT_S
+    began, synced_at = time.thread_time(), time.monotonic()
     while segment.end is None:
-        end = min(part.rounds, world.round + block_rounds(part.islands[0]))
-        world.open_window(end - world.round)
+        world.open_window(min(part.rounds - world.round, block_rounds(part.islands[0])))
         try:
             if world.round == 0:
                 world.start()
                 began = time.thread_time()
-            while world.round < end and not watcher.stopping():
-                world.run_until(min(end, world.round + _STRIDE // len(kits)))
-                watcher.advanced(number, world.round)
+            _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
         except SimulatorError as error:
-            segment.failures = [str(error)]
+            segment.failures, segment.failed_round = [str(error)], world.round
             watcher.stop()
+        finally:
+            world.leave_nodes()
+        writing_at = time.monotonic()
         segment.rounds, segment.rows = world.round, world.window(number)
         segment.notes = [(number, b"".join(notes))] if notes else []
         segment.stores = [
             (number, host.kit.place, store.trim(host.drive.file.read())) for host in world.hosts
         ]
         segment.cpu_seconds = time.thread_time() - began
-        if world.round == part.rounds:
-            segment.end = "finished"
-        elif watcher.stopping():
-            segment.end = "interrupted"
-        log.append(encode(job.run, segment))
+        if world.round == part.rounds or watcher.stopping():
+            segment.end = "finished" if world.round == part.rounds else "interrupted"
+        file.append(log.encode(job.run, segment))
         notes.clear()
+        wait_s = max(_SEGMENT_S, (time.monotonic() - writing_at) / _LOGGING_SHARE)
+        if job.sync and time.monotonic() > synced_at + _SYNC_S:
+            for path in (file.path, file.path.parent, job.out):
+                folders.sync_path(path)
+            synced_at = time.monotonic()
         segment = Segment(SegmentKey(number, 0, segment.key.number + 1), end=segment.end)
     world.close()
+
+
+def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> None:
+    """Where a segment ends has no effect on the tables, so the wall clock may decide it."""
+    stride = min(_STRIDE // len(world.hosts), _MOST_STRIDE_ROUNDS)
+    deadline = time.monotonic() + seconds
+    while world.round < world.window_end and not watcher.stopping():
+        world.run_until(min(world.window_end, world.round + stride))
+        world.leave_nodes()
+        watcher.advanced(number, world.round)
+        if time.monotonic() >= deadline:
+            break
+
+
+def log_failure(job: Job, number: int, words: str) -> None:
+    """End the log of an island whose worker is dead."""
+    paths = (path for path in log.files(job.out) if path.name.startswith(f"{number}-"))
+    logged = [entry.outline() for path in paths for entry in log.entries(path)]
+    rounds = logged[-1].rounds if logged else 0
+    segment = Segment(
+        SegmentKey(number, 0, len(logged)),
+        rounds=rounds,
+        failures=[words],
+        failed_round=rounds,
+        end="interrupted",
+    )
+    log.Log(job.out, number, 0, sync=False).append(log.encode(job.run, segment))

@@ -18,12 +18,13 @@ from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.seeds import derive
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.runfolder.logs import Notes, RoundLog, plant_row
+from gridsieve.runfolder.logs import ROW_SIZE, Notes, RoundLog, plant_row
 from gridsieve.runfolder.segment import PLANT, Rows
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
 
+NODES: Final = 1 << 16  # more than an island can have
 SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones are dropped
 
 
@@ -55,13 +56,17 @@ class World:
         announce: Callable[[int, str, str, str], object],
         build: Callable[..., Any] | None,
         tap: Callable[[int, str, str, bytes], object] | None,
+        position: Any = None,
     ) -> None:
+        """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
+        self._position = position
         scenario = kits[0].scenario
         self.round: i64 = 0  # the next to run
         self.hosts = [Host(kit, announce) for kit in kits]
         self._plant = Plant(scenario, scenario.islands[0])
         self._plant_rows: list[bytes] = []
         self._window: i64 = 0  # its first round
+        self.window_end: i64 = 0
         self._steps = timeline.steps(scenario)[::-1]
         self._notes = notes
         self._build = build
@@ -70,6 +75,11 @@ class World:
     def start(self) -> None:
         for host in self.hosts:
             self._start(host)
+
+    def leave_nodes(self) -> None:
+        """From here until the next round, no plug-in is to blame."""
+        if self._position is not None:
+            self._position[0] = 0
 
     def close(self) -> None:
         """A node and its host refer to each other, so neither would be freed by itself."""
@@ -80,12 +90,14 @@ class World:
         """Drop the rows so far, and make room for those of the next rounds."""
         self._plant_rows = []
         self._window = self.round
+        self.window_end = self.round + rounds
         for host in self.hosts:
             host.log.clear(self.round, rounds)
 
     def window(self, island: int) -> list[Rows]:
         """The rows since ``open_window``: each controller's, and the plant's."""
-        logs = [(host.kit.place, bytes(host.log.rows)) for host in self.hosts]
+        size = (self.round - self._window) * ROW_SIZE
+        logs = [(host.kit.place, bytes(host.log.rows[:size])) for host in self.hosts]
         logs.append((PLANT, b"".join(self._plant_rows)))
         return [Rows(island, node, self._window, data) for node, data in logs]
 
@@ -105,6 +117,8 @@ class World:
             node = host.node
             if node is None or host.paused:
                 continue
+            if self._position is not None:
+                self._position[0] = 1 + round * NODES + index
             for slot, datagram in node.step(round, plant.sample(index), host.inbox):
                 receiver = hosts[host.neighbors[slot]]
                 receiver.arriving.append(datagram)
@@ -132,6 +146,8 @@ class World:
 
     def _start(self, host: Host) -> None:
         kit = host.kit
+        if self._position is not None:
+            self._position[0] = -1 - self.round * NODES - kit.place
         incarnation = derive(kit.scenario.seed, kit.name, "incarnation", self.round)
         writer = Writer(kit, host.drive)
         host.node = Node(

@@ -1,0 +1,169 @@
+"""Run islands in worker processes, and name the node at which a worker dies or hangs.
+
+A plug-in's native code can exit, crash or never return, and no ``except`` sees that. So a worker
+keeps its position in memory that it shares with this process.
+"""
+
+import mmap
+import multiprocessing
+import os
+import pickle
+import signal
+import sys
+import time
+import traceback
+from multiprocessing.connection import wait
+from typing import Any
+
+from gridsieve import plugins
+from gridsieve import workers as pools
+from gridsieve.engine.virtual.island import Job, Watcher, log_failure, run_island
+from gridsieve.engine.virtual.world import NODES
+from gridsieve.errors import SimulatorError
+
+HANG_S = 30.0  # in one node's round, unless somebody at a terminal may be debugging it
+_GRACE_S = 1.0  # the same, once the run is to stop
+_TICK_S = 0.05
+
+
+class _Worker:
+    """A process, as its supervisor sees it. In the process itself, it is the islands' watcher."""
+
+    def __init__(self, job: Job, stop: "memoryview[int]") -> None:
+        self.position = _shared_cell()
+        self.island: int | None = None
+        self.last_position = 0
+        self.still_s = 0.0
+        self._job = job
+        self._stop = stop
+        self.pipe, self._far = multiprocessing.Pipe()
+        parent = os.getpid()
+        with pools.forking():
+            self.process = multiprocessing.get_context("fork").Process(
+                target=self._work, args=(parent,)
+            )
+            self.process.start()
+        self._far.close()
+
+    def _work(self, parent: int) -> None:
+        pools.adopt(parent)
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # one for the whole group is the parent's
+        if os.isatty(0):
+            sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
+        while (number := self._far.recv()) is not None:
+            try:
+                run_island(self._job, number, self, self.position if self._job.foreign else None)
+                self._far.send(("done",))
+            except Exception as error:
+                self._far.send(("raised", _portable(error)))
+        pools.flush_output()
+
+    def advanced(self, number: int, rounds: int) -> None:
+        self._far.send(("advanced", number, rounds))
+
+    def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
+        self._far.send(("isolated", round, observer, subject, reason))
+
+    def stop(self) -> None:
+        self._stop[0] = 1
+
+    def stopping(self) -> bool:
+        return bool(self._stop[0])
+
+
+class Supervisor:
+    def __init__(self, job: Job, watcher: Watcher, count: int) -> None:
+        self._job = job
+        self._watcher = watcher
+        self._count = count
+        self._stop = _shared_cell()
+        self._waiting = sorted(  # the largest is taken first, from the end
+            range(len(job.parts)), key=lambda at: (len(job.parts[at].islands[0].converters), -at)
+        )
+        self._busy: dict[Any, _Worker] = {}  # by pipe
+        self._patience_s = float("inf") if os.isatty(0) else HANG_S
+
+    def run(self) -> None:
+        workers: list[_Worker] = []
+        try:
+            for _ in range(self._count):
+                workers.append(_Worker(self._job, self._stop))
+                self._assign(workers[-1])
+            while self._busy:
+                before = time.monotonic()
+                for pipe in wait(list(self._busy), _TICK_S):
+                    self._hear(self._busy[pipe])
+                self._stop[0] |= self._watcher.stopping()
+                self._look(min(time.monotonic() - before, 2 * _TICK_S))  # not time spent stopped
+            for worker in workers:
+                worker.process.join(_GRACE_S)
+            for number in self._waiting:  # no worker is left, and their logs still need an end
+                run_island(self._job, number, workers[0])
+        finally:
+            for worker in workers:
+                worker.process.kill()
+                worker.process.join()
+                worker.pipe.close()
+
+    def _assign(self, worker: _Worker) -> None:
+        worker.island = self._waiting.pop() if self._waiting else None
+        self._busy[worker.pipe] = worker
+        try:
+            worker.pipe.send(worker.island)
+        except OSError:
+            worker.process.kill()  # it has died, and the end of its pipe will say so
+        if worker.island is None:
+            del self._busy[worker.pipe]
+
+    def _hear(self, worker: _Worker) -> None:
+        try:
+            what, *details = worker.pipe.recv()
+        except (EOFError, OSError):
+            worker.process.join()
+            self._fail(worker, pools.ending(worker.process.exitcode or 0))
+            return
+        if what == "done":
+            self._assign(worker)
+        elif what == "raised":
+            raise details[0]
+        else:
+            getattr(self._watcher, what)(*details)
+
+    def _look(self, passed_s: float) -> None:
+        """Find a node that does not return. Its start may take any time, as to load a model."""
+        for worker in list(self._busy.values()):
+            position, before = worker.position[0], worker.last_position
+            worker.last_position = position
+            worker.still_s = worker.still_s + passed_s if position and position == before else 0.0
+            limit_s = _GRACE_S if self._stop[0] else self._patience_s
+            if worker.still_s > limit_s and (position > 0 or self._stop[0]):
+                worker.process.kill()
+                worker.process.join()
+                self._fail(worker, f"did not return in {worker.still_s:.0f} s")
+
+    def _fail(self, worker: _Worker, how: str) -> None:
+        del self._busy[worker.pipe]
+        assert worker.island is not None
+        part = self._job.parts[worker.island]
+        words = f"{part.islands[0].name}: its worker process {how}"
+        if position := worker.position[0]:
+            round, index = divmod(abs(position) - 1, NODES)
+            node, specs = part.islands[0].nodes[index], " or ".join(plugins.specs(part))
+            words = f"{node}: in round {round}, plug-in {specs} {how}"
+        log_failure(self._job, worker.island, words)
+        self._stop[0] = 1
+
+
+def _shared_cell() -> "memoryview[int]":
+    return memoryview(mmap.mmap(-1, 8)).cast("q")
+
+
+def _portable(error: Exception) -> Exception:
+    trace = "".join(traceback.format_exception(error)).rstrip()
+    if not isinstance(error, OSError | SimulatorError):
+        error.add_note(f"In a worker process:\n{trace}")
+    try:
+        pickle.loads(pickle.dumps(error))
+    except Exception:
+        return SimulatorError(trace)
+    return error
