@@ -10,10 +10,10 @@ from typing import final
 
 from mypy_extensions import i64
 
-from gridsieve.control.fields import Malformed
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Site
 from gridsieve.control2.commits import Commits
+from gridsieve.control2.frame import Malformed
 from gridsieve.control2.keys import Keyring
 from gridsieve.control2.records import ORDER_BYTES, Record, sign_isolation, topic_of
 
@@ -33,20 +33,21 @@ class Isolation:
         self.version: i64 = 0  # grows whenever one of those three may have changed
         self._site = site
         self._keyring = keyring
-        self._rekeyed: list[int] = []
+        self.rekeyed: list[int] = []
         self._on_disk: dict[int, Record] = {}  # by topic; none that an order on the disk voids
         self._load(stored)
 
     def accuse(self, round: i64, subject: i64, reason: str, evidence: list[bytes]) -> None:
         """Isolate a neighbor, as soon as the disk has this."""
-        if not self.pending[subject] and topic_of(self._site.index, subject) not in self.records:
+        held = self.pending[subject] or topic_of(self._site.index, subject) in self.records
+        if not held and subject not in self.rekeyed:  # what its old key sent is forgiven
             self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
 
     def order(self, round: i64, order: bytes) -> None:
         """Take an order from the operator. One for this node ends in its new signing key."""
         self.hear(order[:ORDER_BYTES])
         if order[ORDER_BYTES:] and self._keyring.adopt(order[ORDER_BYTES:]):
-            self._rekeyed.append(self._site.index)
+            self.rekeyed.append(self._site.index)
 
     def hear(self, signed: bytes) -> bool:
         """Take a record from anybody. True if it is news. No bad record is held against a relay."""
@@ -73,7 +74,7 @@ class Isolation:
 
     def take_rekeyed(self) -> list[int]:
         """The nodes whose keys have changed. What was heard under the old ones is void."""
-        rekeyed, self._rekeyed = self._rekeyed, []
+        rekeyed, self.rekeyed = self.rekeyed, []
         return rekeyed
 
     def lacks(self, topic: int, version: int) -> bool:
@@ -134,7 +135,7 @@ class Isolation:
         if record.is_order:
             cleaned = record.subject
             self._keyring.rotate(cleaned, record.subject_generation, record.public)
-            self._rekeyed.append(cleaned)
+            self.rekeyed.append(cleaned)
             self.records = {
                 topic: held for topic, held in self.records.items() if not self._is_void(held)
             }

@@ -55,6 +55,8 @@ SHED_PER_ROUND: Final = 0.85
 """Of the room to a limit: under 1, so that a droop that is 10% off does not overshoot."""
 MARGIN: Final = 0.01
 """The unit of the margins to the limits: twice a healthy ammeter's gain error."""
+BIAS_SIGMAS: Final = 6.0
+"""Of a running mean, before it shows a biased sensor: once in 10^9 at the data sheet's worst."""
 
 # Derived.
 
@@ -76,6 +78,10 @@ SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS
 """That are remembered, with one left over for that skew."""
 CREEP_SHARE_PER_ROUND: Final = 1.0 / RANGE_WINDOW_ROUNDS
 """The slowest at which a piece that is cut off still agrees in time."""
+GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2
+"""Between gates at rest. Each costs a hash."""
+GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS
+"""A gate holds for as long as a message in use can carry it."""
 
 # Not tunable.
 

@@ -9,8 +9,8 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.fields import Malformed
 from gridsieve.control.seal import SIGNATURE_BYTES, sign
+from gridsieve.control2.frame import Malformed
 from gridsieve.control2.keys import PUBLIC_KEY_BYTES, Keyring
 
 _ISOLATION: Final = b"I"  # no reading starts with either, so no signature serves for both
@@ -21,7 +21,7 @@ _LENGTH: Final = struct.Struct("<H")
 _REASON_BYTES: Final = 200
 
 ORDER_BYTES: Final = SIGNATURE_BYTES + _HEAD.size + PUBLIC_KEY_BYTES
-LARGEST_RECORD_BYTES: Final = 2048  # room for the longest reason and a whole datagram
+LARGEST_RECORD_BYTES: Final = 2400  # room for the longest reason and a whole datagram
 
 
 def topic_of(accuser: i64, subject: i64) -> int:
