@@ -1,19 +1,18 @@
-"""Commissioning: from a scenario to what each controller is told, and to its keys."""
+"""Commissioning: from a scenario to what each controller is told."""
 
-from hashlib import blake2b
+from math import exp
+from zlib import crc32
 
-from nacl.bindings import crypto_sign_seed_keypair
-
-from gridsieve.control.notice import sign_order
-from gridsieve.control.site import Accuracy, Feeder, Grid, Keys, Site
-from gridsieve.control.windows import HEARTBEAT
+from gridsieve.control.site import Accuracy, Feeder, Grid, Site
 from gridsieve.plant import kron
 from gridsieve.scenario.model import Island, Scenario
+
+_LEAST_RESPONSE: float = 0.01  # a converter that is alone cannot move its own share at all
 
 
 def sites(scenario: Scenario, island: Island) -> list[Site]:
     """Each controller's site, by index: the island's drawings, without loads or events."""
-    ratings = [bus.rating_kw or 0.0 for bus in island.converters]
+    ratings = [float(bus.rating_kw or 0.0) for bus in island.converters]
     index = {bus.name: i for i, bus in enumerate(island.converters)}
     kw_per_siemens = island.volts**2 / 1000
     feeders: list[list[Feeder]] = [[] for _ in ratings]
@@ -22,52 +21,39 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
             if near in index:
                 resistance = line.ohm * ratings[index[near]] / kw_per_siemens
                 feeders[index[near]].append(Feeder(index.get(far, -1), resistance))
-    sensors = scenario.sensors
+    sensors, converters, limits = scenario.sensors, scenario.converters, scenario.limits
     grid = Grid(
-        scenario.control.f,
-        island.droop,
-        Accuracy(
+        f=scenario.control.f,
+        volts=float(island.volts),
+        round_ms=float(scenario.round_ms),
+        droop=float(island.droop),
+        droop_error=float(converters.droop_error),
+        lag=exp(-scenario.round_ms / converters.lag_ms) if converters.lag_ms else 0.0,
+        low_voltage=float(limits.voltage[0]),
+        high_voltage=float(limits.voltage[1]),
+        share_limit=float(limits.share),
+        accuracy=Accuracy(
             sensors.voltage_noise,
             sensors.current_noise,
             sensors.voltage_error,
             sensors.current_error,
             sensors.line_error,
         ),
-        ratings,
-        island.neighbors(),
-        feeders,
-        (kron(island) * kw_per_siemens).ravel().tolist(),
-        int.from_bytes(_derive(b"", island, "phase")) % HEARTBEAT,
+        ratings=ratings,
+        links=island.neighbors(),
+        feeders=feeders,
+        impedances=_impedances(island, ratings),
+        phase=crc32(island.name.encode()),
     )
     return [Site(grid, i, name) for i, name in enumerate(island.nodes)]
 
 
-def keys(secret: bytes, island: Island) -> list[Keys]:
-    """Each controller's keys, by index. None of them gives away the secret or another's keys."""
-    links = island.neighbors()
-    pairs = [_key_pair(secret, island, f"node {i}") for i in range(len(links))]
-    public = [pair[0] for pair in pairs]
-    operator = _key_pair(secret, island, "operator")[0]
-    return [
-        Keys(
-            pairs[i][1],
-            [_derive(secret, island, f"link {min(i, j)} {max(i, j)}")[:16] for j in row],
-            public,
-            operator,
-        )
-        for i, row in enumerate(links)
-    ]
+def _impedances(island: Island, ratings: list[float]) -> list[float]:
+    """The step of each setpoint that moves its converter's share by 1, at the stated ohms."""
+    import numpy as np  # only here, so that a controller's process does not load NumPy
 
-
-def reinstatement(secret: bytes, island: Island, subject_index: int, round: int) -> bytes:
-    """The operator's signed order to trust a cleaned node again."""
-    return sign_order(_key_pair(secret, island, "operator")[1], subject_index, round)
-
-
-def _key_pair(secret: bytes, island: Island, holder: str) -> tuple[bytes, bytes]:
-    return crypto_sign_seed_keypair(_derive(secret, island, holder))
-
-
-def _derive(secret: bytes, island: Island, purpose: str) -> bytes:
-    key = blake2b(secret).digest()
-    return blake2b(f"{island.name}/{purpose}".encode(), key=key, digest_size=32).digest()
+    stiffness = np.array(ratings) / island.droop  # kW per unit of voltage
+    admittance = kron(island) * island.volts**2 / 1000 + np.diag(stiffness)
+    response = 1.0 - np.diag(np.linalg.inv(admittance)) * stiffness
+    # Neighbors redo the filter bit for bit, and machines differ in the last bits of an inverse.
+    return [float(f"{island.droop / max(part, _LEAST_RESPONSE):.4g}") for part in response]

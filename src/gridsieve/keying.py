@@ -8,8 +8,8 @@ from hashlib import blake2b
 
 from nacl.bindings import crypto_sign_seed_keypair
 
-from gridsieve.control2.keys import Keys
-from gridsieve.control2.records import sign_order
+from gridsieve.control.keys import Keys
+from gridsieve.control.records import sign_order
 from gridsieve.scenario.model import Island
 
 

@@ -4,10 +4,10 @@ import math
 import struct
 
 from attack_bench import LIAR, Bench, island_with
+from gridsieve.control.courier import pieces_of
 
 from gridsieve.attacks.attack import encode
-from gridsieve.control.courier import pieces_of
-from gridsieve.control.fields import Malformed
+from gridsieve.control.frame import Malformed
 from gridsieve.control.packet import Receipt, bitmap_bytes, decode_packet
 from gridsieve.control.reading import sign_reading
 from gridsieve.control.seal import seal, share_verifications, sign

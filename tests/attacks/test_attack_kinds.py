@@ -10,7 +10,7 @@ from attack_bench import LIAR, Bench, island_with
 from gridsieve import attacks
 from gridsieve.attacks.malware import ATTACKS
 from gridsieve.control import proof
-from gridsieve.control.fields import Malformed
+from gridsieve.control.frame import Malformed
 from gridsieve.control.seal import unseal
 from gridsieve.errors import InputError
 

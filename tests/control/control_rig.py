@@ -6,19 +6,21 @@ Nodes are named a, b, c and so on. What one sends in a round arrives in the next
 from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import combinations, count
+from math import isnan
 
-from gridsieve import commission, scenario
-from gridsieve.control.controller import STATUSES, Controller
-from gridsieve.control.notice import Notice
-from gridsieve.control.packet import decode_packet
-from gridsieve.control.reading import WHOLE, sign_reading
+from gridsieve import commission, keying, scenario
+from gridsieve.control.controller import Controller
+from gridsieve.control.output import STATUSES
+from gridsieve.control.packet import decode_packet, encode_packet
+from gridsieve.control.reading import sign_reading
+from gridsieve.control.records import Record
 from gridsieve.control.screened import Screened
 from gridsieve.control.seal import TAG_BYTES, seal, share_verifications
 from gridsieve.plant import Plant
 
 NAMES = "abcdefghijklmnopqrstuvwxyzABCDEFG"
 SECRET = b"rig"
-SETTLED = 60  # rounds after which a new island has joined, and has held a census
+SETTLED = 60  # rounds after which a new island has joined, and its boards are full
 
 
 def setting(size=4, links=None, lines=None, events=(), **tables):
@@ -43,12 +45,12 @@ def setting(size=4, links=None, lines=None, events=(), **tables):
 @dataclass
 class Disk:
     setpoint: float | None = None
-    notices: list[bytes] = field(default_factory=list)
+    records: list[bytes] = field(default_factory=list)
     delay: int = 0  # rounds that a sync takes
     full: bool = False
 
     def copy(self):
-        return Disk(self.setpoint, list(self.notices))
+        return Disk(self.setpoint, list(self.records))
 
 
 class Node:
@@ -60,28 +62,33 @@ class Node:
         self.blind = False  # no sample reaches it
         self.lead = 0  # rounds by which its clock is ahead
         self.write = None  # the one that is out
+        self.write_round = None
+
+    @property
+    def output(self):
+        return self.controller.output
 
     @property
     def status(self):
-        return STATUSES[self.controller.status]
+        return STATUSES[self.output.status]
 
     def stored(self):
-        return [
-            Notice(signed, self.keys.public, self.keys.operator) for signed in self.disk.notices
-        ]
+        return [Record(signed) for signed in self.disk.records]
 
     def sync(self, round):
-        while write := self.write or self.controller.take_write():
-            self.write = write
-            if round < write.round + self.disk.delay:
-                return
+        """Carry out the output's commit, and any that follow. Returns all the verdicts."""
+        changes = list(self.output.changes)
+        while write := self.write or self.output.commit:
+            if self.write is None:
+                self.write, self.write_round = write, round
+            if round < self.write_round + self.disk.delay:
+                break
             self.write = None
             if not self.disk.full:
                 self.disk.setpoint = write.setpoint
-                self.disk.notices += write.notices
-            self.controller.confirm(round, not self.disk.full)
-            if self.disk.full:
-                return
+                self.disk.records += write.records
+            changes += self.controller.confirm(round, not self.disk.full).changes
+        return changes
 
 
 class Rig:
@@ -90,7 +97,7 @@ class Rig:
         built = setting(*shape, **tables)
         (self.island,) = built.islands
         self.plant = Plant(built, self.island)
-        sites, keys = commission.sites(built, self.island), commission.keys(SECRET, self.island)
+        sites, keys = commission.sites(built, self.island), keying.keys(SECRET, self.island)
         self.grid = sites[0].grid
         self.nodes = {NAMES[site.index]: Node(site, keys[site.index]) for site in sites}
         self.policy = policy
@@ -108,11 +115,13 @@ class Rig:
         return self.nodes[name]
 
     def start(self, name, disk=None):
-        """Start a node afresh, on another disk if one is given. A write that was out is lost."""
+        """Start a node afresh, on another disk if one is given. A write that was out is lost,
+        and so is what waited in its socket."""
         node = self[name]
+        self.mail.pop((name, self.round), None)
         node.disk = disk or node.disk
         policy = self.policy(node.site, {})
-        found = node.disk.setpoint, list(node.disk.notices)
+        found = node.disk.setpoint, list(node.disk.records)
         node.controller = Controller(node.site, node.keys, policy, next(self._incarnations), *found)
         node.running, node.write = True, None
 
@@ -130,25 +139,28 @@ class Rig:
         self.malware |= dict.fromkeys(links.split(), edit)
 
     def order(self, subject, round=None):
-        round = self.round if round is None else round
-        return commission.reinstatement(SECRET, self.island, NAMES.index(subject), round)
+        """Gives the order for a recipient: the cleaned node's own holds its new key."""
+        round, index = self.round if round is None else round, NAMES.index(subject)
+        return lambda name: keying.reinstatement(
+            SECRET, self.island, index, round, NAMES.index(name)
+        )
 
     def hand(self, order, names):
         for name in names:
-            self[name].controller.order(self.round + self[name].lead, order)
+            self[name].controller.order(self.round + self[name].lead, order(name))
 
-    def reading(self, name, epoch, voltage, share, incarnation=0):
-        """A made-up census reading under the node's own key, with no current in its lines."""
-        node = self[name]
-        head = node.site.index, WHOLE, epoch, incarnation
-        lines = [0.0] * len(self.grid.feeders[node.site.index])
-        return sign_reading(node.keys.signing, *head, voltage, share, lines)
+    def reading(self, name, date, voltage, share, doubts="", ahead=0):
+        """A made-up reading under the node's own key, for a turn ``ahead`` of its date's."""
+        keyring, index = self[name].controller.keyring, NAMES.index(name)
+        head = index, keyring.generations[index], self.grid.turn(index, date) + ahead, date
+        doubted = tuple(map(NAMES.index, doubts))
+        return sign_reading(keyring.signing, self.grid, *head, voltage, share, doubted)
 
     def resign(self, reading, signer, **changed):
-        """A census reading with some of its fields changed, under the key of ``signer``."""
-        names = "origin", "flags", "epoch", "incarnation", "voltage", "share", "lines"
-        *head, lines = (changed.get(name, getattr(reading, name)) for name in names)
-        return sign_reading(self[signer].keys.signing, *head, list(lines))
+        """A reading with some of its fields changed, under the key of ``signer``."""
+        names = "origin", "generation", "turn", "date", "voltage", "share", "doubts"
+        fields = (changed.get(name, getattr(reading, name)) for name in names)
+        return sign_reading(self[signer].controller.keyring.signing, self.grid, *fields)
 
     def run(self, rounds):
         for _ in range(rounds):
@@ -173,20 +185,20 @@ class Rig:
     def _step(self, name, node, inbox):
         round, controller, index = self.round + node.lead, node.controller, node.site.index
         sample = None if node.blind else self.plant.sample(index)
-        for slot, datagram in enumerate(controller.step(round, sample, inbox)):
+        for slot, datagram in enumerate(controller.step(round, sample, inbox).datagrams):
             link = name + NAMES[node.site.neighbors[slot]]
             if link in self.malware:
                 packet = decode_packet(datagram[:-TAG_BYTES], self.grid)
-                body = self.malware[link](packet) or packet.encode(packet.message.encode())
-                datagram = seal(node.keys.links[slot], body)
-                controller.own.forget(round)  # or it would take a quote of its lie for a lie
+                body = self.malware[link](packet) or encode_packet(packet)
+                datagram = seal(controller.keyring.links[slot], body)
             self.sent[link] = datagram
             for delay in self.delays.get(link, lambda: [0])():
                 self.mail[link[1], self.round + 1 + delay].append(datagram)
-        if controller.setpoint == controller.setpoint:
-            self.plant.setpoints[index] = controller.setpoint
-        node.sync(round)
-        self.changes += [(name, change) for change in controller.take_changes()]
+        if not isnan(node.output.setpoint):
+            self.plant.setpoints[index] = node.output.setpoint
+        for change in node.sync(round):
+            if change.verdict not in ("left_out", "counted"):
+                self.changes.append((name, change))
 
     def packet(self, link):
         return decode_packet(self.sent[link][:-TAG_BYTES], self.grid)
@@ -204,7 +216,12 @@ class Rig:
 
     def uses(self, observer, subject):
         """Whether the observer's latest estimates have the subject's in them."""
-        return NAMES.index(subject) in list(self[observer].controller.links.sent.quoted)
+        return NAMES.index(subject) in list(self[observer].controller.message.quoted)
+
+    def board(self, name):
+        """The date, voltage and share of each reading that the node counts."""
+        entries = zip(NAMES, self[name].controller.own.board.entries, strict=False)
+        return {origin: (e.date, e.voltage, e.share) for origin, e in entries if e.counted}
 
     def isolations(self, but=""):
         """Each (observer, subject, reason) so far, less those with a node of ``but`` in them."""

@@ -1,14 +1,18 @@
-"""Commit before acting, bad disks, notices handed back, and the operator's way back."""
+"""Commit before acting, bad disks, records handed back, and the operator's way back."""
 
-from itertools import cycle, pairwise
+import struct
+from itertools import pairwise
 from operator import ne
 
 import pytest
-from control_rig import Disk, Rig, false_share, with_liar
+from control_rig import NAMES, Disk, Rig, false_share, with_liar
 
-from gridsieve.control.courier import pieces_of
-from gridsieve.control.fields import Malformed
-from gridsieve.control.notice import sign_notice, sign_order
+from gridsieve.control.records import sign_isolation, sign_order
+
+
+def keep_back_records(packet):
+    """Every node holds every record, so a liar too could hand back its own isolation."""
+    packet.records_digest, packet.records = 0, b""
 
 
 def lied_to(**disk):
@@ -18,12 +22,6 @@ def lied_to(**disk):
     rig.lie("ab", false_share)
     rig.run(1).mend()
     return rig.run(1)
-
-
-def push(rig, link, signed):
-    """The sender hands over a notice of its choice, whatever the digests say."""
-    pieces = cycle(pieces_of(signed))
-    rig.lie(link, lambda packet: setattr(packet, "notice", next(pieces)))
 
 
 def test_on_a_quick_disk_an_isolation_counts_in_the_round_of_its_proof():
@@ -49,16 +47,16 @@ def test_on_a_slow_disk_the_liar_is_left_out_but_not_yet_reported():
 
 def test_on_a_full_disk_the_isolation_waits_and_the_setpoint_stops():
     rig = lied_to(full=True)
-    stopped = rig.run(100)["b"].controller.setpoint
+    stopped = rig.run(100)["b"].output.setpoint
     for _ in rig.each(100):
         assert rig.story("b", "a") == "suspect"
         assert not rig.uses("b", "a")
-        assert rig["b"].controller.setpoint == stopped
+        assert rig["b"].output.setpoint == stopped
     assert rig["c"].stored() == []
     rig["b"].disk.full = False
     assert rig.run(20).story("b", "a") == "suspect hijacked"
     assert len(rig["b"].stored()) == 1
-    assert rig["b"].controller.setpoint != stopped
+    assert rig["b"].output.setpoint != stopped
 
 
 def test_a_node_killed_before_the_sync_has_told_nobody():
@@ -71,19 +69,19 @@ def test_a_node_killed_before_the_sync_has_told_nobody():
 
 def test_a_node_killed_after_the_sync_starts_with_the_isolation_and_its_setpoint():
     rig = lied_to()
-    committed = rig["b"].controller.committed
+    committed = rig["b"].output.committed
     rig.cut("ab cb db")
     rig.start("b")
     rig.changes.clear()
     assert rig.run(1).story("b", "a") == "hijacked"
-    assert rig["b"].controller.committed == rig["b"].controller.setpoint == committed
+    assert rig["b"].output.committed == rig["b"].output.setpoint == committed
 
 
 @pytest.mark.parametrize("delay", [0, 50])
 def test_a_moving_setpoint_is_committed_every_hundred_rounds(delay):
     rig = Rig().settle()
     rig["a"].disk.delay = delay
-    commits = [rig["a"].controller.committed for _ in rig.each(400)]
+    commits = [rig["a"].output.committed for _ in rig.each(400)]
     assert all(commits[i] != commits[i + 100] for i in range(300))
     assert commits[-1] == rig["a"].disk.setpoint
 
@@ -94,10 +92,10 @@ def test_a_write_that_was_slow_to_fail_is_made_again_at_once():
     a.disk.delay, a.disk.full = 50, True
     while a.write is None:
         rig.run(1)
-    started, committed = a.write.round, a.controller.committed
-    assert started < rig.run(51)["a"].write.round <= started + 51
+    started, committed = a.write_round, a.output.committed
+    assert started < rig.run(51)["a"].write_round <= started + 51
     a.disk.full = False  # the second write has the old setpoint, and the one after it a new one
-    assert rig.run(150)["a"].controller.committed != committed
+    assert rig.run(150)["a"].output.committed != committed
 
 
 def test_on_a_full_disk_the_setpoint_goes_back_to_the_committed_one():
@@ -105,16 +103,16 @@ def test_on_a_full_disk_the_setpoint_goes_back_to_the_committed_one():
     rig = Rig(events=[step]).settle()
     a = rig["a"]
     a.disk.full = True
-    assert rig.run(30)["a"].controller.setpoint != a.disk.setpoint
-    assert rig.run(70)["a"].controller.setpoint == a.disk.setpoint
+    assert rig.run(30)["a"].output.setpoint != a.disk.setpoint
+    assert rig.run(70)["a"].output.setpoint == a.disk.setpoint
     assert a.status == "ok"
 
 
 def test_on_a_disk_that_is_full_and_old_the_setpoint_stays_where_the_converter_had_it():
     rig = Rig().run(200)
-    before = rig["a"].controller.setpoint
+    before = rig["a"].output.setpoint
     rig.start("a", Disk(1.0, full=True))
-    assert rig.run(200)["a"].controller.setpoint == pytest.approx(before, abs=1e-4)
+    assert rig.run(200)["a"].output.setpoint == pytest.approx(before, abs=1e-4)
     assert rig["a"].status == "ok"
 
 
@@ -125,7 +123,7 @@ def test_a_lost_isolation_is_handed_back_before_the_liar_is_used(lost):
     disks = {
         "empty": Disk(),
         "old": Disk(1.0),
-        "damaged": Disk(None, [signed[:-1] + b"?" for signed in b.disk.notices]),
+        "damaged": Disk(None, [signed[:-1] + b"?" for signed in b.disk.records]),
         "slow and empty": Disk(delay=30),
     }
     rig.start("b", disks[lost])
@@ -147,26 +145,27 @@ def test_a_restarted_node_moves_nothing_until_its_disk_has_answered():
     assert rig.run(10)["b"].status == "ok"
 
 
-def test_a_long_notice_comes_back_in_pieces_from_a_keeper_that_restarted():
+def test_a_long_record_comes_back_in_pieces_from_a_keeper_that_restarted():
     rig = Rig(3).settle()
-    rig.lie("ab", lambda packet: bytes(2000))
+    rig.lie("ab", lambda packet: bytes(60_000))
     rig.run(1).mend()
-    (signed,) = rig.run(20)["b"].disk.notices
-    assert len(pieces_of(signed)) > 1
+    (signed,) = rig.run(20)["b"].disk.records
+    assert len(signed) > 1400
     rig.start("c")
     rig.start("b", Disk())
-    assert rig.run(30)["b"].disk.notices == [signed]
+    assert rig.run(30)["b"].disk.records == [signed]
 
 
 @pytest.mark.parametrize(("link", "rounds"), [("cb", 25), ("bc", 50)], ids=["silent", "deaf"])
 def test_a_restarted_node_waits_out_a_gap_on_the_link_to_its_only_keeper(link, rounds):
     rig = with_liar(3)
+    rig.lie("ab", keep_back_records)
     rig.cut(link)
     rig.start("b", Disk(1.0))
     for _ in rig.each(rounds):
         assert rig["b"].status == "joining"
     assert rig["b"].controller.own.pinned
-    rig.mend()
+    rig.delays.clear()
     for _ in rig.each(30):
         assert not rig.uses("b", "a")
     assert (rig["b"].status, rig.transcript("b", "a")[-1].verdict) == ("ok", "hijacked")
@@ -174,30 +173,12 @@ def test_a_restarted_node_waits_out_a_gap_on_the_link_to_its_only_keeper(link, r
 
 def test_an_isolation_comes_back_when_its_only_keeper_does():
     rig = with_liar(3)
+    rig.lie("ab", keep_back_records)
     rig["c"].running = False
     rig.start("b", Disk())
     assert rig.run(60).story("b", "a") == "trusted"
     rig["c"].running = True
     assert rig.run(20).story("b", "a") == "trusted suspect hijacked"
-
-
-@pytest.mark.parametrize("observer", [0, 1], ids=["in its own name", "in the receiver's"])
-def test_another_nodes_word_isolates_nobody(observer):
-    rig = Rig().settle()
-    notice = sign_notice(rig["a"].keys, 0, 2, True, rig.round, b"", "wrong result", [b"..."])
-    signed = bytearray(notice.signed)
-    signed[65] = observer
-    push(rig, "ab", bytes(signed))
-    assert rig.run(50).story("b", "c") == ""
-    assert [kept.observer for kept in rig["b"].stored()] == ([0] if observer == 0 else [])
-
-
-def test_a_liar_cannot_fill_a_neighbors_disk_with_notices():
-    rig = Rig(4, "ab bc cd").settle()
-    for subject, round in [(1, 1), (1, 2), (1, 3), (2, 1), (3, 1)]:
-        push(rig, "ab", sign_notice(rig["a"].keys, 0, subject, True, round, b"", "x", []).signed)
-        rig.run(3)
-    assert [(kept.subject, kept.round) for kept in rig["b"].stored()] == [(1, 1)]
 
 
 def test_the_operator_reinstates_a_node_for_good():
@@ -253,28 +234,56 @@ def test_a_new_lie_isolates_again_and_the_old_order_does_not_undo_that():
     assert rig.run(40).uses("b", "a")
 
 
-def test_no_node_reinstates_itself():
-    rig = with_liar()
-    keys = rig["a"].keys
-    with pytest.raises(Malformed):
-        rig.hand(sign_order(keys.signing, 0, rig.round), "b")
-    with pytest.raises(Malformed):
-        sign_notice(keys, 0, 1, False, rig.round, rig.order("d"), "reinstated", [])
-    rig.start("a", Disk())
-    # Its accomplice c passes on a pardon in b's name, with an order that the operator did sign.
-    pardon = sign_notice(keys, 0, 1, False, rig.round, rig.order("a"), "reinstated", []).signed
-    push(rig, "cb", pardon[:65] + bytes([1, 0]) + pardon[67:])
-    rig.run(20)
-    push(rig, "cb", pardon)
-    rig.run(20).hand(rig.order("d"), "b")
-    assert rig.run(60).story("b", "a") == ""
-    assert not rig.uses("b", "a")
-
-
 def test_nodes_that_start_together_commit_in_different_rounds():
     rig = Rig().settle()
     committed = []
     for _ in rig.each(96):
-        committed.append([node.controller.committed for node in rig.nodes.values()])
+        committed.append([node.output.committed for node in rig.nodes.values()])
     changes = [sum(map(ne, before, after)) for before, after in pairwise(committed)]
     assert max(changes) == 1 and sum(changes) >= len(rig.nodes)
+
+
+def push(rig, link, signed):
+    """The sender hands over a short record of its choice, whatever the digests say."""
+    no_list = struct.pack("<HHB", 1, 0, 0)
+    piece = struct.pack("<8sBBH", signed, 0, 1, len(signed)) + signed
+    rig.lie(link, lambda packet: setattr(packet, "records", no_list + piece))
+
+
+def accusation(rig, accuser, subject, round=1):
+    keyring = rig[accuser].controller.keyring
+    return sign_isolation(keyring, NAMES.index(subject), round, "wrong result", [b"..."])
+
+
+@pytest.mark.parametrize("accuser", [0, 1], ids=["in its own name", "in the receiver's"])
+def test_another_nodes_word_isolates_nobody(accuser):
+    rig = Rig().settle()
+    signed = bytearray(accusation(rig, "a", "c"))
+    signed[65] = accuser
+    push(rig, "ab", bytes(signed))
+    assert rig.run(50).story("b", "c") == ""
+    assert [kept.accuser for kept in rig["b"].stored()] == ([0] if accuser == 0 else [])
+
+
+def test_a_liar_cannot_fill_a_neighbors_disk_with_records():
+    rig = Rig(4, "ab bc cd").settle()
+    for subject, round in [("b", 1), ("b", 2), ("b", 3), ("c", 1), ("d", 1)]:
+        push(rig, "ab", accusation(rig, "a", subject, round))
+        rig.run(3)
+    assert [(kept.subject, kept.round) for kept in rig["b"].stored()] == [(1, 1)]
+
+
+def test_no_node_reinstates_itself():
+    rig = with_liar()
+    keys = rig["a"].keys
+    pardon = sign_order(keys.signing, 0, rig.round, keys.public[0])
+    rig.hand(lambda name: pardon, "b")
+    rig.start("a", Disk())
+    push(rig, "cb", pardon)
+    rig.run(20)
+    # Its accomplice c passes on an order that the operator did sign, with the name changed.
+    other = rig.order("d")("b")
+    push(rig, "cb", other[:65] + bytes([0, 0]) + other[67:])
+    rig.run(20).hand(rig.order("d"), "bd")
+    assert rig.run(60).story("b", "a") == ""
+    assert not rig.uses("b", "a")

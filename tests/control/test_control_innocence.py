@@ -1,17 +1,16 @@
 """No honest node is ever isolated: not in any weather, and not by a liar's trick."""
 
+import struct
 from itertools import permutations
 from random import Random
 
 import pytest
 from control_rig import NAMES, SETTLED, Disk, Rig
 
-from gridsieve.control.baselines import Average
-from gridsieve.control.fields import LARGEST
-from gridsieve.control.message import OLDEST_SAMPLE
-from gridsieve.control.neighbor import TIMELY
-from gridsieve.control.reading import WHOLE, sign_reading
-from gridsieve.control.screened import Screened
+from gridsieve.control.frame import LARGEST_BODY, TAG_BYTES, Frame
+from gridsieve.control.packet import encode_packet
+from gridsieve.control.params import LARGEST, OLDEST_SAMPLE_ROUNDS, TIMELY_ROUNDS
+from gridsieve.control.seal import seal
 
 ROUNDS = 400
 
@@ -67,11 +66,11 @@ def storm(seed):
 def test_no_storm_isolates_anybody(seed):
     rig = storm(seed)
     assert rig.isolations() == set()
-    assert not any(notice.isolated for node in rig.nodes.values() for notice in node.stored())
+    assert all(record.is_order for node in rig.nodes.values() for record in node.stored())
     assert {"trusted", "stale"} <= {change.verdict for _, change in rig.changes}
 
 
-@pytest.mark.parametrize("limit", [TIMELY, OLDEST_SAMPLE])
+@pytest.mark.parametrize("limit", [TIMELY_ROUNDS, OLDEST_SAMPLE_ROUNDS])
 @pytest.mark.parametrize("more", [-1, 0, 1, 2])
 def test_no_gap_in_the_samples_isolates_anybody(limit, more):
     rig = Rig(3).settle()
@@ -81,38 +80,37 @@ def test_no_gap_in_the_samples_isolates_anybody(limit, more):
     assert rig["a"].status == "ok"
 
 
-def test_an_order_that_comes_between_two_rounds_breaks_no_chain():
+def test_an_order_that_comes_between_two_rounds_isolates_nobody():
     rig = Rig().settle()
     for _ in range(3):
-        rig["a"].controller.order(rig.run(10).round - 1, rig.order("a", 0))
+        rig["a"].controller.order(rig.run(10).round - 1, rig.order("a", 0)("a"))
     assert rig.run(5).isolations() == set()
 
 
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize("field", ["voltage", "share"])
-def test_a_liar_that_owns_the_census_cannot_push_a_message_out_of_bounds(field, sign):
-    """With their sensors broken, b and c count a census of the liar's reading alone."""
+def test_a_liar_that_owns_the_board_cannot_push_a_message_out_of_bounds(field, sign):
+    """With their sensors broken, b and c count no reading but the liar's and their own."""
     broken = {"at": SETTLED, "do": "sensor", "nodes": "bc", "sensor": "voltage", "fault": "dead"}
     rig = Rig(3, None, "ab ac", events=[broken]).settle()
-    extreme = {field: sign * LARGEST, "flags": WHOLE, "lines": [-sign * LARGEST] * 2}
 
     def edit(packet):
         own = [reading for reading in packet.readings if reading.origin == 0]
-        packet.readings[:] = [rig.resign(one, "a", **extreme) for one in own]
+        packet.readings[:] = [rig.resign(one, "a", **{field: sign * LARGEST}) for one in own]
 
     rig.run(20).lie("ab ac", edit)
     assert rig.run(250).isolations(but="a") == set()
 
 
-def absurd_census(rig, random, liar):
+def absurd_readings(rig, random, liar):
     """Malware that signs the wildest readings that parse, and may hold back all the others."""
-    wild = [LARGEST, -LARGEST, 999.99, 0.0, 1.0, 1.5, -1.5, 1e-40, -113.0]  # mypyc's error value
+    wild = [LARGEST, -LARGEST, 999.99, 0.0, -0.0, 1.0, 1.5, -1.5, 1e-40, -113.0]  # mypyc's error
     hides, signed = random.random() < 0.6, {}
 
     def spoil(true):
-        voltage, share, line = random.choices(wild, k=3)
-        flags, lines = random.choice([0, 1, 2, 3, 255]), [line] * len(true.lines)
-        false = rig.resign(true, liar, voltage=voltage, share=share, flags=flags, lines=lines)
+        voltage, share = random.choices(wild, k=2)
+        doubts = tuple(random.sample(range(rig.grid.size), random.choice([0, 0, 1, 3])))
+        false = rig.resign(true, liar, voltage=voltage, share=share, doubts=doubts)
         return signed.setdefault(true.signed, false)
 
     def edit(packet):
@@ -124,13 +122,13 @@ def absurd_census(rig, random, liar):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_no_census_however_absurd_sets_honest_nodes_against_each_other(seed):
+def test_no_board_however_absurd_sets_honest_nodes_against_each_other(seed):
     random = Random(seed)
     names = NAMES[: random.randint(3, 6)]
     liars = names[: random.randint(1, len(names) - 2)]
     rig = Rig(len(names), events=list(mishaps(random, names)), control={"f": seed % 3})
     for liar in liars:
-        rig.lie(" ".join(liar + name for name in names), absurd_census(rig, random, liar))
+        rig.lie(" ".join(liar + name for name in names), absurd_readings(rig, random, liar))
     for _ in range(ROUNDS // 50):
         rig.run(50).delays.clear()
         rig.cut("".join(random.sample(names, 2)))
@@ -150,24 +148,23 @@ def test_whoever_passes_on_two_signed_readings_is_not_blamed_for_them():
 
 
 def test_the_largest_node_fits_its_datagrams_and_is_not_isolated():
-    """a has 32 links and 32 lines, and a long notice to pass on while the census runs."""
+    """a has 32 links and 32 lines, and a long record to pass on beside the readings."""
     spokes = " ".join("a" + name for name in NAMES[1:])
     rig = Rig(33, spokes, spokes).run(20)
-    rig.lie("ba", lambda packet: bytes([1]) * 2000)
+    rig.lie("ba", lambda packet: struct.pack("<d", 1) * 2000)
     sizes = [len(rig.sent["a" + name]) for _ in rig.each(40) for name in NAMES[1:]]
-    assert 1200 < max(sizes) <= 1400
+    assert 1400 < max(sizes) <= LARGEST_BODY + TAG_BYTES
     assert {(observer, subject) for observer, subject, _ in rig.isolations()} == {("a", "b")}
     assert len(rig.packet("ac").message.quoted) == 31
 
 
-@pytest.mark.parametrize("policy", [Screened, Average])
-def test_a_census_opened_in_every_epoch_does_not_pile_up(policy):
-    rig = Rig(3, policy=policy).settle()
-    calendar = rig["a"].controller.census.windows
-
-    def edit(packet):
-        epoch = calendar.latest_epoch(packet.message.round)
-        packet.readings[:] = [sign_reading(rig["a"].keys.signing, 0, 0, epoch, 9, 1.0, 0.5, [0.0])]
-
-    rig.lie("ab ac", edit)
-    assert len(rig.run(600)["b"].controller.census.ballots) < 20
+def test_a_forgery_that_is_checked_after_its_relay_was_cleaned_is_not_held_against_it():
+    rig = Rig().settle()
+    packet, b = rig.packet("ab"), rig["b"].controller
+    packet.readings[:] = [rig.resign(rig.reading("c", rig.round, 0.9, 0.5, ahead=3), "a")]
+    frame = Frame()
+    frame.load(seal(b.keyring.links[0], encode_packet(packet)))
+    b.begin(rig.round, rig.plant.sample(1))
+    b.receive(frame)
+    rig.hand(rig.order("a"), "abcd")
+    assert rig.run(40).isolations() == set()

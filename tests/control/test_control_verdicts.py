@@ -6,6 +6,7 @@ import pytest
 from control_rig import SETTLED, Disk, Rig
 
 from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
+from gridsieve.control.params import OLDEST_SAMPLE_ROUNDS
 from gridsieve.control.screened import Screened
 
 AROUND_A = "ab ba ac ca ad da"
@@ -17,7 +18,7 @@ def test_a_new_island_trusts_and_agrees():
     assert [change.verdict for _, change in rig.changes] == ["trusted"] * 12
     assert {node.status for node in rig.nodes.values()} == {"ok"}
     for estimate in ("est_voltage", "est_share"):
-        values = [getattr(node.controller, estimate) for node in rig.nodes.values()]
+        values = [getattr(node.output, estimate) for node in rig.nodes.values()]
         assert max(values) - min(values) < 0.005
     assert max(rig.plant.share) - min(rig.plant.share) < 0.02
     assert math.fsum(rig.plant.voltage) / 4 == pytest.approx(1.0, abs=0.01)
@@ -30,18 +31,10 @@ def test_a_silent_or_late_neighbor_is_stale_until_it_is_timely(spoil):
     assert rig.run(20).story("b", "a") == "stale"
     assert rig.run(80).story("b", "a") == "stale"
     assert not rig.uses("b", "a")
-    assert rig["b"].controller.heard == 2
+    assert rig["b"].output.heard == 2
     rig.mend()
     assert rig.run(50).story("b", "a") == "stale trusted"
     assert rig.story("c", "a") == ""
-
-
-def test_a_neighbor_that_cannot_hear_is_stale_though_it_is_heard():
-    rig = Rig().settle()
-    rig.cut("ba")
-    assert rig.run(70).story("b", "a") == ""  # a run of delay spikes may be all that it is
-    assert rig.run(15).story("b", "a") == "stale"
-    assert rig["b"].controller.heard == 3
 
 
 def test_a_link_that_only_delays_is_not_taken_for_one_that_loses():
@@ -118,13 +111,13 @@ def test_a_cut_off_node_holds_its_committed_setpoint_through_a_load_step():
     a = rig["a"]
     rig.cut(AROUND_A)
     rig.run(20)
-    held = a.controller.setpoint
+    held = a.output.setpoint
     for _ in rig.each(150):
         assert a.status == "degraded"
-        assert a.controller.setpoint == a.controller.committed == a.disk.setpoint == held
+        assert a.output.setpoint == a.output.committed == a.disk.setpoint == held
     rig.mend()
     assert rig.run(60)["a"].status == "ok"
-    assert a.controller.setpoint != held
+    assert a.output.setpoint != held
 
 
 def test_a_write_that_lands_while_a_node_holds_does_not_move_it():
@@ -134,10 +127,10 @@ def test_a_write_that_lands_while_a_node_holds_does_not_move_it():
     while a.write is None:
         rig.run(1)
     rig.cut(AROUND_A)
-    held = rig.run(20)["a"].controller.setpoint
+    held = rig.run(20)["a"].output.setpoint
     assert held != a.write.setpoint
     for _ in rig.each(120):
-        assert a.controller.setpoint == a.controller.committed == held
+        assert a.output.setpoint == a.output.committed == held
     assert a.disk.setpoint == held
 
 
@@ -151,22 +144,6 @@ def test_a_node_that_starts_alone_stays_joining_and_moves_nothing(disk):
         assert (rig["a"].status, rig.plant.setpoints[0]) == ("joining", followed)
     rig.mend()
     assert rig.run(30)["a"].status == "ok"
-
-
-def test_a_node_that_joins_with_nobody_to_use_does_not_fall_back_on_an_old_disk():
-    class Wary(Screened):
-        def judge(self, own, neighbor):
-            return Finding(SUSPECT, "a hunch")
-
-    rig = Rig().settle()
-    followed, a = rig.plant.setpoints[0], rig["a"]
-    rig.policy = Wary
-    rig.start("a", Disk(setpoint=0.9, full=True))
-    for _ in rig.each(200):
-        assert (a.status, rig.plant.setpoints[0]) == ("joining", followed)
-    a.disk.full = False
-    assert rig.run(20)["a"].status == "degraded"
-    assert a.controller.setpoint == a.controller.committed == followed
 
 
 def test_a_woken_node_catches_up_before_it_speaks():
@@ -192,11 +169,11 @@ def test_a_stall_makes_a_node_join_again_only_if_the_judge_can_see_it(skipped, s
 def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
     rig = Rig(events=[LOAD_STEP]).settle()
     rig["a"].blind = True
-    held = rig.run(20)["a"].controller.setpoint
+    held = rig.run(20)["a"].output.setpoint
     for _ in rig.each(100):
-        assert rig["a"].controller.setpoint == held
+        assert rig["a"].output.setpoint == held
         age = rig.round - SETTLED
-        assert rig["a"].status == ("joining" if age > 60 else "ok")
+        assert rig["a"].status == ("joining" if age > OLDEST_SAMPLE_ROUNDS else "ok")
     rig["a"].blind = False
     assert rig.run(30).story("b", "a") == "stale trusted"
     assert rig.story("a", "b") == ""
@@ -205,5 +182,34 @@ def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
 def test_a_node_commands_nothing_until_it_has_seen_its_converter():
     rig = Rig()
     rig["a"].blind = True
-    assert math.isnan(rig.run(150)["a"].controller.setpoint)
+    assert math.isnan(rig.run(150)["a"].output.setpoint)
     assert rig["a"].disk.setpoint is None
+
+
+def test_a_node_that_hears_but_is_not_heard_still_follows_the_island():
+    rig = Rig(events=[LOAD_STEP]).settle()
+    rig.cut("ab ac ad")
+    rig.run(300)
+    assert (rig["a"].status, rig.story("a", "b"), rig.story("b", "a")) == ("ok", "", "stale")
+    assert max(rig.plant.share) - min(rig.plant.share) < 0.02
+
+
+def test_a_node_that_joins_with_nobody_to_use_does_not_fall_back_on_an_old_disk():
+    rig = Rig(2).settle()
+    followed, a = rig.plant.setpoints[0], rig["a"]
+    rig["b"].blind = True  # so it is heard, but goes on joining
+    rig.start("b")
+    rig.start("a", Disk(setpoint=0.9, full=True))
+    for _ in rig.each(200):
+        assert (a.status, rig.plant.setpoints[0]) == ("joining", followed)
+    a.disk.full = False
+    assert rig.run(20)["a"].status == "degraded"
+    assert a.output.setpoint == a.output.committed == followed
+
+
+def test_a_setpoint_that_the_converter_does_not_follow_winds_nothing_up():
+    rig = Rig().settle()
+    commanded = rig["a"].output.setpoint
+    for _ in range(100):
+        rig.plant.setpoints[0] = 1.0
+        assert rig.run(1)["a"].output.setpoint == commanded

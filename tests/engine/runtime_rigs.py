@@ -1,9 +1,9 @@
 """Small scenarios and virtual runs for the runtime's tests."""
 
 import pyarrow.parquet as pq
+from gridsieve.control.notice import Notice
 
 from gridsieve import scenario
-from gridsieve.control.notice import Notice
 from gridsieve.engine import virtual
 from gridsieve.runfolder.info import PublicKeys
 

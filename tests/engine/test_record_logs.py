@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from gridsieve.control.controller import STATUSES
+from gridsieve.control.output import STATUSES
 from gridsieve.runfolder import logs, series, tables
 from gridsieve.runfolder.spool import PlantLog, Spool, node_logs
 from gridsieve.scenario.model import Bus, Event, Island, Scenario

@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 from random import Random
-from typing import TYPE_CHECKING, ClassVar
+from typing import TYPE_CHECKING, Any, ClassVar
 
-from gridsieve.control.fields import Malformed
-from gridsieve.control.message import Message, decode_message
-from gridsieve.control.packet import LARGEST_BODY, Packet, decode_packet
+from gridsieve.control.frame import Malformed
+from gridsieve.control.packet import Packet, decode_packet, encode_packet, sender_of
 from gridsieve.control.seal import seal, unseal
 from gridsieve.engine.node.seeds import derive
 
 if TYPE_CHECKING:
     from gridsieve.control.controller import Controller
-    from gridsieve.scenario.model import Island, Scenario
+    from gridsieve.control.message import Message
+    from gridsieve.control.sample import Sample
+    from gridsieve.control.site import Grid
+    from gridsieve.scenario.model import Event, Island, Scenario
+
+Pair = tuple[float, float]  # a voltage and a share
 
 
 class Attack:
@@ -25,26 +29,35 @@ class Attack:
     """
 
     variants: ClassVar[dict[str, tuple[object, ...]]] = {}  # the choices for each option
+    # A dataclass or Struct of the options that are no choices. With one, any other is refused.
+    Options: ClassVar[type | None] = None
+    # Attacks on one node run by rising stage, so that no disguise covers up a plain lie.
+    stage: ClassVar[int] = 2
 
     def __init__(
-        self, scenario: Scenario, island: Island, number: int, controller: Controller
+        self, scenario: Scenario, island: Island, event: Event, controller: Controller
     ) -> None:
-        self.event = scenario.events[number]
-        self.options = self.event.options
-        self.controller = controller  # the honest one underneath
+        self.event = event
+        self.options: dict[str, Any] = event.options
+        self.controller = controller  # the honest one underneath, to be read only
         self.site = controller.site
-        self.keys = controller.keys
-        named = set(self.event.nodes)
+        self.keys = controller.keyring
+        named = set(event.nodes)
         # The event's nodes in this island, by index; this node is one of them.
         self.accomplices = [index for index, name in enumerate(island.nodes) if name in named]
-        self._seed = derive(scenario.seed, island.name, "attack", self.event.at, *self.accomplices)
+        self._seed = derive(scenario.seed, island.name, "attack", event.at, *self.accomplices)
         self.random = self.shared("node", self.site.index)
         self.round = -1
+        self.sample: Sample | None = None  # this round's
         self.inbox: list[bytes] = []  # this round's datagrams, as they arrived
         self.start()
 
     def start(self) -> None:
         """Set up the attack's own state."""
+
+    def hear(self, inbox: list[bytes]) -> list[bytes]:
+        """The datagrams that the controller underneath is to get, while the event lasts."""
+        return inbox
 
     def watch(self, truth: Message) -> None:
         """See the round's true message. Called before the event too, and between lies."""
@@ -59,21 +72,27 @@ class Attack:
         """
         return None
 
+    def command(self) -> float | None:
+        """A setpoint for the converter in this lying round, in place of the controller's."""
+        return None
+
     def received(self) -> list[Packet]:
         """The authentic, well-formed datagrams of this round's inbox."""
-        packets = []
-        for datagram in self.inbox:
-            if datagram and datagram[0] in self.site.neighbors:
-                body = unseal(self.keys.links[self.site.neighbors.index(datagram[0])], datagram)
-                try:
-                    packets.append(decode_packet(body or b"", self.site.grid))
-                except Malformed:
-                    continue
-        return packets
+        return [packet for datagram in self.inbox if (packet := self.open(datagram))]
+
+    def open(self, datagram: bytes) -> Packet | None:
+        sender = sender_of(datagram)
+        if sender not in self.site.neighbors:
+            return None
+        body = unseal(self.keys.links[self.site.neighbors.index(sender)], datagram)
+        try:
+            return decode_packet(body or b"", self.site.grid)
+        except Malformed:
+            return None
 
     def seal(self, slot: int, body: Packet | bytes) -> bytes:
         """An authentic datagram for this neighbor, whatever the body is."""
-        return seal(self.keys.links[slot], body if isinstance(body, bytes) else encode(body))
+        return seal(self.keys.links[slot], body if isinstance(body, bytes) else encode_packet(body))
 
     def shared(self, *purpose: str | int) -> Random:
         """A generator that gives the same draws at every accomplice. They have no side channel."""
@@ -84,20 +103,11 @@ class Attack:
         return self.options.get(option, self.shared(option).choice(self.variants[option]))
 
 
-def encode(packet: Packet) -> bytes:
-    return packet.encode(packet.message.encode())
-
-
-def room(packet: Packet) -> int:
-    """The bytes that can be added before the datagram is oversized."""
-    return LARGEST_BODY - len(encode(packet))
-
-
-def swap_message(packet: Packet, message: Message) -> None:
-    """Put in a copy of another message. If it is longer, relayed readings make way."""
-    try:
-        packet.message = decode_message(message.encode())
-    except Malformed:  # a value out of all bounds: the receiver will not get as far as the rest
-        packet.message = message
-    while packet.readings and room(packet) < 0:
+def fit(packet: Packet) -> None:
+    """Drop the last readings, as far as the datagram would be oversized."""
+    while packet.readings and packet.spare_bytes() < 0:
         packet.readings.pop()
+
+
+def copied(message: Message, grid: Grid) -> Message:
+    return decode_packet(encode_packet(Packet(message)), grid).message

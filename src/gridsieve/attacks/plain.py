@@ -1,9 +1,11 @@
-"""The attacks that replace the outgoing estimates and do nothing to hide it."""
+"""The attacks that do nothing to hide."""
 
 from collections import deque
-from typing import ClassVar
+from typing import Annotated, ClassVar
 
-from gridsieve.attacks.attack import Attack, swap_message
+from msgspec import Meta, Struct
+
+from gridsieve.attacks.attack import Attack, copied, fit
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.packet import Packet
 
@@ -70,8 +72,22 @@ class Replay(Attack):
             return
         now, old = packet.message, self.tape[0]
         if self.whole and (old.est_voltage, old.est_share) != (now.est_voltage, now.est_share):
-            swap_message(packet, old)
-            packet.message.serial, packet.message.round = now.serial, now.round
-            packet.message.sensed_at = now.sensed_at
+            packet.message = played = copied(old, self.site.grid)
+            played.serial, played.round, played.sensed_at = now.serial, now.round, now.sensed_at
+            played.gate, played.gate_stamp = now.gate, now.gate_stamp
+            fit(packet)
         else:
             now.est_voltage, now.est_share = old.est_voltage, old.est_share
+
+
+class _Setpoint(Struct):
+    setpoint: Annotated[float, Meta(ge=0, le=2)]
+
+
+class Drive(Attack):
+    """True messages, and a converter that is held at a setpoint of the malware's choosing."""
+
+    Options = _Setpoint
+
+    def command(self) -> float:
+        return float(self.options["setpoint"])

@@ -1,7 +1,8 @@
 """The stealthy attack that knows nothing of any screen, so that policies can be compared on it."""
 
-from gridsieve.attacks.ballots import Ballots, Entry
+from gridsieve.attacks.attack import Pair
 from gridsieve.attacks.disguise import Disguised
+from gridsieve.attacks.readings import Signer
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
 from gridsieve.control.packet import Packet
 
@@ -20,9 +21,8 @@ class Probe(Disguised):
     """
 
     def start(self) -> None:
-        super().start()
         self.sign = float(self.event.direction or 1)
-        self.ballots = Ballots(self, self.edit)
+        self.signer = Signer(self)
         self.level = 0.0
         self.step = _STEP
         self.rests_until = 0
@@ -46,17 +46,15 @@ class Probe(Disguised):
         self.truth = truth
         if self.round >= self.rests_until:
             self.level = min(self.level + self.step, 1.0)
+        self.signer.offer(self.biased(truth.voltage, truth.share))
 
-    def biased(self, voltage: float, share: float) -> tuple[float, float]:
+    def biased(self, voltage: float, share: float) -> Pair:
         return voltage + self.sign * self.level * _VOLTAGE, share + self.sign * self.level * _SHARE
 
-    def edit(self, entry: Entry, face: int) -> None:
-        entry.voltage, entry.share = self.biased(entry.voltage, entry.share)
-
-    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
-        self.ballots.swap(packet)
+    def tamper(self, slot: int, packet: Packet) -> None:
+        self.signer.swap(packet)
         truth = self.truth
         if truth.flags & JOINING or self.site.neighbors[slot] in self.accomplices:
-            return None
+            return
         estimates = self.biased(truth.est_voltage, truth.est_share)
-        return self.tell(slot, packet, estimates, self.biased(truth.voltage, truth.share))
+        self.tell(slot, packet, estimates, self.biased(truth.voltage, truth.share))

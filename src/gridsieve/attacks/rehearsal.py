@@ -4,7 +4,6 @@ This is what knowing the code amounts to, and it works on a user's own policy as
 """
 
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import Neighbor
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 
@@ -36,20 +35,21 @@ def reach(policy: Policy, voltage: float, share: float) -> float:
 
 
 def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -> bool:
+    if not policy.site.neighbors or type(policy).judge is Policy.judge:
+        return True
     judge = type(policy)(policy.site, policy.options)
-    neighbors = [Neighbor(index, slot, b"") for slot, index in enumerate(policy.site.neighbors)]
-    own, liar = Own(neighbors), neighbors[0]
-    own.est_voltage, own.est_share, own.setpoint = _VOLTAGE, _SHARE, 1.0
-    liar.hears_us = True
+    own = Own(policy.site, [])
+    liar, own.setpoint, own.joined, own.blind = own.neighbors[0], 1.0, True, False
     for round, part in enumerate([0.0] * _LEAD_IN + course):
         own.round = round
-        own.remember()
+        own.say(_VOLTAGE, _SHARE)
         own.round = round + 1
         message = Message(liar.index, 1, round, round)
         message.est_voltage = message.voltage = _VOLTAGE + part * voltage
         message.est_share = message.share = _SHARE + part * share
         message.reference = message.voltage + policy.site.grid.droop * message.share
-        liar.adopt(message, own.round)
+        message.name_fields(judge.fields())
+        liar.adopt(message, own.round, True)
         if judge.judge(own, liar) is not None:
             return False
     return True

@@ -25,6 +25,7 @@ class Consensus(Policy):
 
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
+        self.keeps_messages = type(self) not in (Average, Trim, Threshold)
         tuned = self.tuned() | options
         # How much of its own reading a node mixes into each estimate, each round.
         self.voltage_weight = float(tuned["voltage_weight"])

@@ -1,40 +1,38 @@
-"""One converter's controller: samples and datagrams in; datagrams, writes and a setpoint out."""
+"""One converter's controller: samples and datagrams in, and one ``Output`` out.
 
-from math import isnan
+A round is ``begin``, ``receive`` for each datagram where it lies, and ``finish``. ``step`` does
+the three for a caller that has the datagrams as bytes.
+"""
+
+from math import isnan, nan
 from typing import Final
 
 from mypy_extensions import i64, mypyc_attr
 
-from gridsieve.control.census import Census
-from gridsieve.control.fields import LARGEST
-from gridsieve.control.ledger import Ledger, Write
-from gridsieve.control.links import Change, Links
-from gridsieve.control.message import JOINING, OLDEST_SAMPLE, SENSOR_FAULT, Message
-from gridsieve.control.neighbor import NEVER, TIMELY, Neighbor
+from gridsieve.control.frame import Frame
+from gridsieve.control.isolation import Isolation
+from gridsieve.control.keys import Keyring, Keys
+from gridsieve.control.links import Links
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.modes import HOLD, RETURNING, STEER, Mode, mode_of
+from gridsieve.control.modes import JOINING as CATCHING_UP
+from gridsieve.control.output import STATUSES, Output
 from gridsieve.control.own import Own
-from gridsieve.control.physics import at_limit
+from gridsieve.control.packet import LARGEST_FIELD, LARGEST_WHOLE
+from gridsieve.control.params import LARGEST, NEVER, OLDEST_SAMPLE_ROUNDS, TIMELY_ROUNDS, clip
 from gridsieve.control.policy import Policy
-from gridsieve.control.ranks import clip
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
-from gridsieve.control.selfcheck import SelfCheck, on_scale
-from gridsieve.control.site import Keys, Site
+from gridsieve.control.secondary import setpoint_bounds
+from gridsieve.control.sensors import Sensors
+from gridsieve.control.site import Site
 
-STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
-_OK: Final = 0
-_DEGRADED: Final = 1
-_JOINING: Final = 2
-_SENSOR_FAULT: Final = 3
-
-_BRIEFLY: Final = 14  # rounds of joining, for which the others may count on a node to move
-_AWAIT_ALL: Final = 30  # rounds for which a joining node waits for silent neighbors ...
-_AWAIT_NOTICE: Final = 60  # ... for the next notice from one that it hears ...
-_AWAIT_AGREEMENT: Final = 120  # ... and for those and its disk, in all
-_AWAIT_JOINER: Final = 20  # rounds for which it then stays joining if its neighbors all are too
-_VOLTAGE_SPAN: Final = 0.1  # setpoints aim no further than this from nominal
+_SENSOR_FAULT: Final = STATUSES.index("sensor_fault")
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)
 class Controller:
+    """``setpoint`` and ``records`` are what its disk holds."""
+
     def __init__(
         self,
         site: Site,
@@ -42,217 +40,221 @@ class Controller:
         policy: Policy,
         incarnation: int,
         setpoint: float | None,
-        notices: list[bytes],
+        records: list[bytes],
     ) -> None:
         self.site = site
         self.keys = keys
         self.policy = policy
-        self.incarnation: i64 = incarnation or 1  # an echo of 0 means "unheard"
-        self.ledger = Ledger(site, keys, setpoint, notices)
-        neighbors = [
-            Neighbor(index, slot, keys.links[slot]) for slot, index in enumerate(site.neighbors)
-        ]
-        self.census = Census(site, keys, self.incarnation, neighbors)
-        self.own = Own(neighbors)
-        self.own.surveys = self.census.surveys
-        self.links = Links(site, keys, policy, self.ledger, self.census, self.own)
-        self.status: i64 = _JOINING
-        self.holding = False
-        self.serial: i64 = 0
-        self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])
-        self.announced = False  # that it is joining
-        self.joining_since: i64 = -1
-        self.linked_since: i64 = -1
-        self.storing_at: i64 = -1  # the last round in which it had something left to sync
-        self.self_check = SelfCheck(site.grid)
-        self.clamped = False
+        self.incarnation: i64 = incarnation & LARGEST_WHOLE or 1  # an echo of 0 means "unheard"
+        self.output = Output(len(site.neighbors))
+        self.own = Own(site, self.output.scores)
+        self.sensors = Sensors(site, policy.screens())
+        self.keyring = Keyring(keys, site.neighbors)
+        self.isolation = Isolation(site, self.keyring, setpoint, records)
+        self.links = Links(
+            site,
+            self.incarnation,
+            policy,
+            self.own,
+            self.sensors,
+            self.keyring,
+            self.isolation,
+            self.output,
+        )
+        self.mode = CATCHING_UP
+        self.message = self.links.blank_message()  # the last that it sent
+        self._screens = policy.screens()
+        self._keeps_messages = policy.keeps_messages
+        self._serial: i64 = 0
+        self._woke_at: i64 = NEVER
+        self._sample_is_new = False
+        self._inbox = Frame()
 
-    @property
-    def est_voltage(self) -> float:
-        return self.own.est_voltage
-
-    @property
-    def est_share(self) -> float:
-        return self.own.est_share
-
-    @property
-    def setpoint(self) -> float:
-        return self.own.setpoint
-
-    @property
-    def committed(self) -> float:
-        return self.ledger.committed
-
-    @property
-    def heard(self) -> i64:
-        return self.links.heard
-
-    def step(self, round: i64, sample: Sample | None, datagrams: list[bytes]) -> list[bytes]:
-        """Run one round. Returns a datagram for each neighbor, by slot."""
-        own, links = self.own, self.links
-        if sample is not None and self.sample.round < sample.round <= round:
-            self._sense(sample)
-        age = round - self.sample.round
-        own.blind = age > TIMELY
-        lost = age > (OLDEST_SAMPLE if own.joined else TIMELY)
-        skipped = round - own.round - 1
-        if own.round < 0 or skipped > TIMELY or lost:
-            self._rejoin(round)
-        own.round = round
-
-        self.census.begin()
+    def step(self, round: i64, sample: Sample | None, datagrams: list[bytes]) -> Output:
+        self.begin(round, sample)
+        frame = self._inbox
         for datagram in datagrams:
-            links.receive(datagram)
-        for neighbor in own.neighbors:
-            neighbor.trail.close(round)
-        links.review(round)
-        if links.screens:
-            self.census.advance(round, self.sample.round, links.usable > 0)
-            own.tally, own.counted = self.census.tally, self.census.mine
-            own.cut_out = self.census.cut_out
+            frame.load(datagram)
+            self.receive(frame)
+        return self.finish()
 
-        message = Message(self.site.index, self.incarnation, self.serial, round, links.usable)
-        self.serial += 1
-        message.flags = SENSOR_FAULT if own.sensor_fault else 0
-        if not own.joined and not self._join(round):
-            message.flags |= JOINING
-            own.pinned = round - self.joining_since > _BRIEFLY
+    def begin(self, round: i64, sample: Sample | None) -> None:
+        own, sensors = self.own, self.sensors
+        self.output.clear()
+        self._sample_is_new = False
+        if sample is not None and sensors.round < sample.round <= round:
+            own.sample, self._sample_is_new = sample, True
+            sensors.sense(sample)
+            own.sensor_fault = sensors.faulty
+        age = round - sensors.round
+        own.blind = age > TIMELY_ROUNDS
+        if own.round == NEVER and round > 0:
+            self.links.flooding.forfeit_turns(round)
+        skipped = round - own.round - 1
+        own.round = round
+        if skipped > TIMELY_ROUNDS or age > (OLDEST_SAMPLE_ROUNDS if own.joined else TIMELY_ROUNDS):
+            self._rejoin()
+        self._forget_old_keys()
+
+    def receive(self, frame: Frame) -> None:
+        """Screen one datagram. The frame may be used again at once."""
+        self.links.receive(self.own.round, frame)
+        self._forget_old_keys()
+
+    def finish(self) -> Output:
+        own, links, round = self.own, self.links, self.own.round
+        if self._keeps_messages:
+            self.message = links.blank_message()
+        message = self.message
+        self._describe(message)
+        if self._screens and self.sensors.round >= 0:
+            links.flooding.check_some(round)
+            links.flooding.publish(round, message.voltage, message.share)
+        links.review(round)
+        own.board.refresh(round)
+        self.mode = mode = self._choose_mode()
+        if mode is CATCHING_UP:
+            self._abstain(message)
         else:
             self._estimate(message)
-            self._drive(message)
-        return links.send(message)
+        self._drive(mode, message)
+        if self._screens:
+            links.screen.issue(round, message, message.input_voltage, message.aim_share)
+        links.send(message)
+        return self._report()
 
-    def take_write(self) -> Write | None:
-        """What must go to the disk now. The first round only shows what was found there."""
-        if self.serial <= 1 and not self.ledger.queue:
-            return None
-        return self.ledger.take_write(self.own.round, self.own.setpoint)
-
-    def confirm(self, round: i64, ok: bool) -> None:
-        notices = self.ledger.confirm(round, ok, self.holding)
-        for notice in notices:
-            self.links.enact(notice)
-        if notices:
-            self.links.review(round)
+    def confirm(self, round: i64, ok: bool) -> Output:
+        """The commit that was out has ended. Gives any new verdicts, and the next commit."""
+        self.output.clear()
+        self.isolation.confirm(round, ok, self.mode is HOLD)
+        self.links.review(round)
+        self._commit()
+        return self.output
 
     def order(self, round: i64, order: bytes) -> None:
-        if self.links.reinstate(round, order):
-            self.census.discard()
-            self._rejoin(round)
+        """Take an order from the operator, before a round."""
+        self.isolation.order(round, order)
 
-    def take_changes(self) -> list[Change]:
-        changes = self.links.changes
-        self.links.changes = []
-        return changes
+    def _forget_old_keys(self) -> None:
+        if self.isolation.rekeyed:
+            for node in self.isolation.take_rekeyed():
+                self.links.forget(node)
+                if node == self.site.index:
+                    self._rejoin()
 
-    def _sense(self, raw: Sample) -> None:
-        self.sample = sample = on_scale(raw)
-        if self.links.screens:
-            self.own.sensor_fault = not self.self_check.passes(sample)
-            if not self.own.sensor_fault:
-                self.census.sense(sample, self.own.pinned)
+    def _rejoin(self) -> None:
+        """After a start, a pause, a new key or a time without samples, nothing known is current."""
+        self.own.joined = False
+        self._woke_at = self.own.round
+        self.links.exchange.wake(self.own.round)
 
-    def _rejoin(self, round: i64) -> None:
-        """After a start, a pause or a time without samples, nothing known is current."""
-        if self.own.round < 0:
-            self.links.started_at = round
-        self.status = _JOINING
-        self.own.joined = self.holding = self.own.pinned = False
-        self.announced = False
-        self.joining_since = round
-        self.linked_since = -1
-        self.census.wake(round)
-        self.own.est_voltage = self.own.est_share = 0.0
+    def _describe(self, message: Message) -> None:
+        """Who sends the message, and what it senses."""
+        own, sensors = self.own, self.sensors
+        message.incarnation, message.serial = self.incarnation, self._serial
+        self._serial += 1
+        message.round = own.round
+        message.sensed_at = max(sensors.round, 0)
+        message.flags = SENSOR_FAULT if own.sensor_fault else 0
+        message.voltage, message.share = sensors.voltage, sensors.share
+        message.reference = sensors.reference
+        message.at_floor, message.at_ceiling = sensors.at_floor, sensors.at_ceiling
+        message.lowest_voltage, message.highest_voltage = sensors.low_voltage, sensors.high_voltage
+        message.input_voltage = message.low_voltage = message.high_voltage = message.voltage
+        message.input_share = message.low_share = message.high_share = message.share
+        message.aim_share = message.target_share = message.share
 
-    def _join(self, round: i64) -> bool:
-        own, links = self.own, self.links
-        if isnan(own.setpoint) and not own.blind:
-            own.setpoint = self.sample.setpoint
-        if not self.announced or own.blind:
-            self.announced = True
-            return False  # one message must say so: the next does not continue from the last
-        if not links.linked:
-            self.linked_since = -1
-            if any(not neighbor.accused() for neighbor in links.neighbors):
-                return False
-        if self.linked_since < 0:
-            self.linked_since = round
-        stored = self.ledger.settled() or self.ledger.failing
-        ready = stored and links.caught_up(round, round - self.joining_since < _AWAIT_ALL)
-        if not stored:
-            self.storing_at = round
-        # A neighbor that has anything to hand back does so within some rounds.
-        lull = round - max(self.linked_since, self.storing_at)
-        if not ready and lull < _AWAIT_NOTICE and round - self.linked_since < _AWAIT_AGREEMENT:
-            return False
-        own.joined = True
-        own.joined_at = round
-        own.est_voltage, own.est_share = self.sample.voltage, self.sample.share
-        return True
+    def _choose_mode(self) -> Mode:
+        own, commits, round = self.own, self.isolation.commits, self.own.round
+        if not own.joined and not own.blind:
+            if isnan(own.setpoint):
+                own.setpoint = own.sample.setpoint
+            # One message must say that it joins, as the next does not continue from the last.
+            if self.links.exchange.caught_up(round) and round > self._woke_at:
+                own.joined = True
+                own.say(self.message.voltage, self.message.share)
+        unmoved = self.mode is CATCHING_UP or self.mode is RETURNING
+        overdue = commits.overdue(round)
+        followed = own.sample.setpoint == own.setpoint  # or the integrator would wind up
+        return mode_of(
+            caught_up=own.joined,
+            has_neighbor=self.links.relays > 0,
+            returning=unmoved and commits.committed != own.setpoint,
+            # A disk that has failed since the start may be old, and its setpoint far off.
+            disk_failed=overdue and commits.failing and commits.confirmed_at >= 0,
+            disk_overdue=overdue,
+            sample_fit=self._sample_is_new and not own.blind and followed and self.sensors.sound,
+        )
+
+    def _abstain(self, message: Message) -> None:
+        message.flags |= JOINING
+        message.est_voltage = message.est_share = message.last_voltage = message.last_share = 0.0
+        message.keep_quotes(0)
+        self.output.est_voltage = self.output.est_share = nan
 
     def _estimate(self, message: Message) -> None:
-        own, sample = self.own, self.sample
-        message.voltage = message.input_voltage = sample.voltage
-        message.low_voltage = message.high_voltage = sample.voltage
-        message.share = message.input_share = sample.share
-        message.low_share = message.high_share = sample.share
-        message.reference = sample.reference
-        message.sensed_at = sample.round
+        own, output = self.own, self.output
         message.last_voltage, message.last_share = own.est_voltage, own.est_share
+        quotes: i64 = 0
         for neighbor in own.neighbors:
-            if neighbor.usable:
+            if neighbor.quotable(own.round):
                 theirs = neighbor.message
-                age = message.round - theirs.round
-                message.quote(neighbor.index, age, theirs.est_voltage, theirs.est_share)
+                age = own.round - theirs.round
+                message.set_quote(quotes, neighbor.index, age, theirs.est_voltage, theirs.est_share)
+                quotes += 1
+        message.keep_quotes(quotes)
         self.policy.prepare(own, message)
         _make_lawful(message)
         voltage, share = self.policy.rule(message)
-        if self.links.screens and not (abs(voltage) <= LARGEST and abs(share) <= LARGEST):
+        if self._screens and not (abs(voltage) <= LARGEST and abs(share) <= LARGEST):
             raise ValueError(f"the policy's estimates are {voltage} and {share}")
-        own.est_voltage = message.est_voltage = _sendable(voltage)
-        own.est_share = message.est_share = _sendable(share)
-        own.remember()
+        message.est_voltage, message.est_share = _sendable(voltage), _sendable(share)
+        own.say(message.est_voltage, message.est_share)
+        output.est_voltage = output.est_share = nan
+        if not own.sensor_fault:
+            output.est_voltage, output.est_share = self.policy.report(message)
 
-    def _drive(self, message: Message) -> None:
-        own, round = self.own, message.round
-        self.holding = not self.links.usable
-        if self.holding and self.status == _JOINING and self._stays_joining(round):
-            self.holding = False
-            own.pinned = own.setpoint != self.ledger.committed
-            return
-        overdue = self.ledger.overdue(round)
-        frozen = own.blind or overdue
-        if self.holding:
-            own.held_at = round
-        # On a failing disk it falls back now, or any later hold would jolt the island. But one
-        # that has failed since the start may be old, and its setpoint far off.
-        failed = overdue and self.ledger.failing and self.ledger.confirmed_at >= 0
-        if self.holding or (failed and not own.blind):
-            if not isnan(self.ledger.committed):
-                own.setpoint = self.ledger.committed
-        elif not frozen:
-            span = _VOLTAGE_SPAN + CURRENT_LIMIT * self.site.grid.droop
-            wanted = self.policy.steer(own, message)
-            if isnan(wanted):
-                raise ValueError("the policy's setpoint is not a number")
-            own.setpoint = clip(wanted, 1.0 - span, 1.0 + span)
-            self.clamped = own.setpoint != wanted
-        limited = at_limit(self.site.grid.accuracy, self.sample.share)
-        own.pinned = self.holding or frozen or self.clamped or limited
-        self.status = _SENSOR_FAULT if own.sensor_fault else _DEGRADED if self.holding else _OK
+    def _drive(self, mode: Mode, message: Message) -> None:
+        own, committed = self.own, self.isolation.commits.committed
+        message.setpoint_before = 0.0 if isnan(own.setpoint) else own.setpoint
+        message.steering = mode is STEER
+        if mode is STEER:
+            lowest, highest = setpoint_bounds(self.site.grid, CURRENT_LIMIT)
+            own.setpoint = clip(_sendable(self.policy.steer(own, message)), lowest, highest)
+        elif mode.falls_back and not isnan(committed):
+            own.setpoint = committed
+        message.setpoint_after = 0.0 if isnan(own.setpoint) else own.setpoint
+        own.pinned = mode is not STEER or message.at_floor or message.at_ceiling
+        for value in message.fields:
+            if not abs(value) <= LARGEST_FIELD:
+                raise ValueError(f"the policy put {value} in a field of its message")
 
-    def _stays_joining(self, round: i64) -> bool:
-        """With no usable neighbor. Falling back on another committed setpoint would be a move."""
-        committed = self.ledger.committed
-        if not isnan(committed) and committed != self.own.setpoint:
-            return True
-        return round - self.own.joined_at < _AWAIT_JOINER and self.links.awaits_joiner()
+    def _report(self) -> Output:
+        own, output, sensors = self.own, self.output, self.sensors
+        output.setpoint = own.setpoint
+        faulty = own.sensor_fault and self.mode is not CATCHING_UP and self.mode is not RETURNING
+        output.status = _SENSOR_FAULT if faulty else self.mode.status
+        output.asked_share = sensors.asked_share if self._sample_is_new else nan
+        output.heard = self.links.heard
+        output.sample_age_rounds = own.round - max(sensors.round, -1)
+        self._commit()
+        return output
+
+    def _commit(self) -> None:
+        """The first round commits nothing, so that its row shows what was found on the disk."""
+        commits = self.isolation.commits
+        if self._serial > 1:
+            self.output.commit = commits.take(self.own.round, self.own.setpoint)
+        self.output.committed = commits.committed
 
 
 def _make_lawful(message: Message) -> None:
-    """Whatever a policy or a lying census put in, neighbors must find no proof against it."""
+    """Whatever a policy or a board of lies put in, neighbors must find no proof against it."""
     message.input_voltage = _sendable(message.input_voltage)
     message.input_share = _sendable(message.input_share)
+    message.aim_share = _sendable(message.aim_share)
+    message.target_share = _sendable(message.target_share)
+    message.room_down, message.room_up = _sendable(message.room_down), _sendable(message.room_up)
     message.low_voltage = min(_sendable(message.low_voltage), message.voltage)
     message.high_voltage = max(_sendable(message.high_voltage), message.voltage)
     message.low_share = min(_sendable(message.low_share), message.share)

@@ -1,110 +1,106 @@
-"""Which estimates a neighbor may send to a node.
+"""Which estimates a neighbor may send to a node. This is what catches a consistent forgery.
 
 Honest estimates can be far apart for longer than a forger may stay in use, so no receiver can
-tell the two by waiting. The sender can. Each message implies a *gate* around its sender's own
-values, and a node withholds its estimates from a neighbor whose gate they would miss. One that
-arrives outside the gate is therefore a lie, however honest estimates are computed.
+tell the two by waiting. The sender can. Each message carries a *gate* around its sender's own
+values, and a node offers its estimates only to a neighbor whose gate they pass, and echoes that
+gate. An offer that misses the gate that it echoes is therefore a lie. A node stamps its gates, so
+it knows its own again without having to remember them, in any life.
 """
 
-from math import inf
+import struct
+from hashlib import blake2b
+from math import ceil, floor, inf
 from typing import Final, final
 
-from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
-from gridsieve.control.message import JOINING, MOST_AHEAD, OLDEST_QUOTE, WITHHELD, Message
-from gridsieve.control.ranks import clip
+from gridsieve.control.keys import Keyring
+from gridsieve.control.message import Message
+from gridsieve.control.params import (
+    GATE_LIFE_ROUNDS,
+    GATE_RENEWAL_ROUNDS,
+    MOST_AHEAD_ROUNDS,
+    NEVER,
+    clip,
+)
 
-_KEPT: Final = 64  # rounds; a power of two
-_NO_ROUND: Final = -1
+# A gate is four numbers of 15 bits: least and greatest voltage, least and greatest share.
+_BITS: Final = 15
+_TOP: Final = (1 << _BITS) - 1  # this, like 0, means no bound
+_STEPS_PER_UNIT: Final = 4096.0
+_ZERO: Final = 16384.0
+# A stamp is one more than its round, and then a tag. One wrong guess of that is proof.
+_TAG_BITS: Final = 30
+_STAMPED: Final = struct.Struct("<qq")
+_DRIFT: Final = 0.5  # of the slack, by which a node's values may move before it renews its gate
+
+
+def bound(gate: i64, place: i64) -> float:
+    steps = gate >> (_BITS * place) & _TOP
+    if steps == (_TOP if place & 1 else 0):
+        return inf if place & 1 else -inf
+    return (float(steps) - _ZERO) / _STEPS_PER_UNIT
+
+
+def contains(gate: i64, voltage: float, share: float) -> bool:
+    return bound(gate, 0) <= voltage <= bound(gate, 1) and bound(gate, 2) <= share <= bound(gate, 3)
+
+
+def issued_in(stamp: i64) -> i64:
+    return (stamp >> _TAG_BITS) - 1
+
+
+def admits(gate: i64, stamp: i64, message: Message) -> bool:
+    """Whether this message's estimates may be offered under that gate."""
+    current = -MOST_AHEAD_ROUNDS <= message.round - issued_in(stamp) <= GATE_LIFE_ROUNDS
+    return stamp > 0 and current and contains(gate, message.est_voltage, message.est_share)
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Gate:
-    def __init__(
-        self, low_voltage: float, high_voltage: float, low_share: float, high_share: float
-    ) -> None:
-        self.low_voltage = low_voltage
-        self.high_voltage = high_voltage
-        self.low_share = low_share
-        self.high_share = high_share
+    """One node's own."""
 
-    def admits(self, message: Message) -> bool:
-        return (
-            self.low_voltage <= message.est_voltage <= self.high_voltage
-            and self.low_share <= message.est_share <= self.high_share
-        )
+    def __init__(self, keyring: Keyring, voltage_slack: float, share_slack: float) -> None:
+        self.bounds: i64 = 0
+        self.stamp: i64 = 0
+        self._keyring = keyring
+        self._voltage_slack, self._share_slack = voltage_slack, share_slack
+        self._issued_at: i64 = NEVER
+        self._generation: i64 = 0
+        self._low_voltage = self._high_voltage = self._low_share = self._high_share = 0.0
 
-    def shut(self) -> bool:
-        return self.low_voltage > self.high_voltage
+    def follow(self, message: Message, aim_voltage: float, aim_share: float) -> None:
+        """Span the message's estimates and where they are being drawn."""
+        low_voltage = min(message.est_voltage, aim_voltage)
+        high_voltage = max(message.est_voltage, aim_voltage)
+        low_share, high_share = min(message.est_share, aim_share), max(message.est_share, aim_share)
+        voltage = max(abs(low_voltage - self._low_voltage), abs(high_voltage - self._high_voltage))
+        share = max(abs(low_share - self._low_share), abs(high_share - self._high_share))
+        generation: i64 = self._keyring.generations[self._keyring.index]
+        if (
+            message.round - self._issued_at < GATE_RENEWAL_ROUNDS
+            and voltage <= _DRIFT * self._voltage_slack
+            and share <= _DRIFT * self._share_slack
+            and generation == self._generation
+        ):
+            return
+        self._issued_at, self._generation = message.round, generation
+        self._low_voltage, self._high_voltage = low_voltage, high_voltage
+        self._low_share, self._high_share = low_share, high_share
+        voltages = _span(low_voltage - self._voltage_slack, high_voltage + self._voltage_slack)
+        shares = _span(low_share - self._share_slack, high_share + self._share_slack)
+        self.bounds = voltages | shares << 2 * _BITS
+        self.stamp = self._stamp(self.bounds, message.round)
 
-    def spanning(self, other: "Gate") -> "Gate":
-        return Gate(
-            min(self.low_voltage, other.low_voltage),
-            max(self.high_voltage, other.high_voltage),
-            min(self.low_share, other.low_share),
-            max(self.high_share, other.high_share),
-        )
+    def issued(self, gate: i64, stamp: i64) -> bool:
+        return stamp == self._stamp(gate, issued_in(stamp))
 
-
-SHUT: Final = Gate(inf, -inf, inf, -inf)
-OPEN: Final = Gate(-inf, inf, -inf, inf)
-
-
-def gate_of(message: Message, slack: tuple[float, float]) -> Gate:
-    """From the sender's estimates to where its inputs draw them, with this slack on both sides.
-
-    A message without its estimates gives a part of the gate that the whole message gives.
-    """
-    if message.flags & JOINING:
-        return SHUT
-    voltage = clip(message.input_voltage, message.low_voltage, message.high_voltage)
-    share = clip(message.input_share, message.low_share, message.high_share)
-    est_voltage = voltage if message.flags & WITHHELD else message.est_voltage
-    est_share = share if message.flags & WITHHELD else message.est_share
-    return Gate(
-        min(voltage, est_voltage) - slack[0],
-        max(voltage, est_voltage) + slack[0],
-        min(share, est_share) - slack[1],
-        max(share, est_share) + slack[1],
-    )
+    def _stamp(self, gate: i64, round: i64) -> i64:
+        tag = blake2b(_STAMPED.pack(gate, round), key=self._keyring.signing, digest_size=4).digest()
+        return (round + 1) << _TAG_BITS | int.from_bytes(tag, "little") >> (32 - _TAG_BITS)
 
 
-def may_send(message: Message, theirs: Message, slack: tuple[float, float]) -> bool:
-    """Whether these estimates may go to the neighbor whose newest message is ``theirs``."""
-    current = -MOST_AHEAD <= message.round - theirs.round <= OLDEST_QUOTE
-    return current and gate_of(theirs, slack).admits(message)
-
-
-@final
-class Gates:
-    """The gates of one node's recent messages, in one of its lives."""
-
-    def __init__(self) -> None:
-        self.latest = SHUT
-        self._first: i64 = _NO_ROUND
-        self._last: i64 = _NO_ROUND
-        self._rounds = vec[i64]([_NO_ROUND] * _KEPT)
-        self._gates = [SHUT] * _KEPT
-
-    def note(self, round: i64, gate: Gate) -> None:
-        """Rounds never fall."""
-        self._rounds[round & (_KEPT - 1)] = self._last = round
-        self._gates[round & (_KEPT - 1)] = self.latest = gate
-        if self._first == _NO_ROUND:
-            self._first = round
-
-    def widest(self, round: i64) -> Gate:
-        """Spans each gate that a neighbor can have gone by in this round; open if one is lost."""
-        if round - OLDEST_QUOTE <= self._last - _KEPT:
-            return OPEN
-        widest = SHUT
-        for sent in range(max(round - OLDEST_QUOTE, 0), round + MOST_AHEAD + 1):
-            if self._rounds[sent & (_KEPT - 1)] == sent:
-                widest = widest.spanning(self._gates[sent & (_KEPT - 1)])
-        return widest
-
-    def covers(self, round: i64) -> bool:
-        """Whether, by the clock, a message of an earlier life is too old to go by in this round."""
-        return self._first != _NO_ROUND and self._first <= round - OLDEST_QUOTE - MOST_AHEAD
+def _span(low: float, high: float) -> i64:
+    least: i64 = floor(clip(low * _STEPS_PER_UNIT + _ZERO, 0.0, float(_TOP)))
+    most: i64 = ceil(clip(high * _STEPS_PER_UNIT + _ZERO, 0.0, float(_TOP)))
+    return least | most << _BITS

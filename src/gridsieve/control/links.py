@@ -1,330 +1,224 @@
 """A controller's dealings with its neighbors: datagrams in, verdicts kept, datagrams out."""
 
-from typing import Final, final
+from typing import final
 
 from mypy_extensions import i64
 
-from gridsieve.control import proof
-from gridsieve.control.census import Census
-from gridsieve.control.courier import Courier
-from gridsieve.control.fields import Malformed
-from gridsieve.control.gate import SHUT, Gates, gate_of, may_send
-from gridsieve.control.leaps import leaps
-from gridsieve.control.ledger import Ledger
-from gridsieve.control.message import JOINING, MOST_AHEAD, OLDEST_QUOTE, Message, claimed_round
+from gridsieve.control import gate
+from gridsieve.control.doubts import Doubts
+from gridsieve.control.exchange import Exchange
+from gridsieve.control.flooding import Flooding
+from gridsieve.control.frame import Frame, Malformed
+from gridsieve.control.isolation import Isolation
+from gridsieve.control.keys import Keyring
+from gridsieve.control.message import WITHHELD, Message
 from gridsieve.control.neighbor import (
+    BROKEN,
+    EXCLUDED,
     FAULTY,
     HIJACKED,
-    LEAPT,
-    NEVER,
-    STRAYED,
+    NAMED,
     SUSPECT,
-    TIMELY,
+    SYNCING,
     Finding,
     Neighbor,
 )
-from gridsieve.control.notice import Notice, read_order, sign_notice
+from gridsieve.control.output import Output, VerdictChange
 from gridsieve.control.own import Own
-from gridsieve.control.packet import LARGEST_BODY, LINK_BYTES, REGARDLESS, Packet, decode_packet
+from gridsieve.control.packet import Packet, read_packet, sender_in, write_packet
+from gridsieve.control.params import MOST_AHEAD_ROUNDS, NEVER, STALE_ROUNDS, TIMELY_ROUNDS
 from gridsieve.control.policy import Policy
-from gridsieve.control.seal import TAG_BYTES, seal, unseal
-from gridsieve.control.site import Keys, Site
-
-_STARTING: Final = 12  # rounds after a start before silence counts; a process is slow to start
-
-
-@final
-class Change:
-    """A row of the verdicts table."""
-
-    def __init__(
-        self, round: i64, subject: i64, verdict: str, reason: str, synced_round: i64
-    ) -> None:
-        self.round = round
-        self.subject = subject
-        self.verdict = verdict
-        self.reason = reason
-        self.synced_round = synced_round
+from gridsieve.control.screen import (
+    FORGED_READING,
+    MALFORMED,
+    Screen,
+    evidence_of,
+    evidence_of_malformed,
+)
+from gridsieve.control.sensors import Sensors
+from gridsieve.control.site import Site
 
 
 @final
 class Links:
     def __init__(
-        self, site: Site, keys: Keys, policy: Policy, ledger: Ledger, census: Census, own: Own
+        self,
+        site: Site,
+        incarnation: i64,
+        policy: Policy,
+        own: Own,
+        sensors: Sensors,
+        keyring: Keyring,
+        isolation: Isolation,
+        output: Output,
     ) -> None:
-        self.site = site
-        self.keys = keys
-        self.policy = policy
-        self.screens = policy.screens()
-        self.slack = policy.gate_slack()
-        self.gates = Gates()
-        self.sent = Message(site.index, 0, 0, NEVER)  # the latest, with its estimates
-        self.ledger = ledger
-        self.census = census
-        self.neighbors = own.neighbors
-        self.by_index: list[Neighbor | None] = [None] * 256
-        for neighbor in self.neighbors:
-            self.by_index[neighbor.index] = neighbor
-        self.couriers = [Courier(ledger.own, held) for held in ledger.held]
-        self.own = own
-        self.changes: list[Change] = []
-        self.started_at: i64 = -1
-        self.heard: i64 = 0
-        self.usable: i64 = 0
-        self.linked: i64 = 0
-        self.notice_read = [-1] * len(self.neighbors)  # the last round, for each slot
-        for notice in ledger.own.notices.values():
-            self.enact(notice)
+        self.doubts = Doubts(site, sensors, keyring)
+        self.flooding = Flooding(site, incarnation, keyring, sensors, self.doubts, own.board)
+        self.exchange = Exchange(site, isolation)
+        self.screen = Screen(site, keyring, policy)
+        self.heard: i64 = 0  # neighbors with a timely message
+        self.relays: i64 = 0  # neighbors that it can use
+        self._site = site
+        self._incarnation = incarnation
+        self._policy = policy
+        self._screens = policy.screens()
+        self._keeps_messages = policy.keeps_messages
+        self._fields = policy.fields()
+        self._own = own
+        self._keyring = keyring
+        self._isolation = isolation
+        self._output = output
+        self._by_index: list[Neighbor | None] = [None] * site.grid.size
+        for neighbor in own.neighbors:
+            self._by_index[neighbor.index] = neighbor
+        self._incoming = Packet(self.blank_message())
+        self._outgoing = Packet(self.blank_message())
+        self._started_at: i64 = NEVER
+        self._isolation_version: i64 = -1
+        self._excluded = [False] * site.grid.size
 
-    def receive(self, datagram: bytes) -> None:
-        neighbor = self.by_index[datagram[0]] if len(datagram) > TAG_BYTES else None
+    def blank_message(self) -> Message:
+        message = Message(self._site.index)
+        if self._fields:
+            message.name_fields(self._fields)
+        return message
+
+    def receive(self, round: i64, frame: Frame) -> None:
+        sender = sender_in(frame)
+        neighbor = self._by_index[sender] if 0 <= sender < self._site.grid.size else None
         if neighbor is None:
             return
-        body = unseal(neighbor.key, datagram)
-        if body is None:
-            return  # anybody can send that, so it is evidence of nothing
+        if not frame.unseal(self._keyring.links[neighbor.slot]):
+            self.exchange.unsealed(round, frame.dump())  # anybody can send that: it proves nothing
+            return
+        packet = self._incoming
         try:
-            packet = decode_packet(body, self.site.grid)
+            read_packet(frame, self._site.grid, self.flooding.standing, packet)
         except Malformed:
-            if self._answerable(neighbor, claimed_round(body)):
-                self.accuse(neighbor, proof.MALFORMED, [body[: LARGEST_BODY + 1]])
+            if self._screens:
+                self._accuse(round, neighbor, MALFORMED, evidence_of_malformed(frame.dump()))
             return
+        if self._screens and not neighbor.accused and (reason := self.screen.check(packet)):
+            self._accuse(round, neighbor, reason, evidence_of(packet))
         message = packet.message
-        answerable = self._answerable(neighbor, message.round)
-        if answerable:
-            self._screen(neighbor, packet)
-        if message.round > self.own.round + MOST_AHEAD:
+        if message.round > round + MOST_AHEAD_ROUNDS:
             return
-        if answerable and self.own.round - message.round <= TIMELY:
-            neighbor.trail.heard_at = self.own.round
-        if message.round > neighbor.message.round:
-            self._adopt(neighbor, packet)
-        else:
-            neighbor.overtaken(message)
-        if message.incarnation == neighbor.message.incarnation and packet.receipts:
-            self.census.accept_receipts(neighbor.slot, packet)
-        if neighbor.hears_us and not neighbor.accused():
-            self._take_relayed(neighbor, packet, answerable)
-
-    def _answerable(self, neighbor: Neighbor, round: i64) -> bool:
-        """What a node sent before it was cleaned is not held against it again."""
-        if not self.screens or neighbor.accused():
-            return False
-        cleared = neighbor.cleared_at
-        return cleared < 0 or cleared <= round <= self.own.round + MOST_AHEAD
-
-    def _screen(self, neighbor: Neighbor, packet: Packet) -> None:
-        message, newest = packet.message, neighbor.message
-        follows = newest.round >= max(neighbor.cleared_at, 0)
-        if follows and leaps(newest, message, self.slack):
-            neighbor.doubt_for_a_while(LEAPT, self.own.round)
-        if proof.wrong_result(message, self.policy):
-            self.accuse(neighbor, proof.WRONG_RESULT, [message.encode()])
-        elif proof.broken_rules(message, self.policy):
-            self.accuse(neighbor, proof.BROKEN_RULES, [message.encode()])
-        elif follows and proof.broken_chain(newest, message):
-            self.accuse(neighbor, proof.BROKEN_CHAIN, [newest.encode(), message.encode()])
-        elif packet.echo == self.census.incarnation and (
-            said := self._misquoted(neighbor, message)
-        ):
-            self.accuse(neighbor, proof.MISQUOTE, [message.encode(), said])
-        elif gate := self._missed_gate(neighbor, packet):
-            if packet.echo == self.census.incarnation or not packet.echoes():
-                self.accuse(neighbor, proof.OUTSIDE_GATE, [message.encode(), gate])
-            elif neighbor.greeted_at < message.round or self.gates.covers(message.round):
-                neighbor.doubt_for_a_while(STRAYED, self.own.round)  # clocks prove nothing
-
-    def _missed_gate(self, neighbor: Neighbor, packet: Packet) -> bytes:
-        """This node's gate, if the packet's estimates lie outside it."""
-        message, gate = packet.message, SHUT
-        if packet.echoes():
-            if not proof.outside_gate(message, self.gates.latest):
-                return b""
-            if neighbor.cleared_at >= max(message.round - OLDEST_QUOTE - MOST_AHEAD, 0):
-                return b""  # it may have gone by what this node's malware sent
-            gate = self.gates.widest(message.round)
-        return proof.pack_gate(gate) if proof.outside_gate(message, gate) else b""
-
-    def _misquoted(self, neighbor: Neighbor, message: Message) -> bytes:
-        """What this node said, if the message has it say something else."""
-        quote = proof.quote_of(message, self.site.index)
-        round = message.round - message.quoted_ages[quote] if quote >= 0 else -1
-        if self.own.remembers(round) and (
-            neighbor.cleared_at < 0 or round > neighbor.cleared_at + MOST_AHEAD
-        ):
-            voltage, share = self.own.said(round)
-            if proof.misquote(message, quote, voltage, share):
-                return proof.SAID.pack(round, voltage, share)
-        return b""
-
-    def _adopt(self, neighbor: Neighbor, packet: Packet) -> None:
-        message = packet.message
-        if message.incarnation != neighbor.message.incarnation:
-            self.census.start_over(neighbor.slot)
-        neighbor.adopt(message, self.own.round)
-        neighbor.shuns_us = packet.echo == REGARDLESS
-        if packet.echo == self.census.incarnation:
-            neighbor.greeted_at = min(neighbor.greeted_at, message.round)
-        greeted = neighbor.greeted_at <= message.round
-        neighbor.hears_us = neighbor.shuns_us or (greeted and packet.echo != 0)
-        # Under another echo neither of these is proof: it may have heard this node's earlier life.
-        neighbor.mishears = packet.echo != self.census.incarnation and bool(
-            self._misquoted(neighbor, message)
-            or (self.screens and self._missed_gate(neighbor, packet))
-        )
-        courier = self.couriers[neighbor.slot]
-        courier.their_copy, courier.their_own = packet.held_digest, packet.own_digest
-        neighbor.judged_at = self.own.round
-        if self._judgeable(neighbor):
-            self._heed(neighbor, self.policy.judge(self.own, neighbor))
-
-    def _judgeable(self, neighbor: Neighbor) -> bool:
-        if neighbor.message.flags or neighbor.accused() or self.own.blind:
-            return False
-        return self.screens or (self.own.joined and not neighbor.deaf(self.own.round))
-
-    def _heed(self, neighbor: Neighbor, finding: Finding | None) -> None:
-        if finding is None or finding.verdict in (SUSPECT, FAULTY):
-            neighbor.doubt = finding
-        elif finding.verdict == HIJACKED:
-            self.accuse(neighbor, finding.reason, [neighbor.message.encode()])
-        else:
-            raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
-
-    def _take_relayed(self, neighbor: Neighbor, packet: Packet, answerable: bool) -> None:
-        round = self.own.round
-        if packet.readings and neighbor.linked and answerable:  # else forging would be free
-            for reading in packet.readings:
-                if not self.census.accept(neighbor.slot, reading, round):
-                    self.accuse(neighbor, proof.FORGED_READING, [reading.signed])
-                    break
-            while self.census.twins:
-                first, second = self.census.twins.pop()
-                origin = self.by_index[first.origin]
-                if (
-                    origin is not None
-                    and self._answerable(origin, first.epoch)
-                    and origin.cleared_at < 0  # else its old malware may have signed ahead
-                    and proof.two_readings(first, second)
-                ):
-                    self.accuse(origin, proof.TWO_READINGS, [first.signed, second.signed])
-        if packet.notice and self.notice_read[neighbor.slot] < round:
-            self.notice_read[neighbor.slot] = round
-            try:
-                signed = self.couriers[neighbor.slot].assemble(packet.notice)
-                if signed is not None:
-                    self._file(Notice(signed, self.keys.public, self.keys.operator))
-            except Malformed:
-                return
-
-    def accuse(self, neighbor: Neighbor, reason: str, evidence: list[bytes]) -> None:
-        standing = self.ledger.intended.notices.get(neighbor.index)
-        order = b"" if standing is None else standing.order
-        me, round = self.site.index, self.own.round
-        self._file(sign_notice(self.keys, me, neighbor.index, True, round, order, reason, evidence))
-
-    def reinstate(self, round: i64, order: bytes) -> bool:
-        """Trust a cleaned node again. True if it is this one: then all that it held is void."""
-        me = self.site.index
-        cleaned = read_order(order, self.keys.operator)[0]
-        for subject in self.site.neighbors:
-            if cleaned in (me, subject):
-                notice = sign_notice(self.keys, me, subject, False, round, order, "reinstated", [])
-                self._file(notice)
-        return cleaned == me
-
-    def _file(self, notice: Notice) -> None:
-        if self.ledger.file(notice) and notice.observer == self.site.index:
-            neighbor = self._subject(notice)
-            neighbor.cleared_at = notice.since
-            neighbor.syncing = notice.isolated or neighbor.accused()
-
-    def enact(self, notice: Notice) -> None:
-        """Let a notice that is on disk take effect."""
-        neighbor = self._subject(notice)
-        latest = self.ledger.intended.notices[notice.subject]
-        if neighbor.accused() and not notice.isolated:
-            neighbor.hears_us = False  # its last message was never screened
-            neighbor.heard_us_at = NEVER
-        neighbor.isolation = Finding(HIJACKED, notice.reason) if notice.isolated else None
-        neighbor.syncing = latest.rank > notice.rank
-        neighbor.cleared_at = latest.since
-        neighbor.doubt = None
-        neighbor.doubted_at = NEVER
-
-    def _subject(self, notice: Notice) -> Neighbor:
-        return self.neighbors[self.site.neighbors.index(notice.subject)]
+        newest = message.round > neighbor.message.round
+        if newest:
+            self.flooding.meet(neighbor.slot, message.incarnation)
+        self.flooding.take_receipt(round, neighbor.slot, packet)
+        if self._screens and not neighbor.accused:
+            self.flooding.take_readings(round, neighbor.slot, packet)
+        if newest and round - message.round <= STALE_ROUNDS:  # an older digest tells nothing
+            self.exchange.receive(round, neighbor.slot, packet.records_digest, packet.records)
+        if newest:
+            self._adopt(round, neighbor, packet)
 
     def review(self, round: i64) -> None:
         """Bring every verdict up to date."""
-        self.heard = self.usable = self.linked = 0
-        for neighbor in self.neighbors:
-            if self.own.round - neighbor.dated <= TIMELY:
-                neighbor.timely_at = self.own.round
-                self.heard += 1
-            if neighbor.judged_at < self.own.round:
-                neighbor.judged_at = self.own.round
-                if neighbor.audible(self.own.round) and self._judgeable(neighbor):
-                    self._heed(neighbor, self.policy.recall(self.own, neighbor))
-            if neighbor.review(self.own.round, round - self.started_at < _STARTING):
-                holds = neighbor.holds
-                synced = round if holds.verdict == HIJACKED else -1
-                self.changes.append(
-                    Change(round, neighbor.index, holds.verdict, holds.reason, synced)
+        own, forgeries = self._own, self.flooding.forgeries
+        while forgeries:
+            slot, reading = forgeries.pop()
+            self._accuse(round, own.neighbors[slot], FORGED_READING, [reading.signed])
+        doubts_changed = self._screens and self.doubts.review(own.round)
+        if doubts_changed or self._isolation.version != self._isolation_version:
+            self._note_standings(round)
+        if self._started_at == NEVER:
+            self._started_at = round
+        starting = round - self._started_at <= TIMELY_ROUNDS + 1  # a process is slow to start
+        self.heard = self.relays = 0
+        for neighbor in own.neighbors:
+            if neighbor.judged_at < own.round and self._judgeable(neighbor):
+                self._heed(neighbor, self._policy.recall(own, neighbor))
+            if neighbor.review(own.round, starting):
+                verdict, reason = neighbor.holds.verdict, neighbor.holds.reason
+                synced = round if verdict == HIJACKED else -1
+                self._output.changes.append(
+                    VerdictChange(round, neighbor.index, verdict, reason, synced)
                 )
-                tally = self.own.tally
-                counted = tally is not None and tally.readings[neighbor.index] is not None
-                gone = not neighbor.linked or neighbor.accused()
-                if gone if counted else neighbor.trusted:
-                    self.census.wanted = True
-                if neighbor.trusted:
-                    self.own.reunited_at = round
-            if neighbor.trusted:
-                self.usable += 1
-            if neighbor.linked and not neighbor.accused():
-                self.linked += 1
+            self.heard += 1 if neighbor.timely else 0
+            self.relays += 1 if (neighbor.relays if self._screens else neighbor.usable) else 0
 
-    def caught_up(self, round: i64, patient: bool) -> bool:
-        """Whether the neighbors have handed back all they keep; if ``patient``, silent ones too."""
-        for neighbor in self.neighbors:
-            if neighbor.accused() or neighbor.shuns_us:
-                continue
-            heard = neighbor.audible(round)  # then its digest tells, whether or not it hears us
-            if not (self.couriers[neighbor.slot].agreed() if heard else not patient):
-                return False
-        return True
+    def forget(self, node: i64) -> None:
+        """The node has a new key. If it is this one, all its links have."""
+        self.flooding.forget(node)
+        self.doubts.forget(node)
+        self._isolation_version = -1
+        for neighbor in self._own.neighbors:
+            if node in (neighbor.index, self._site.index):
+                neighbor.forget()
 
-    def awaits_joiner(self) -> bool:
-        return any(
-            neighbor.linked and not neighbor.accused() and neighbor.message.flags == JOINING
-            for neighbor in self.neighbors
-        )
-
-    def send(self, message: Message) -> list[bytes]:
+    def send(self, message: Message) -> None:
         """One datagram for each neighbor, an isolated one too.
 
         Its converter is still on the grid, and does least harm if it can follow the others.
         """
-        self.sent = message
-        self.gates.note(message.round, gate_of(message, self.slack))
-        gated = self.screens and not message.flags
-        whole = message.encode()
-        packet = Packet(message)
-        datagrams = []
-        for neighbor in self.neighbors:
-            packet.clear()
-            doubted = neighbor.doubt is not None and not neighbor.sound
-            isolated = doubted or neighbor.isolation is not None
-            if isolated:
-                packet.echo = REGARDLESS
-            elif neighbor.sound and neighbor.audible(message.round):
-                packet.echo = neighbor.message.incarnation
-            encoded = whole
-            if gated and not (packet.echoes() and may_send(message, neighbor.message, self.slack)):
-                encoded = message.withheld().encode()
-            self.couriers[neighbor.slot].fill(packet, neighbor.linked and not isolated)
-            if neighbor.linked or isolated:
-                room = LARGEST_BODY - len(encoded) - LINK_BYTES - len(packet.notice)
-                self.census.fill(packet, neighbor.slot, message.round, room, not isolated)
-            datagrams.append(seal(neighbor.key, packet.encode(encoded)))
-        return datagrams
+        packet, round = self._outgoing, message.round
+        packet.message, packet.records_digest = message, self._isolation.digest
+        for neighbor in self._own.neighbors:
+            slot, theirs = neighbor.slot, neighbor.message
+            offered = self._screens and gate.admits(theirs.gate, theirs.gate_stamp, message)
+            packet.echo_gate = theirs.gate if offered else 0
+            packet.echo_stamp = theirs.gate_stamp if offered else 0
+            packet.readings.clear()
+            packet.records = b""
+            packet.records = self.exchange.fill(round, slot, packet.room_for_records())
+            self.flooding.fill(round, slot, packet)
+            frame = self._output.frames[slot]
+            write_packet(packet, frame)
+            frame.seal(self._keyring.links[slot])
+
+    def _adopt(self, round: i64, neighbor: Neighbor, packet: Packet) -> None:
+        message = packet.message
+        if self._screens:
+            if not neighbor.accused:
+                self.doubts.watch_setpoint(round, neighbor.message, message)
+            if not message.flags and packet.echo_stamp == 0:
+                message.flags = WITHHELD
+        spare = neighbor.adopt(message, round, packet.echo == self._incarnation)
+        packet.message = self.blank_message() if self._keeps_messages else spare
+        if self._judgeable(neighbor):
+            self._heed(neighbor, self._policy.judge(self._own, neighbor))
+
+    def _judgeable(self, neighbor: Neighbor) -> bool:
+        own = self._own
+        if neighbor.message.flags or neighbor.accused or own.blind:
+            return False
+        return neighbor.audible(own.round) and (self._screens or own.joined)
+
+    def _heed(self, neighbor: Neighbor, finding: Finding | None) -> None:
+        round = self._own.round
+        if finding is None or finding.verdict in (SUSPECT, FAULTY):
+            neighbor.note_doubt(finding, round)
+        elif finding.verdict == HIJACKED:
+            self._accuse(round, neighbor, finding.reason, evidence_of(Packet(neighbor.message)))
+        else:
+            raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
+
+    def _accuse(self, round: i64, neighbor: Neighbor, reason: str, evidence: list[bytes]) -> None:
+        self._isolation.accuse(round, neighbor.index, reason, evidence)
+        self._note_standings(round)
+
+    def _note_standings(self, round: i64) -> None:
+        """Hand what the records and the doubts now hold of each node to those who act on it."""
+        isolation, doubts = self._isolation, self.doubts
+        self._isolation_version = isolation.version
+        for node in range(self._site.grid.size):
+            excluded = self._screens and isolation.excluded[node]
+            self._own.board.note_standing(
+                node, excluded or doubts.named[node], doubts.disputed[node]
+            )
+            if excluded != self._excluded[node]:
+                self._excluded[node] = excluded
+                word = "left_out" if excluded else "counted"
+                self._output.changes.append(VerdictChange(round, node, word, "", -1))
+            neighbor = self._by_index[node]
+            if neighbor is None:
+                continue
+            on_record = EXCLUDED if excluded else None
+            if isolation.isolated[node]:
+                on_record = Finding(HIJACKED, isolation.isolated[node])
+            elif isolation.pending[node]:
+                on_record = SYNCING
+            on_board = BROKEN if doubts.self_doubting[node] else None
+            neighbor.note_standing(on_record, on_board or (NAMED if doubts.named[node] else None))

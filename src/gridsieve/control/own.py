@@ -1,4 +1,4 @@
-"""What a controller knows of itself. Policies read it."""
+"""What a controller shows its policy of itself. Only the controller writes here."""
 
 from math import nan
 from typing import Final, final
@@ -6,51 +6,62 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.neighbor import NEVER, Neighbor
-from gridsieve.control.survey import Surveys
-from gridsieve.control.tally import Tally
-from gridsieve.control.windows import Window
+from gridsieve.control.board import Board
+from gridsieve.control.neighbor import Neighbor
+from gridsieve.control.params import NEVER
+from gridsieve.control.sample import Sample
+from gridsieve.control.site import Site
 
-_HISTORY: Final = 64  # rounds
+_HISTORY_ROUNDS: Final = 64
 
 
 @final
 class Own:
-    def __init__(self, neighbors: list[Neighbor]) -> None:
-        self.neighbors = neighbors
-        self.round: i64 = -1
-        self.est_voltage = 0.0
+    def __init__(self, site: Site, scores: list[tuple[int, str, float]]) -> None:
+        self.neighbors = [Neighbor(index, slot) for slot, index in enumerate(site.neighbors)]
+        self.board = Board(site)
+        self.round: i64 = NEVER
+        self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])  # the newest, as the sensors gave it
+        self.est_voltage = 0.0  # as last sent
         self.est_share = 0.0
         self.setpoint = nan
-        self.joined = True  # False while it catches up, and has no estimates
-        self.joined_at: i64 = NEVER
-        self.blind = False  # its newest sample is late
+        self.joined = False  # False while it catches up, and has no estimates
+        self.blind = True  # its newest sample is late
         self.sensor_fault = False
-        self.pinned = False  # the converter cannot follow the others just now
-        self.cut_out = False  # no neighbor takes its readings into the census
-        self.held_at: i64 = NEVER  # the last round in which it had no usable neighbor
-        self.reunited_at: i64 = NEVER  # the last round in which a neighbor became trusted
-        self.tally: Tally | None = None  # the latest census
-        self.counted: Window | None = None  # this node's part in it
-        self.surveys: Surveys | None = None  # what the estimates follow
-        self._rounds = vec[i64]([-1] * _HISTORY)
-        self._voltages = vec[float]([0.0] * _HISTORY)
-        self._shares = vec[float]([0.0] * _HISTORY)
+        self.pinned = True  # the converter cannot follow the others just now
+        self._site = site
+        self._scores = scores
+        self._rounds = vec[i64]([-1] * _HISTORY_ROUNDS)
+        self._voltages = vec[float]([0.0] * _HISTORY_ROUNDS)
+        self._shares = vec[float]([0.0] * _HISTORY_ROUNDS)
 
-    def remember(self) -> None:
-        at = self.round % _HISTORY
-        self._rounds[at] = self.round
-        self._voltages[at] = self.est_voltage
-        self._shares[at] = self.est_share
+    @property
+    def volts(self) -> float:
+        return self.sample.voltage * self._site.volts
 
-    def forget(self, round: i64) -> None:
-        self._rounds[round % _HISTORY] = -1
+    @property
+    def amperes(self) -> float:
+        return self.sample.share * self._site.amperes
 
-    def remembers(self, round: i64) -> bool:
-        return round >= 0 and self._rounds[round % _HISTORY] == round
+    @property
+    def line_amperes(self) -> list[float]:
+        """Outward, in the order of ``grid.feeders``."""
+        return [current * self._site.amperes for current in self.sample.lines]
+
+    def record(self, name: str, value: object, neighbor: Neighbor | None = None) -> None:
+        """Add a row to the run's table of scores, about a neighbor or else this node."""
+        subject = self._site.index if neighbor is None else neighbor.index
+        self._scores.append((subject, name, float(value)))  # type: ignore[arg-type]
 
     def said(self, round: i64) -> tuple[float, float]:
         """The voltage and share estimates of that round if remembered, else the latest."""
-        if not self.remembers(round):
+        at = round % _HISTORY_ROUNDS
+        if round < 0 or self._rounds[at] != round:
             return self.est_voltage, self.est_share
-        return self._voltages[round % _HISTORY], self._shares[round % _HISTORY]
+        return self._voltages[at], self._shares[at]
+
+    def say(self, voltage: float, share: float) -> None:
+        at = self.round % _HISTORY_ROUNDS
+        self._rounds[at] = self.round
+        self.est_voltage = self._voltages[at] = voltage
+        self.est_share = self._shares[at] = share

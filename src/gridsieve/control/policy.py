@@ -1,6 +1,6 @@
 """The interface of a control policy. The built-in ones and users' own all subclass this."""
 
-from math import inf
+from math import inf, nan
 from typing import Any
 
 from mypy_extensions import mypyc_attr
@@ -22,10 +22,16 @@ class Policy:
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         self.site = site
         self.options = options
+        # A policy that keeps no message lets the controller fill the same few again and again.
+        self.keeps_messages = True
 
     def screens(self) -> bool:
-        """Whether the controller checks its sensors, demands proofs and takes the census."""
+        """Whether the controller checks its sensors, demands proofs and keeps a board."""
         return False
+
+    def fields(self) -> tuple[str, ...]:
+        """The names of the numbers that this policy adds to each message, as ``message[name]``."""
+        return ()
 
     def gate_slack(self) -> tuple[float, float]:
         """How far beyond a node's own voltage and share its gate reaches, if the policy screens.
@@ -57,6 +63,14 @@ class Policy:
         """
         raise NotImplementedError
 
+    def report(self, message: Message) -> tuple[float, float]:
+        """The estimates that go into the records."""
+        return message.est_voltage, message.est_share
+
     def steer(self, own: Own, message: Message) -> float:
         """The new setpoint. Not called while the node joins or holds."""
         raise NotImplementedError
+
+    def redo_setpoint(self, message: Message) -> float:
+        """What ``steer`` gave the sender, or NaN if the message alone does not tell."""
+        return nan

@@ -1,73 +1,104 @@
-"""A node's signed entry in one census: its sensors, averaged over the rounds before the epoch."""
+"""A node's signed word on its own sensors, and on whom it doubts. Everybody passes it on."""
 
 from typing import Final, final
 
-from librt.strings import BytesWriter, read_i64_le, write_f32_le, write_i64_le
-from librt.vecs import append, vec
+from librt.strings import BytesWriter, read_f64_le, write_f64_le
+from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
-from gridsieve.control.fields import Malformed, single
+from gridsieve.control.frame import WORD_BYTES, Malformed, whole
+from gridsieve.control.params import LARGEST, TURNS_AHEAD
 from gridsieve.control.seal import SIGNATURE_BYTES, sign
 from gridsieve.control.site import Grid
 
-KIND: Final = 82  # "R": no signature of a reading is also one of a notice
-
-WHOLE: Final = 1  # no sample of the window is missing, so lines can be compared end to end
-PINNED: Final = 2  # the origin cannot move its setpoint just now
-
-_HEAD: Final = SIGNATURE_BYTES + 27
+MOST_ROUNDS: Final = 1 << 48
+# The words of a reading, after its signature. The first byte of an origin is 0, and so no
+# signature of a reading is also one of a record.
+ORIGIN: Final = SIGNATURE_BYTES // WORD_BYTES
+_GENERATION: Final = ORIGIN + 1
+_TURN: Final = ORIGIN + 2
+_DATE: Final = ORIGIN + 3
+_VOLTAGE: Final = ORIGIN + 4
+_SHARE: Final = ORIGIN + 5
+_DOUBTS: Final = ORIGIN + 6
+READING_WORDS: Final = ORIGIN + 7
 
 
 @final
 @mypyc_attr(acyclic=True)
 class Reading:
-    """Parsed from its signed form. Parsing does not check the signature."""
+    """Made from its signed form, and never changed. That does not check the signature."""
 
-    def __init__(self, signed: bytes) -> None:
-        self.signed = signed
-        self.origin: i64 = signed[SIGNATURE_BYTES + 1]
-        self.flags: i64 = signed[SIGNATURE_BYTES + 2]
-        self.epoch = read_i64_le(signed, SIGNATURE_BYTES + 3)
-        self.incarnation = read_i64_le(signed, SIGNATURE_BYTES + 11)
-        self.voltage = single(signed, SIGNATURE_BYTES + 19)
-        self.share = single(signed, SIGNATURE_BYTES + 23)
-        lines = vec[float](capacity=(len(signed) - _HEAD) >> 2)
-        for at in range(_HEAD, len(signed), 4):
-            lines = append(lines, single(signed, at))
-        self.lines = lines
+    def __init__(self, words: vec[float], grid: Grid) -> None:
+        self.words = words
+        self.origin = whole(words[ORIGIN], grid.size - 1)
+        self.generation = whole(words[_GENERATION], MOST_ROUNDS)  # of the origin's key
+        self.turn = whole(words[_TURN], MOST_ROUNDS)
+        self.date = whole(words[_DATE], MOST_ROUNDS)  # the round of the sample
+        self.voltage = words[_VOLTAGE]
+        self.share = words[_SHARE]
+        if not (abs(self.voltage) <= LARGEST and abs(self.share) <= LARGEST):
+            raise Malformed("a reading is not a number, or out of all bounds")
+        witnessed = grid.witnessed[self.origin]
+        bits = whole(words[_DOUBTS], (1 << len(witnessed)) - 1)
+        self.doubts: tuple[int, ...] = ()
+        if bits:
+            self.doubts = tuple(sorted([n for k, n in enumerate(witnessed) if bits >> k & 1]))
+
+    @property
+    def signed(self) -> bytes:
+        return _packed(self.words)
+
+    def says_the_same(self, other: "Reading") -> bool:
+        """Whether all but the signatures are equal."""
+        for at in range(ORIGIN, READING_WORDS):  # noqa: SIM110
+            if self.words[at] != other.words[at]:
+                return False
+        return True
+
+    def lies_at(self, words: vec[float], start: i64) -> bool:
+        """Whether these words are this reading. A signature's words need not be numbers."""
+        for at in range(READING_WORDS):
+            mine, theirs = self.words[at], words[start + at]
+            if mine != theirs and (mine == mine or theirs == theirs):
+                return False
+        return True
+
+
+def in_turn(reading: Reading, grid: Grid) -> bool:
+    """The rate limit. It needs no state, so all nodes agree on it."""
+    return 0 <= reading.turn - grid.turn(reading.origin, reading.date) <= TURNS_AHEAD
 
 
 def sign_reading(
     signing_key: bytes,
+    grid: Grid,
     origin: i64,
-    flags: i64,
-    epoch: i64,
-    incarnation: i64,
+    generation: i64,
+    turn: i64,
+    date: i64,
     voltage: float,
     share: float,
-    lines: list[float],
+    doubts: tuple[int, ...],
 ) -> Reading:
+    bits: i64 = 0
+    if doubts:
+        bits = sum([1 << k for k, node in enumerate(grid.witnessed[origin]) if node in doubts])
+    payload = vec[float](
+        [float(origin), float(generation), float(turn), float(date), voltage, share, float(bits)]
+    )
+    return decode_reading(sign(signing_key, _packed(payload)), grid)
+
+
+def decode_reading(signed: bytes, grid: Grid) -> Reading:
+    if len(signed) != WORD_BYTES * READING_WORDS:
+        raise Malformed("a reading has the wrong length")
+    words = vec[float]([read_f64_le(signed, WORD_BYTES * at) for at in range(READING_WORDS)])
+    return Reading(words, grid)
+
+
+def _packed(words: vec[float]) -> bytes:
     out = BytesWriter()
-    out.append(KIND)
-    out.append(origin)
-    out.append(flags)
-    write_i64_le(out, epoch)
-    write_i64_le(out, incarnation)
-    write_f32_le(out, voltage)
-    write_f32_le(out, share)
-    for current in lines:
-        write_f32_le(out, current)
-    return Reading(sign(signing_key, out.getvalue()))
-
-
-def decode_reading(data: bytes, at: i64, grid: Grid) -> Reading:
-    """The reading that starts at ``data[at]``. Its origin's number of lines gives its length."""
-    if len(data) < at + _HEAD:
-        raise Malformed("a reading is cut short")
-    origin: i64 = data[at + SIGNATURE_BYTES + 1]
-    if data[at + SIGNATURE_BYTES] != KIND or origin >= grid.size:
-        raise Malformed("a reading is from no node of this island")
-    end: i64 = at + _HEAD + 4 * len(grid.feeders[origin])
-    if len(data) < end:
-        raise Malformed("a reading is cut short")
-    return Reading(data[at:end])
+    for word in words:
+        write_f64_le(out, word)
+    return out.getvalue()

@@ -1,65 +1,55 @@
-"""The policy that gridsieve is about: average neighbors only as far as a value is backed."""
+"""The policy that gridsieve is about. docs/controller.md has its law."""
 
-from typing import Any, Final
+from math import nan
+from typing import Any
 
 from mypy_extensions import mypyc_attr
 
-from gridsieve.control.average import backed_mean
-from gridsieve.control.inputs import Inputs
+from gridsieve.control.consensus import Estimator, average
 from gridsieve.control.message import Message
-from gridsieve.control.neighbor import SUSPECT, Finding, Neighbor
 from gridsieve.control.own import Own
+from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE
 from gridsieve.control.policy import Policy
-from gridsieve.control.ranks import clip
+from gridsieve.control.secondary import filtered, share_error, wanted_move
 from gridsieve.control.site import Site
-from gridsieve.control.steering import Steering
-
-# Each is 0.4 of the least forgery that must be caught.
-_VOLTAGE_SLACK: Final = 0.008
-_SHARE_SLACK: Final = 0.06
-
-_REFUTED: Final = Finding(SUSPECT, "the lines at its bus contradict its voltage")
 
 
 @mypyc_attr(allow_interpreted_subclasses=True)
 class Screened(Policy):
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
-        self._inputs = Inputs(site.grid)
-        self.steering = Steering(site)
+        self._grid = site.grid
+        self._estimator = Estimator(site.grid)
+        self._steers_by_the_law = type(self).steer is Screened.steer
+        self.keeps_messages = type(self) is not Screened
 
     def screens(self) -> bool:
         return True
 
-    def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
-        if own.tally and own.tally.refutes(neighbor.index, self.site.index):
-            return _REFUTED
-        return None
-
     def gate_slack(self) -> tuple[float, float]:
-        return _VOLTAGE_SLACK, _SHARE_SLACK
+        return GATE_VOLTAGE, GATE_SHARE
 
     def prepare(self, own: Own, message: Message) -> None:
-        self._inputs.fill(own, message)
+        self._estimator.fill(own.board, message)
 
     def rule(self, message: Message) -> tuple[float, float]:
-        f = self.site.grid.f
-        voltage = backed_mean(
-            message.last_voltage, message.input_voltage, message.quoted_voltages, f
-        )
-        share = backed_mean(message.last_share, message.input_share, message.quoted_shares, f)
+        aim = message.input_voltage
         return (
-            clip(voltage, message.low_voltage, message.high_voltage),
-            clip(share, message.low_share, message.high_share),
+            average(message.last_voltage, aim, message.quoted_voltages, aim),
+            average(
+                message.last_share, message.input_share, message.quoted_shares, message.aim_share
+            ),
         )
 
+    def report(self, message: Message) -> tuple[float, float]:
+        return self._estimator.in_range(message)
+
     def steer(self, own: Own, message: Message) -> float:
-        """Last comes a safety filter, on the node's own readings alone."""
-        wanted = self.steering.setpoint(own, message, self._inputs.anchor)
-        if own.sensor_fault:
-            return wanted
-        now, droop = message.reference, self.site.grid.droop
-        wanted = clip(wanted, now + 0.96 - message.voltage, now + 1.04 - message.voltage)
-        return clip(
-            wanted, now - droop * (0.97 + message.share), now + droop * (0.97 - message.share)
-        )
+        return self._setpoint(message)
+
+    def redo_setpoint(self, message: Message) -> float:
+        return self._setpoint(message) if self._steers_by_the_law else nan
+
+    def _setpoint(self, message: Message) -> float:
+        grid = self._grid
+        return filtered(grid, message, wanted_move(grid, message, share_error(message)))

@@ -1,8 +1,18 @@
 """What a controller is told when it is commissioned. Nothing here changes during a run."""
 
-from typing import final
+from typing import Final, final
 
 from mypy_extensions import i64, mypyc_attr
+
+from gridsieve.control.params import (
+    HEARTBEAT_ROUNDS,
+    NOISE_SIGMAS,
+    SHORTEST_TURN_ROUNDS,
+    TURNS_PER_ROUND,
+)
+
+_ROUNDING: Final = 1e-9
+_MOST_WITNESSED: Final = 52  # a reading holds its doubts as the bits of one double
 
 
 @final
@@ -34,32 +44,76 @@ class Accuracy:
         self.current_error = current_error
         self.line_error = line_error
 
+    def voltage_tolerance(self, voltage: float) -> float:
+        """How far from the truth a healthy voltmeter that reads ``voltage`` can be."""
+        return _tolerance(voltage, self.voltage_error, self.voltage_noise)
+
+    def current_tolerance(self, current: float) -> float:
+        return _tolerance(current, self.current_error, self.current_noise)
+
+
+def _tolerance(reading: float, error: float, noise: float) -> float:
+    return (abs(reading) * error + NOISE_SIGMAS * noise) / (1.0 - error) + _ROUNDING
+
 
 @final
 @mypyc_attr(serializable=True)
 class Grid:
-    """An island's drawings, the same for each of its controllers. They hold no loads."""
+    """An island's drawings, the same for each of its controllers. They hold no loads.
+
+    The lists are by node.
+    """
 
     def __init__(
         self,
+        *,
         f: i64,
+        volts: float,
+        round_ms: float,
         droop: float,
+        droop_error: float,
+        lag: float,
+        low_voltage: float,
+        high_voltage: float,
+        share_limit: float,
         accuracy: Accuracy,
         ratings: list[float],
         links: list[list[int]],
         feeders: list[list[Feeder]],
-        conductance: list[float],
+        impedances: list[float],
         phase: i64,
     ) -> None:
         self.size: i64 = len(ratings)
         self.f = f
+        self.volts = volts  # nominal
+        self.round_ms = round_ms
         self.droop = droop
+        self.droop_error = droop_error
+        self.lag = lag  # the most that is left of a setpoint's step after a round
+        self.low_voltage = low_voltage
+        self.high_voltage = high_voltage
+        self.share_limit = share_limit
         self.accuracy = accuracy
         self.ratings = ratings  # kW
         self.links = links
         self.feeders = feeders
-        self.conductance = conductance  # kW per unit of voltage, row by row
-        self.phase = phase  # shifts the census, so that islands do not all sign at once
+        # The step of a node's setpoint that moves its share by 1, while the others stand still.
+        self.impedances = impedances
+        self.phase = phase  # so that the islands of a fleet do not all sync at once
+        # The controllers at the far ends of a node's lines.
+        self.wired = [sorted({int(line.far) for line in row} - {-1}) for row in feeders]
+        # Whom a node can doubt: itself, its neighbors, and those far ends.
+        self.witnessed = [
+            list(dict.fromkeys([node, *links[node], *self.wired[node]]))[:_MOST_WITNESSED]
+            for node in range(len(ratings))
+        ]
+        self.turn_rounds: i64 = min(
+            max(int(len(ratings) / TURNS_PER_ROUND), SHORTEST_TURN_ROUNDS), HEARTBEAT_ROUNDS
+        )
+
+    def turn(self, node: i64, date: i64) -> i64:
+        """The number of a node's turn to sign a reading. The nodes' turns are staggered."""
+        return (date * self.size + node * self.turn_rounds) // (self.turn_rounds * self.size)
 
 
 @final
@@ -72,17 +126,6 @@ class Site:
         self.index = index
         self.name = name
         self.neighbors = grid.links[index]
-
-
-@final
-@mypyc_attr(serializable=True)
-class Keys:
-    """One controller's own secrets, and everybody's public keys."""
-
-    def __init__(
-        self, signing: bytes, links: list[bytes], public: list[bytes], operator: bytes
-    ) -> None:
-        self.signing = signing
-        self.links = links  # by slot
-        self.public = public  # by index
-        self.operator = operator
+        self.round_ms = grid.round_ms
+        self.volts = grid.volts  # a voltage of 1 per unit
+        self.amperes = 1000.0 * grid.ratings[index] / grid.volts  # a share of 1

@@ -26,8 +26,8 @@ ROW_SIZE: Final = 56
 OLDEST_SAMPLE_ROUNDS: Final = 255  # also stands for an older sample, or none
 PLANT_COLUMNS: Final = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
-CLAIM_START: Final = 27
-CLAIM: Final = Struct("16s8x16s")
+CLAIM_START: Final = 8
+CLAIM: Final = Struct("16s16s")
 CLAIM_ROW: Final = Struct("<qHHi?32s")  # round, liar, to, event, whether it has values, and those
 _pack_mark: Final = Struct("<d").pack
 

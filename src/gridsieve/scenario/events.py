@@ -26,6 +26,9 @@ ATTACKS: dict[str, tuple[str, ...]] = {
     "probe": ("direction",),
     "frame": (),
     "garbage": (),
+    "spoof": _VALUES,
+    "drive": (),
+    "byzantine": (),
 }
 _PLUG_IN_KEYS = (*_VALUES, "age", "direction")
 SENSORS = ("voltage", "current", "line")
@@ -86,6 +89,8 @@ def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple
     keys = event.kind.keys
     if event.do == "hijack":
         event.attack = built_in_or_plug_in("attack", event.attack, ATTACKS, base, place / "attack")
+        if event.attack == "drive":
+            keys = tuple(key for key in keys if key != "every")
         return f"the {event.attack} attack", keys + ATTACKS.get(event.attack, _PLUG_IN_KEYS)
     if event.do in ("sensor", "disk"):
         faults = SENSOR_FAULTS if event.do == "sensor" else DISK_FAULTS

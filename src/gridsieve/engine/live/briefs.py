@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from gridsieve import commission
+from gridsieve import keying
 from gridsieve.engine.live.layout import Bay, Relay, Seat, homes
 from gridsieve.engine.live.members import (
     Address,
@@ -44,7 +44,7 @@ class Briefs:
         }
         self._steps = {number: timeline.steps(self._islands[number]) for number in here}
         self._rehearsal_keys = {  # the same in every island, so that they need few tables
-            number: commission.keys(rehearsal, replace(part.scenario.islands[number], name=""))
+            number: keying.keys(rehearsal, replace(part.scenario.islands[number], name=""))
             for number in here
         }
 

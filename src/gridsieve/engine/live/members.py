@@ -22,9 +22,9 @@ from msgspec.structs import replace
 
 from gridsieve._native import heap
 from gridsieve._native.udp import Port
+from gridsieve.control.keys import Keys
 from gridsieve.control.sample import Sample
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
-from gridsieve.control.site import Keys
 from gridsieve.engine.live import news
 from gridsieve.engine.live.dial import Dial
 from gridsieve.engine.live.home import Home

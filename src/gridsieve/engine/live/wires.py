@@ -21,7 +21,7 @@ from librt.strings import (
 )
 from mypy_extensions import i64
 
-from gridsieve.control.neighbor import NEVER, TIMELY
+from gridsieve.control.params import NEVER, TIMELY_ROUNDS
 from gridsieve.control.sample import Sample
 
 if TYPE_CHECKING:
@@ -108,7 +108,7 @@ class Cable:
 
     def sound(self) -> i64:
         """The latest round in which the cable is known to have worked both ways."""
-        return self.newest if self.newest - self._echo <= TIMELY else self._echo
+        return self.newest if self.newest - self._echo <= TIMELY_ROUNDS else self._echo
 
     def seal(self, round: i64, payload: bytes) -> bytes:
         out = BytesWriter()
@@ -137,7 +137,7 @@ class Cable:
 
 @final
 class Watch:
-    """Reports each span of over ``TIMELY`` rounds in which a controller's wires carried nothing.
+    """Reports each span of over ``TIMELY_ROUNDS`` in which a controller's wires carried nothing.
 
     Such a lapse is the simulator's own failure, and the judge must know of it. One that goes on
     is reported again and again, as the process may be killed at any time.
@@ -152,10 +152,10 @@ class Watch:
 
     def see(self, round: i64, sound: i64) -> None:
         """``sound`` is the latest round in which the wires are known to have worked both ways."""
-        if round - self._round > TIMELY:
+        if round - self._round > TIMELY_ROUNDS:
             self._woke = round
         first = max(sound, self._woke) + 1
-        if round - first >= TIMELY:
+        if round - first >= TIMELY_ROUNDS:
             if self._start < 0:
                 self._start, self._told = first, NEVER
             if round - self._told >= _RETELL:

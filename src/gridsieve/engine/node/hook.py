@@ -4,6 +4,7 @@ from typing import NamedTuple, Protocol
 
 from gridsieve.control.output import Output
 from gridsieve.control.sample import Sample
+from gridsieve.scenario.model import Event
 
 
 class Tampered(NamedTuple):
@@ -13,6 +14,12 @@ class Tampered(NamedTuple):
 
 class Hook(Protocol):
     """Malware reads what the controller read and gave. It never writes into the controller."""
+
+    def apply(self, number: int, event: Event) -> None:
+        """Take an event that was injected. Those that concern no malware are ignored."""
+
+    def hear(self, round: int, inbox: list[bytes]) -> list[bytes]:
+        """What the controller is to read. ``intercept`` gets the inbox as it arrived."""
 
     def intercept(
         self, round: int, sample: Sample | None, inbox: list[bytes], output: Output

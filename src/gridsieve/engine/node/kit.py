@@ -5,7 +5,8 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
-    from gridsieve.control.site import Keys, Site
+    from gridsieve.control.keys import Keys
+    from gridsieve.control.site import Site
     from gridsieve.scenario.model import Event, Scenario
 
 

@@ -23,6 +23,7 @@ from gridsieve.plugins import failure, policy
 from gridsieve.runfolder.logs import Notes, RoundLog
 
 if TYPE_CHECKING:
+    from gridsieve.engine.node.hook import Hook
     from gridsieve.engine.node.kit import Kit
     from gridsieve.engine.node.writers import Writer
 
@@ -49,14 +50,13 @@ class Node:
         build: Callable[..., Controller] | None = None,
     ) -> None:
         self.setpoint = math.nan  # for the converter, after ``step``; NaN commands nothing
-        self.isolating = False  # whether the write that is out holds a notice
+        self.isolating = False  # whether the write that is out holds a record
         self._kit = kit
         self._writer = writer
         self._rounds = rounds
         self._notes = notes
         self._announce = announce
         self._writing = False
-        self._sample_age: i64 = -1
         self._orders = list(kit.orders)
         self._rounds_lied: dict[tuple[int, int], int] = {}  # by event and slot
         self._delivered: set[tuple[int, int]] = set()
@@ -70,8 +70,9 @@ class Node:
             )
         except (Exception, SystemExit) as error:
             raise self._blame(error, [scenario.control.policy]) from error
+        self._output = self._controller.output
         self._attacks = [event.attack or "" for event in kit.events() if event.do == "hijack"]
-        self._malware: Malware | None = None
+        self._malware: Hook | None = None
         if self._attacks:
             try:
                 self._malware = Malware(scenario, scenario.islands[0], self._controller)
@@ -83,45 +84,43 @@ class Node:
     ) -> list[tuple[int, bytes]]:
         """Run a round. Returns the slot and bytes of each datagram that is to leave now."""
         controller = self._controller
-        self._sample_age = -1 if sample is None else max(0, round - sample.round)
         if self._writing:
             self.confirm(round, 0.0)
         try:
             while self._orders and self._orders[0][0] <= round:
                 controller.order(round, self._orders.pop(0)[1])
-            outgoing: list[bytes] = controller.step(round, sample, inbox)
+            heard = inbox if self._malware is None else self._malware.hear(round, inbox)
+            output = self._output = controller.step(round, sample, heard)
         except (Exception, SystemExit) as error:
             raise self._blame(error, [self._kit.scenario.control.policy]) from error
-        self.setpoint = controller.setpoint
+        self.setpoint = output.setpoint
 
         weather = self._weather
         weather.begin(round)
         if self._malware is None:
-            for slot, datagram in enumerate(outgoing):
-                weather.send(slot, datagram, NO_LIE)
+            for slot, frame in enumerate(output.frames):
+                weather.send(slot, frame.dump(), NO_LIE)
         else:
-            self._send_through(self._malware, round, inbox, outgoing)
+            self._send_through(self._malware, round, sample, inbox)
         return weather.out
 
     def finish(self, round: i64, late_ms: float) -> None:
         """Once the datagrams are out: start any write, and record the round."""
-        controller = self._controller
-        self._record_changes(False)
+        self._carry_out(round)
         for _ in range(_WRITES_A_ROUND):
-            if not self._writing and not self._submit(round):
-                break
             if not self.confirm(round, 0.0):
                 break
+        output = self._output
         self._rounds.write(
             round,
-            controller.status,
-            controller.est_voltage,
-            controller.est_share,
-            math.nan,
-            controller.setpoint,
-            controller.committed,
-            controller.heard,
-            self._sample_age,
+            output.status,
+            output.est_voltage,
+            output.est_share,
+            output.asked_share,
+            output.setpoint,
+            output.committed,
+            output.heard,
+            output.sample_age_rounds,
             late_ms,
         )
 
@@ -132,39 +131,42 @@ class Node:
             return False
         self._writing = self.isolating = False
         try:
-            self._controller.confirm(round, synced)
+            self._output = self._controller.confirm(round, synced)
         except (Exception, SystemExit) as error:
             raise self._blame(error, [self._kit.scenario.control.policy]) from error
-        self._record_changes(True)
+        self._carry_out(round)
+        if self._announce is not None:
+            for change in self._output.changes:
+                if change.verdict == "hijacked":
+                    self._announce(change.round, change.subject, change.reason)
         return synced
 
-    def _submit(self, round: i64) -> bool:
-        write = self._controller.take_write()
-        if write is not None:
-            self._writer.submit(round, write.setpoint, write.notices)
-            self._writing = True
-            self.isolating = bool(write.notices)
-        return self._writing
-
-    def _record_changes(self, confirmed: bool) -> None:
-        for change in self._controller.take_changes():
+    def _carry_out(self, round: i64) -> None:
+        """Record the output's verdicts and scores, and start its write."""
+        output, place = self._output, self._kit.place
+        for change in output.changes:
             self._notes.verdict(
                 change.round,
-                self._kit.place,
+                place,
                 change.subject,
                 change.verdict,
                 change.reason,
                 change.synced_round,
             )
-            if confirmed and change.verdict == "hijacked" and self._announce is not None:
-                self._announce(change.round, change.subject, change.reason)
+        for subject, name, value in output.scores:
+            self._notes.score(round, place, subject, name, value)
+        commit = output.commit
+        if commit is not None:
+            self._writer.submit(round, commit.setpoint, commit.records, commit.retired)
+            self._writing = True
+            self.isolating = bool(commit.records)
 
     def _send_through(
-        self, malware: Malware, round: i64, inbox: list[bytes], outgoing: list[bytes]
+        self, malware: Hook, round: i64, sample: Sample | None, inbox: list[bytes]
     ) -> None:
         """Lies are recorded before they leave, so that no crash can hide one that arrived."""
         try:
-            tampered = malware.intercept(round, inbox, outgoing)
+            tampered, self.setpoint = malware.intercept(round, sample, inbox, self._output)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
         place, neighbors = self._kit.place, self._kit.neighbors

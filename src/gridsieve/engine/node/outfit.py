@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gridsieve import commission
+from gridsieve import commission, keying
 from gridsieve.engine.node.kit import Kit
 from gridsieve.scenario import Scenario, split
 
@@ -15,12 +15,12 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
     part = replace(part, series=[])  # only the plant needs them
     names = island.nodes
     orders = sorted(
-        (event.at, subject, commission.reinstatement(secret, island, subject, event.at))
+        (event.at, subject)
         for event in part.events
         if event.kind.target == "operator"
         for subject in map(names.index, event.nodes)
     )
-    sites, keys = commission.sites(part, island), commission.keys(secret, island)
+    sites, keys = commission.sites(part, island), keying.keys(secret, island)
     # Only malware needs the events' indexes. The rest are spared a walk through the whole fleet's.
     local = replace(part, events=[event for event in part.events if event.nodes or event.links])
     hijacked = {node for e in local.events if e.kind.target == "malware" for node in e.nodes}
@@ -33,7 +33,11 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
             neighbor_names=[names[other] for other in neighbors],
             site=sites[index],
             keys=keys[index],
-            orders=[(at, order) for at, subject, order in orders if subject in (index, *neighbors)],
+            orders=[
+                (at, keying.reinstatement(secret, island, subject, at, index))
+                for at, subject in orders
+                if subject in (index, *neighbors)
+            ],
         )
         for index, neighbors in enumerate(island.neighbors())
     ]

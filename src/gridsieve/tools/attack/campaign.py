@@ -11,9 +11,9 @@ import msgspec
 from msgspec import Struct, structs
 
 from gridsieve import api
-from gridsieve.engine.node import outfit
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.scenario import split
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.tools.attack.climb import Result, climb, shrink
@@ -144,7 +144,7 @@ def _parts(scenario: Scenario, island: str | None, victim: str | None) -> list[S
             part,
             events=[e for e in part.events if e.named and e.do not in ("hijack", "reinstate")],
         )
-        for part in outfit.split(scenario)
+        for part in split(scenario)
         if part.islands[0] in islands
     ]
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from gridsieve import plugins
-from gridsieve.control.proof import TWO_READINGS
+from gridsieve.census.proof import TWO_READINGS
 from gridsieve.runfolder.archive import Archive, Change, Hit
 from gridsieve.scenario.place import Place
 from gridsieve.tools.explain.audit import Audit, Case, Isolation, Reinstatement

@@ -12,8 +12,8 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from gridsieve.control.fields import Malformed
-from gridsieve.control.notice import Notice, read_order
+from gridsieve.census.fields import Malformed
+from gridsieve.census.notice import Notice, read_order
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
 from gridsieve.runfolder.archive import Change, Dossier, Hit

@@ -7,14 +7,14 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gridsieve import commission, plugins
-from gridsieve.control import proof
-from gridsieve.control.fields import Malformed
-from gridsieve.control.message import NO_ESTIMATES, WITHHELD, Message, decode_message
-from gridsieve.control.notice import Notice
-from gridsieve.control.packet import decode_packet
-from gridsieve.control.policy import Policy
-from gridsieve.control.reading import decode_reading
+from gridsieve.census import commission, proof
+from gridsieve.census.fields import Malformed
+from gridsieve.census.message import NO_ESTIMATES, WITHHELD, Message, decode_message
+from gridsieve.census.notice import Notice
+from gridsieve.census.packet import decode_packet
+from gridsieve.census.policy import Policy
+from gridsieve.census.reading import decode_reading
+from gridsieve.census.screened import Screened
 from gridsieve.scenario.model import Island, Scenario
 
 Outcome = Literal["proven", "refuted", "no_proof", "needs_plugin"]
@@ -49,7 +49,7 @@ class Examiner:
         self._scenario = scenario
         self._island = island
         self._public = public
-        self._built_in = plugins.POLICIES.get(scenario.control.policy)
+        self._built_in = Screened if scenario.control.policy == "screened" else None
 
     @cached_property
     def _policy(self) -> Policy:

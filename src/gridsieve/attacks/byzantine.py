@@ -1,0 +1,153 @@
+"""Liars that use every freedom which leaves no proof. ``gridsieve attack`` varies them."""
+
+from typing import Annotated, ClassVar, Literal
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from gridsieve.attacks.attack import Pair
+from gridsieve.attacks.disguise import Disguised, Gates
+from gridsieve.attacks.readings import Relay, Signer
+from gridsieve.attacks.slander import Slander
+from gridsieve.control.message import JOINING, Message
+from gridsieve.control.packet import Packet
+from gridsieve.control.reading import Reading
+
+Lie = Annotated[float, Meta(ge=-100, le=100)]
+
+_OLD_ROUNDS = 60  # for which `relay = "old"` holds readings back
+
+
+class Tactic(Struct, forbid_unknown_fields=True):
+    """What the liars do for a while. The defaults are honest."""
+
+    est_voltage: Lie = 0.0  # how far from each receiver's estimates theirs are, as its gate allows
+    est_share: Lie = 0.0
+    voltage: Lie = 0.0  # how far off their signed readings are
+    share: Lie = 0.0
+    relay: Literal["all", "none", "high", "low", "old"] = "all"  # high and low are by voltage
+    # The far end of one line, by voltage; of all lines; those and the neighbors; or themselves.
+    doubt: Literal["none", "high", "low", "lines", "all", "self"] = "none"
+    isolate: bool = False  # they sign isolation records against their honest neighbors
+    talk: bool = True
+    sign: bool = True
+
+
+class Strategy(Struct):
+    """Two tactics, and a rule for switching between them."""
+
+    first: Tactic = field(default_factory=Tactic)
+    second: Tactic = field(default_factory=Tactic)
+    # `voltage` and `share` follow the node's own readings, and so find any resonance.
+    switch: Literal["never", "once", "clock", "voltage", "share"] = "never"
+    period: Annotated[int, Meta(ge=1)] = 96  # rounds
+    duty: Annotated[float, Meta(ge=0, le=1)] = 0.5  # the first tactic's part of a period
+    aim: Literal["same", "side", "apart", "liar"] = "same"  # what decides a lie's sign
+    late: Annotated[int, Meta(ge=0)] = 0  # rounds for which their readings are held back
+    equivocate: bool = False  # every other neighbor gets the opposite reading, for the same turn
+    puppets: bool = False  # they deceive each other's controllers, which drive their converters
+
+
+class Byzantine(Disguised):
+    Options: ClassVar[type | None] = Strategy
+
+    def start(self) -> None:
+        self.strategy = strategy = self.choose_strategy()
+        self.tactic = strategy.first
+        self.gates, self.relay, self.signer = Gates(self), Relay(self), Signer(self, strategy.late)
+        self.slander = Slander(self) if strategy.first.isolate or strategy.second.isolate else None
+        self.trend: float | None = None  # of the reading that it switches on
+        self.rising = False
+
+    def choose_strategy(self) -> Strategy:
+        return msgspec.convert(self.options, Strategy)
+
+    def hear(self, inbox: list[bytes]) -> list[bytes]:
+        return self.slander.hear(inbox) if self.slander else inbox
+
+    def watch(self, truth: Message) -> None:
+        self.truth = truth
+        self.gates.watch()
+        if self.slander:
+            self.slander.watch()
+        value = truth.voltage if self.strategy.switch == "voltage" else truth.share
+        trend = value if self.trend is None else self.trend
+        self.trend, self.rising = trend + (value - trend) / self.strategy.period, value > trend
+
+    def choose_tactic(self) -> Tactic:
+        strategy, rounds = self.strategy, self.round - self.event.at
+        second = {
+            "never": False,
+            "once": rounds >= strategy.period,
+            "clock": rounds % strategy.period >= strategy.duty * strategy.period,
+        }.get(strategy.switch, self.rising)
+        return strategy.second if second else strategy.first
+
+    def plan(self, truth: Message) -> None:
+        self.tactic = tactic = self.choose_tactic()
+        way = self.side(self.site.index) if self.strategy.aim == "liar" else 1
+        ways = (way, -way) if self.strategy.equivocate else (way,)
+        if tactic.sign:
+            self.signer.offer(*(self.readings(each) for each in ways), doubts=self.doubted())
+        if self.slander and tactic.isolate:
+            self.slander.accuse(truth)
+
+    def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
+        tactic, face = self.tactic, slot % 2
+        self.signer.swap(packet, face)
+        if self.site.neighbors[slot] in self.accomplices and not self.strategy.puppets:
+            return None
+        if not tactic.talk:
+            return []
+        if tactic.relay != "all":
+            self.relay.sift(slot, packet, self.passes, _OLD_ROUNDS * (tactic.relay == "old"))
+        if self.slander:
+            self.slander.spread(slot, packet)
+        if not self.truth.flags & JOINING and (tactic.est_voltage or tactic.est_share):
+            estimates = self.gates.nearest(slot, packet, self.estimates(slot))
+            self.tell(slot, packet, estimates, self.readings(self.way(slot)))
+        return None
+
+    def readings(self, way: int) -> Pair:
+        truth, tactic = self.truth, self.tactic
+        return truth.voltage + way * tactic.voltage, truth.share + way * tactic.share
+
+    def estimates(self, slot: int) -> Pair:
+        truth, tactic, way = self.truth, self.tactic, self.way(slot)
+        theirs = self.heard(slot) or truth
+        return (
+            theirs.est_voltage + way * tactic.est_voltage
+            if tactic.est_voltage
+            else truth.est_voltage,
+            theirs.est_share + way * tactic.est_share if tactic.est_share else truth.est_share,
+        )
+
+    def way(self, slot: int) -> int:
+        """The sign of the lie to one neighbor."""
+        aim = self.strategy.aim
+        if aim == "apart":
+            return 1 if (self.heard(slot) or self.truth).share > self.truth.est_share else -1
+        node = self.site.index if aim == "liar" else self.site.neighbors[slot]
+        return 1 if aim == "same" else self.side(node)
+
+    def side(self, node: int) -> int:
+        return 1 if 2 * node < self.site.grid.size else -1
+
+    def passes(self, reading: Reading) -> bool:
+        high = reading.voltage > self.truth.est_voltage
+        return self.tactic.relay in ("old", "high" if high else "low")
+
+    def doubted(self) -> list[int]:
+        if self.tactic.doubt in ("none", "self"):
+            return [self.site.index] * (self.tactic.doubt == "self")
+        lines = zip(
+            self.site.grid.feeders[self.site.index], self.controller.sensors.lines, strict=True
+        )
+        ends = [
+            far
+            for _, far in sorted((-line.resistance * current, line.far) for line, current in lines)
+            if far >= 0 and far not in self.accomplices
+        ]
+        witnessed = self.site.grid.witnessed[self.site.index]
+        everybody = [node for node in witnessed if node not in self.accomplices]
+        return {"low": ends[:1], "high": ends[-1:], "lines": ends}.get(self.tactic.doubt, everybody)

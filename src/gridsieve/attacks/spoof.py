@@ -1,0 +1,78 @@
+"""The honest code, run a second time on false readings."""
+
+from typing import Annotated, ClassVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from gridsieve.attacks.attack import Attack
+from gridsieve.attacks.disguise import bounded
+from gridsieve.attacks.readings import Relay, Signer
+from gridsieve.attacks.shadow import Shadow, overwrite
+from gridsieve.control.message import Message
+from gridsieve.control.packet import Packet
+from gridsieve.control.reading import Reading
+from gridsieve.control.sample import Sample
+
+Count = Annotated[int, Meta(ge=0)]
+
+_PLAIN_SHARE = 0.1  # what the plain lie adds
+
+
+class Habits(Struct):
+    flip: Annotated[int, Meta(ge=1)] | None = None  # rounds after which the lie changes sign
+    late: Count = 0  # rounds for which its own signed readings are held back
+    relay: bool = True  # False: it passes on only its accomplices' readings
+    spare: Count | None = None  # all its honest neighbors but so many get a plain lie as well
+
+
+class Spoof(Attack):
+    """Its setpoint and line currents are moved to fit the false readings, afresh in each round."""
+
+    Options = Habits
+    stage: ClassVar = 0
+
+    def start(self) -> None:
+        self.habits = msgspec.convert(self.options, Habits)
+        self.shadow, self.relay = Shadow(self), Relay(self)
+        self.signer = Signer(self, self.habits.late)
+        self.signed: Reading | None = None
+        honest = [node for node in self.site.neighbors if node not in self.accomplices]
+        self.deceived = [] if self.habits.spare is None else honest[self.habits.spare :]
+
+    def watch(self, truth: Message) -> None:
+        sample, lying = self.sample, self.event.active(self.round)
+        self.shadow.step(self.falsified(sample) if sample and lying else sample)
+        standing = self.shadow.controller.links.flooding.standing[self.site.index]
+        if lying and self.habits.late and standing is not None and standing is not self.signed:
+            self.signer.hand_in([standing])
+        self.signed = standing
+
+    def falsified(self, true: Sample) -> Sample:
+        event, grid, flip = self.event, self.site.grid, self.habits.flip
+        sign = -1 if flip and (self.round - event.at) // flip % 2 else 1
+        voltage, share = (sign * bounded(lie or 0.0) for lie in (event.voltage, event.share))
+        lines = [  # an accomplice's end of a line moves as far as this one
+            current + (0.0 if line.far in self.accomplices else voltage / line.resistance)
+            for current, line in zip(true.lines, grid.feeders[self.site.index], strict=True)
+        ]
+        moved = voltage + grid.droop * share
+        return Sample(
+            true.round,
+            true.voltage + voltage,
+            true.share + share,
+            true.reference + moved,
+            true.setpoint + moved,
+            lines,
+            true.at_floor,
+            true.at_ceiling,
+        )
+
+    def tamper(self, slot: int, packet: Packet) -> None:
+        overwrite(packet, self.shadow.packet(slot))
+        if not self.habits.relay:
+            self.relay.sift(slot, packet, lambda _: False)
+        if self.habits.late:
+            self.signer.swap(packet)
+        if self.site.neighbors[slot] in self.deceived:
+            packet.message.est_share += _PLAIN_SHARE

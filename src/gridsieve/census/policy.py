@@ -1,0 +1,62 @@
+"""The interface of a control policy. The built-in ones and users' own all subclass this."""
+
+from math import inf
+from typing import Any
+
+from mypy_extensions import mypyc_attr
+
+from gridsieve.census.message import Message
+from gridsieve.census.neighbor import Finding, Neighbor
+from gridsieve.census.own import Own
+from gridsieve.census.site import Site
+
+
+@mypyc_attr(allow_interpreted_subclasses=True)
+class Policy:
+    """One instance lives in each controller, from its start to its end.
+
+    Each round the controller calls ``judge`` for each neighbor with a new message, then
+    ``prepare``, ``rule`` and ``steer``. Links, staleness, storage and holding are its own work.
+    """
+
+    def __init__(self, site: Site, options: dict[str, Any]) -> None:
+        self.site = site
+        self.options = options
+
+    def screens(self) -> bool:
+        """Whether the controller checks its sensors, demands proofs and takes the census."""
+        return False
+
+    def gate_slack(self) -> tuple[float, float]:
+        """How far beyond a node's own voltage and share its gate reaches, if the policy screens.
+
+        It must be the same at every node: each works out its neighbors' gates with it.
+        """
+        return inf, inf
+
+    def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
+        """Look at ``neighbor.message``. None trusts it.
+
+        A ``suspect`` or ``faulty`` finding leaves the neighbor out until the next call.
+        ``hijacked`` isolates it for good.
+        """
+        return None
+
+    def recall(self, own: Own, neighbor: Neighbor) -> Finding | None:
+        """Called instead of ``judge`` in a round in which the last message stays in use."""
+        return neighbor.doubt
+
+    def prepare(self, own: Own, message: Message) -> None:
+        """Set the message's inputs and bounds. Both start out as this round's readings."""
+
+    def rule(self, message: Message) -> tuple[float, float]:
+        """The new voltage and share estimates.
+
+        Where the policy ``screens``, this must depend on the message alone: each neighbor
+        calls it again, and isolates the sender if one bit of the result differs.
+        """
+        raise NotImplementedError
+
+    def steer(self, own: Own, message: Message) -> float:
+        """The new setpoint. Not called while the node joins or holds."""
+        raise NotImplementedError

@@ -1,0 +1,39 @@
+"""What a converter tells its controller."""
+
+from typing import Final, final
+
+from mypy_extensions import i64, mypyc_attr
+
+CURRENT_LIMIT: Final = 1.5
+
+
+@final
+@mypyc_attr(acyclic=True)
+class Sample:
+    """One round's sensor readings and the converter's own state, all per unit.
+
+    A converter obeys ``voltage = reference - droop * share`` up to its current limit.
+    ``setpoint`` is what it was last told, and ``reference`` follows that with a short lag.
+    ``lines`` holds the current that leaves the bus on each of its lines, in the scenario's
+    order, per unit of this converter's rated current.
+    """
+
+    def __init__(
+        self,
+        round: i64,
+        voltage: float,
+        share: float,
+        reference: float,
+        setpoint: float,
+        lines: list[float],
+        at_floor: bool = False,
+        at_ceiling: bool = False,
+    ) -> None:
+        self.round = round
+        self.voltage = voltage
+        self.share = share
+        self.reference = reference
+        self.setpoint = setpoint
+        self.lines = lines
+        self.at_floor = at_floor  # a tripped converter is at both of its limits
+        self.at_ceiling = at_ceiling

@@ -1,0 +1,69 @@
+"""Authentication: a MAC on each datagram, and a signature on whatever is passed on."""
+
+from collections.abc import Callable
+from functools import lru_cache
+from hashlib import sha512
+from typing import Final
+
+from nacl.bindings import crypto_sign
+
+from gridsieve._native import curve, siphash
+
+TAG_BYTES: Final = 8
+SIGNATURE_BYTES: Final = 64
+
+# Bound once, so that compiled callers look nothing up.
+_seal: Final = siphash.seal
+_unseal: Final = siphash.unseal
+_check: Final = curve.verify
+_sha512: Final = sha512
+
+# A check needs a table of its key's multiples, which takes as long to make as a dozen checks.
+# A process keeps enough of them for the largest island and its operator.
+_lent_tables: Final[dict[bytes, memoryview]] = {}
+_own_table: Final = lru_cache(maxsize=257)(curve.tabulate)
+
+
+def seal(key: bytes, body: bytes) -> bytes:
+    """The datagram that carries ``body`` over the link with this key."""
+    return _seal(key, body)
+
+
+def unseal(key: bytes, datagram: bytes) -> bytes | None:
+    """A datagram's body, or None if whoever made it did not hold the key."""
+    return _unseal(key, datagram)
+
+
+def sign(signing_key: bytes, payload: bytes) -> bytes:
+    """An Ed25519 signature followed by its payload."""
+    return crypto_sign(payload, signing_key)
+
+
+def lend_tables(tables: dict[bytes, memoryview]) -> None:
+    """Spare this process, and those that it forks, the making of these public keys' tables."""
+    _lent_tables.update(tables)
+
+
+def _verify(public_key: bytes, signed: bytes) -> bool:
+    """As strict as libsodium: no cofactor, no second spelling, no point of small order."""
+    table = _lent_tables.get(public_key) or _own_table(public_key)
+    if table is None or len(signed) < SIGNATURE_BYTES:
+        return False
+    digest = _sha512(signed[:32] + public_key + signed[SIGNATURE_BYTES:]).digest()
+    return _check(table, signed, digest)
+
+
+_shared: Final = lru_cache(maxsize=4096)(_verify)
+_verifier: Final[list[Callable[[bytes, bytes], bool]]] = [_verify]
+
+
+def verify_signature(public_key: bytes, signed: bytes) -> bool:
+    return _verifier[0](public_key, signed)
+
+
+def share_verifications() -> None:
+    """Let the controllers of this process check each signature once between them.
+
+    The check is a pure function, so this changes no result. Live controllers never share.
+    """
+    _verifier[0] = _shared

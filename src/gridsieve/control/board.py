@@ -1,0 +1,201 @@
+"""Each node's newest signed reading, and the figures that the law takes from them.
+
+A liar controls its own entry and nothing else, and connected nodes come to hold the same board.
+A *safe interval* has a healthy node's value at or below its low end, and one at or above its high
+end, whichever minority of the island lies. It may be empty, with its ends the wrong way round.
+"""
+
+from typing import Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.control.params import LARGEST, NEVER, READING_LIFE_ROUNDS, between, clip
+from gridsieve.control.site import Site
+
+_NOT_YET: Final = 1 << 60
+
+
+@final
+class Ranks:
+    """Values that are kept in order as they come and go."""
+
+    def __init__(self, capacity: i64) -> None:
+        self.values = vec[float]([0.0] * capacity)
+        self.count: i64 = 0
+
+    def add(self, value: float) -> None:
+        values, at = self.values, self.count
+        while at > 0 and values[at - 1] > value:
+            values[at] = values[at - 1]
+            at -= 1
+        values[at] = value
+        self.count += 1
+
+    def remove(self, value: float) -> None:
+        values = self.values
+        self.count -= 1
+        at, carried = self.count, values[self.count]
+        while carried != value:
+            at -= 1
+            carried, values[at] = values[at], carried
+
+    def median(self) -> float:
+        return (self.values[(self.count - 1) >> 1] + self.values[self.count >> 1]) / 2.0
+
+    def low(self, liars: i64) -> float:
+        """The low end of the safe interval, if at most this many values are false."""
+        return self.values[liars] if liars < self.count else LARGEST
+
+    def high(self, liars: i64) -> float:
+        return self.values[self.count - 1 - liars] if liars < self.count else -LARGEST
+
+
+@final
+class Entry:
+    """One node's reading, beside what this node sensed at the same date."""
+
+    def __init__(self) -> None:
+        self.date: i64 = NEVER
+        self.voltage = 0.0
+        self.share = 0.0
+        self.my_voltage = 0.0
+        self.my_share = 0.0
+        self.live = False  # it has a reading that is neither too old nor void
+        self.left_out = False  # its node is named, or isolated by more than f
+        self.disputed = False  # the far end of one of its lines contradicts it
+        self.counted = False
+        self.stand_ins: list[Entry] | None = None  # unless its voltage counts in full
+
+
+@final
+class Board:
+    def __init__(self, site: Site) -> None:
+        size = site.grid.size
+        self.entries = [Entry() for _ in range(size)]  # by index
+        self.majority = False  # over half of the island is counted
+        self.mean_offset = 0.0  # of the voltages, each less this node's at its date
+        self.median_gap = 0.0  # of the shares, likewise
+        self.median_share = 0.0
+        self.low_voltage = self.high_voltage = 1.0  # the safe intervals
+        self.low_share = self.high_share = 0.0
+        self._grid = site.grid
+        self._mine = self.entries[site.index]
+        self._voltages, self._shares = Ranks(size), Ranks(size)
+        self._offsets, self._gaps = Ranks(size), Ranks(size)
+        self._expiry: i64 = _NOT_YET
+        self._changed = False
+        self._regrouped = True
+
+    def post(
+        self, node: i64, date: i64, voltage: float, share: float, my_voltage: float, my_share: float
+    ) -> None:
+        entry = self.entries[node]
+        self._uncount(entry)
+        entry.date, entry.voltage, entry.share = date, voltage, share
+        entry.my_voltage, entry.my_share = my_voltage, my_share
+        self._regrouped |= not entry.live
+        entry.live = True
+        self._expiry = min(self._expiry, date + READING_LIFE_ROUNDS)
+        self._count(entry)
+
+    def void(self, node: i64) -> None:
+        entry = self.entries[node]
+        self._uncount(entry)
+        self._regrouped |= entry.live
+        entry.live = False
+
+    def note_standing(self, node: i64, left_out: bool, disputed: bool) -> None:
+        entry = self.entries[node]
+        if (left_out, disputed) != (entry.left_out, entry.disputed):
+            self._uncount(entry)
+            entry.left_out, entry.disputed = left_out, disputed
+            self._regrouped = self._changed = True
+            self._count(entry)
+
+    def refresh(self, round: i64) -> None:
+        """Bring the figures up to date. They change only when an entry does."""
+        if round > self._expiry:
+            self._expire(round)
+        voltages, shares, size = self._voltages, self._shares, self._grid.size
+        if not self._changed or not voltages.count:
+            return
+        if self._regrouped:
+            self._find_stand_ins()
+        self._changed = self._regrouped = False
+        minority = (size - 1) >> 1
+        # If over half of the island is healthy and heard, only the rest of the board can be false,
+        # and the point of that interval that is nearest to nominal is safe too.
+        rest = max(0, voltages.count - (size >> 1) - 1)
+        nearest_nominal = clip(1.0, voltages.low(rest), voltages.high(rest))
+        self.low_voltage = min(voltages.low(minority), nearest_nominal)
+        self.high_voltage = max(voltages.high(minority), nearest_nominal)
+        self.low_share, self.high_share = shares.low(minority), shares.high(minority)
+        self.median_share, self.median_gap = shares.median(), self._gaps.median()
+        self.majority = 2 * voltages.count > size
+        self.mean_offset = self._mean_offset()
+
+    def _count(self, entry: Entry) -> None:
+        """A node that is left out still counts itself, and so follows the others."""
+        if entry.live and (not entry.left_out or entry is self._mine):
+            self._voltages.add(entry.voltage)
+            self._shares.add(entry.share)
+            self._offsets.add(entry.voltage - entry.my_voltage)
+            self._gaps.add(entry.share - entry.my_share)
+            entry.counted = self._changed = True
+
+    def _uncount(self, entry: Entry) -> None:
+        if entry.counted:
+            self._voltages.remove(entry.voltage)
+            self._shares.remove(entry.share)
+            self._offsets.remove(entry.voltage - entry.my_voltage)
+            self._gaps.remove(entry.share - entry.my_share)
+            entry.counted, self._changed = False, True
+
+    def _expire(self, round: i64) -> None:
+        self._expiry = _NOT_YET
+        for node in range(self._grid.size):
+            entry = self.entries[node]
+            if entry.live and round - entry.date > READING_LIFE_ROUNDS:
+                self.void(node)
+            elif entry.live:
+                self._expiry = min(self._expiry, entry.date + READING_LIFE_ROUNDS)
+
+    def _find_stand_ins(self) -> None:
+        """A voltage counts in full if it is undisputed, or an undisputed one bears it out."""
+        entries, wired = self.entries, self._grid.wired
+        present = {node for node, entry in enumerate(entries) if entry.live and not entry.left_out}
+        undisputed = {node for node in present if not entries[node].disputed}
+        full = undisputed | {node for node in present if undisputed.intersection(wired[node])}
+        for node, entry in enumerate(entries):
+            nearest = None if node in full else _nearest(wired, node, full)
+            entry.stand_ins = None if nearest is None else [entries[far] for far in nearest]
+
+    def _mean_offset(self) -> float:
+        """For an absent voltage stand the nearest that count in full. A doubtful one is drawn to
+        those, but only toward the median."""
+        centre, typical = self._voltages.median(), self._offsets.median()
+        floor = min(centre, 1.0) - (1.0 - self._grid.low_voltage)
+        ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
+        total = 0.0
+        for entry in self.entries:
+            offset = clip(entry.voltage, floor, ceiling) - entry.my_voltage
+            stand_ins = entry.stand_ins
+            if stand_ins is not None:
+                near = 0.0
+                for far in stand_ins:
+                    near += clip(far.voltage, floor, ceiling) - far.my_voltage
+                near = near / float(len(stand_ins)) if stand_ins else typical
+                offset = between(near, offset, typical) if entry.live else near
+            total += offset
+        return total / float(self._grid.size)
+
+
+def _nearest(wired: list[list[int]], node: int, among: set[int]) -> list[int]:
+    """Those of ``among`` that are the fewest lines away from ``node``."""
+    seen = {node}
+    rim = {node}
+    while rim and not rim & among:
+        rim = {far for near in rim for far in wired[near]} - seen
+        seen |= rim
+    return sorted(rim & among)

@@ -1,0 +1,90 @@
+"""The commit log: the setpoint and the records on their way to the disk.
+
+It only says what to store. Its caller writes, syncs and confirms, one commit at a time.
+"""
+
+from math import isnan, nan
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.output import Commit
+from gridsieve.control.records import Record
+
+# Promise 5 allows 100 rounds between commits.
+_OVERDUE_ROUNDS: Final = 96
+_COMMIT_ROUNDS: Final = _OVERDUE_ROUNDS // 2  # the other half is for a slow sync
+_RETRY_ROUNDS: Final = 8  # from the start of a failed commit, so a slow failure is retried at once
+
+
+@final
+class Commits:
+    def __init__(self, setpoint: float | None, phase: i64) -> None:
+        """``phase`` differs between nodes, so that a fleet does not sync all at once."""
+        self.committed = nan if setpoint is None else setpoint
+        self.confirmed_at: i64 = -1  # in this life
+        self.failing = False  # the last commit failed
+        self._phase = phase
+        self._due_at: i64 = 0
+        self._outdated = False  # the disk may hold a setpoint other than ``committed``
+        self._queue: list[Record] = []
+        self._retired: list[bytes] = []
+        self._out: Commit | None = None
+        self._out_at: i64 = 0
+        self._out_records: list[Record] = []
+
+    def append(self, record: Record) -> None:
+        self._queue.append(record)
+
+    def retire(self, record: Record) -> None:
+        """Let the store drop a record when it needs the room. What voids it must be on disk."""
+        self._retired.append(record.signed)
+
+    def overdue(self, round: i64) -> bool:
+        """Whether the disk has been failing for so long that the setpoint must not move."""
+        return round - self.confirmed_at >= _OVERDUE_ROUNDS
+
+    def settled(self) -> bool:
+        """Whether the disk has answered in this life, and holds every record."""
+        return self.confirmed_at >= 0 and not self._queue and not self._out_records
+
+    def take(self, round: i64, setpoint: float) -> Commit | None:
+        """What must go to the disk now."""
+        if self._out is not None or isnan(setpoint):
+            return None
+        if round < self._due_at and (self.failing or not self._queue):
+            return None
+        self._due_at = round + _COMMIT_ROUNDS - (round + self._phase) % _COMMIT_ROUNDS
+        if setpoint == self.committed and not self._queue and not self._outdated:
+            self.confirmed_at = round
+            return None
+        self._out_records, self._queue = self._queue, []
+        retired, self._retired = self._retired, []
+        self._out = Commit(setpoint, [record.signed for record in self._out_records], retired)
+        self._out_at = round
+        return self._out
+
+    def confirm(self, round: i64, ok: bool, holding: bool) -> list[Record]:
+        """Returns the records that are now on disk.
+
+        A ``holding`` node has fallen back on its committed setpoint and must not move. If a
+        commit from before lands only now, it is not adopted but overwritten.
+        """
+        commit, records = self._out, self._out_records
+        if commit is None:
+            raise RuntimeError("no commit is out")
+        self._out, self._out_records = None, []
+        self.failing = not ok
+        if not ok:
+            self._queue = records + self._queue
+            self._retired = commit.retired + self._retired
+            self._outdated = True
+            self._due_at = self._out_at + _RETRY_ROUNDS
+            return []
+        self.confirmed_at = round
+        self._outdated = holding and not isnan(self.committed) and commit.setpoint != self.committed
+        if self._outdated:
+            self._due_at = round
+        else:
+            self.committed = commit.setpoint
+        return records

@@ -1,0 +1,122 @@
+"""The estimates: the neighbors' average, with the board's figures as input.
+
+    x[k+1] = x[k] + (sum_j (p_j - x[k]) + w (input - x[k])) / (1 + neighbors + w)
+
+Here ``p_j`` is neighbor j's estimate, clipped to lie between ``x[k]`` and the board's figure. So a
+neighbor can hasten a node toward that figure, and can never lead it away.
+"""
+
+from typing import final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.control.board import Board
+from gridsieve.control.message import Message
+from gridsieve.control.params import (
+    BLOCK_ROUNDS,
+    EASE_PER_ROUND,
+    INPUT_WEIGHT,
+    LARGEST,
+    MARGIN,
+    NEVER,
+    REACH_SHARE,
+    SAFE_BLOCKS,
+    between,
+    clip,
+)
+from gridsieve.control.site import Grid
+
+
+def pull(last: float, quoted: vec[float], aim: float) -> float:
+    total = 0.0
+    for value in quoted:
+        total += between(value, last, aim) - last
+    return total
+
+
+def average(last: float, own_input: float, quoted: vec[float], aim: float) -> float:
+    step = pull(last, quoted, aim) + INPUT_WEIGHT * (own_input - last)
+    return last + step / (1.0 + float(len(quoted)) + INPUT_WEIGHT)
+
+
+@final
+class Hull:
+    """The least and the greatest of the ends that it was given in the last few blocks of rounds."""
+
+    def __init__(self) -> None:
+        self.low = LARGEST
+        self.high = -LARGEST
+        self._lows = vec[float]([LARGEST] * SAFE_BLOCKS)
+        self._highs = vec[float]([-LARGEST] * SAFE_BLOCKS)
+        self._block: i64 = NEVER
+
+    def widen(self, round: i64, low: float, high: float) -> None:
+        block = round // BLOCK_ROUNDS
+        if block != self._block:
+            self._drop_old(block)
+        at = block % SAFE_BLOCKS
+        self._lows[at], self._highs[at] = min(self._lows[at], low), max(self._highs[at], high)
+        self.low, self.high = min(self.low, low), max(self.high, high)
+
+    def _drop_old(self, block: i64) -> None:
+        for new in range(max(self._block, block - SAFE_BLOCKS) + 1, block + 1):
+            self._lows[new % SAFE_BLOCKS], self._highs[new % SAFE_BLOCKS] = LARGEST, -LARGEST
+        self._block, self.low, self.high = block, LARGEST, -LARGEST
+        for at in range(i64(SAFE_BLOCKS)):
+            self.low, self.high = min(self.low, self._lows[at]), max(self.high, self._highs[at])
+
+
+@final
+class Estimator:
+    """Turns the board's figures into a message's inputs and bounds."""
+
+    def __init__(self, grid: Grid) -> None:
+        self._grid = grid
+        self._round: i64 = NEVER
+        # The board's figures, eased.
+        self._mean_offset = self._lasting_gap = 0.0
+        self._low_voltage = self._high_voltage = 1.0
+        # What has been safe of late.
+        self._voltages, self._shares = Hull(), Hull()
+
+    def fill(self, board: Board, message: Message) -> None:
+        voltage, share, round = message.voltage, message.share, message.round
+        ease = 1.0 if self._round == NEVER else EASE_PER_ROUND
+        self._round = round
+        self._mean_offset += ease * (board.mean_offset - self._mean_offset)
+        self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
+        self._low_voltage += ease * (board.low_voltage - self._low_voltage)
+        self._high_voltage += ease * (board.high_voltage - self._high_voltage)
+
+        # The wires show a load step at once and the board later, so only a gap that has lasted
+        # is followed in full.
+        least = share + min(self._lasting_gap, 0.0) - REACH_SHARE
+        most = share + max(self._lasting_gap, 0.0) + REACH_SHARE
+        message.aim_share = board.median_share
+        message.target_share = clip(board.median_share, least, most)
+        message.input_voltage = voltage + self._mean_offset
+        # Near a limit the filter sets this node's share, which then says nothing of the others'.
+        near_a_limit = (
+            message.lowest_voltage <= self._grid.low_voltage + MARGIN
+            or message.highest_voltage >= self._grid.high_voltage - MARGIN
+        )
+        message.input_share = message.aim_share if near_a_limit else message.target_share
+
+        message.majority = board.majority
+        message.room_down = min(board.low_share - share, 0.0) - REACH_SHARE
+        message.room_up = max(board.high_share - share, 0.0) + REACH_SHARE
+
+        voltages, shares = self._voltages, self._shares
+        voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
+        shares.widen(round, min(board.low_share, share), max(board.high_share, share))
+        message.low_voltage, message.high_voltage = voltages.low, voltages.high
+        message.low_share, message.high_share = shares.low, shares.high
+
+    def in_range(self, message: Message) -> tuple[float, float]:
+        """The estimates to report. The eased interval is the same at all nodes, so they agree."""
+        voltage = clip(message.est_voltage, self._low_voltage, self._high_voltage)
+        return (
+            clip(voltage, message.low_voltage, message.high_voltage),
+            clip(message.est_share, message.low_share, message.high_share),
+        )

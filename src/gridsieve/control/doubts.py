@@ -1,0 +1,172 @@
+"""Doubts, and whom they name. A healthy node never doubts a healthy one.
+
+A node doubts the far end of a line whose reading breaks Ohm's law against its own sample of that
+date, a neighbor whose setpoint is not where its last message left it, and itself while its own
+sample is off its droop line. Doubts travel in signed readings. One end of each is compromised,
+but a doubt does not say which, so a node is named only if its opponents cannot all be.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.keys import Keyring
+from gridsieve.control.message import JOINING, Message
+from gridsieve.control.params import FLOOD_ROUNDS, NEVER, READING_LIFE_ROUNDS
+from gridsieve.control.sensors import Sensors
+from gridsieve.control.site import Grid, Site
+
+_NOT_YET: Final = 1 << 60
+
+
+def ohm_room(grid: Grid, resistance: float, current: float, near: float, far: float) -> float:
+    """By how much healthy readings at a line's two ends can miss Ohm's law."""
+    accuracy = grid.accuracy
+    blur = accuracy.current_tolerance(current)
+    drop = resistance * (blur + accuracy.line_error * (abs(current) + blur))
+    return accuracy.voltage_tolerance(near) + accuracy.voltage_tolerance(far) + drop
+
+
+def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
+    """Were ``node`` healthy, its opponents would not be, nor anybody with over ``f`` neighbors
+    that are not. Would that take in the node itself, or half of the island?
+
+    One opponent is never enough: it may only have a broken line sensor.
+    """
+    if node in opponents or len(opponents) < 2:
+        return node in opponents
+    compromised, unvisited = set(opponents), list(opponents)
+    counts = [0] * grid.size
+    while unvisited:
+        for other in grid.links[unvisited.pop()]:
+            counts[other] += 1
+            if counts[other] > grid.f and other not in compromised:
+                compromised.add(other)
+                unvisited.append(other)
+    return node in compromised or 2 * len(compromised) >= grid.size
+
+
+@final
+class Doubts:
+    def __init__(self, site: Site, sensors: Sensors, keyring: Keyring) -> None:
+        size = site.grid.size
+        # By index:
+        self.named = [False] * size  # it is compromised, if the promises' assumptions hold
+        self.self_doubting = [False] * size
+        self.disputed = [False] * size  # it has an opponent along a line, who is not named
+        self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
+        self._grid, self._me = site.grid, site.index
+        self._sensors, self._keyring = sensors, keyring
+        self._lines = site.grid.feeders[site.index]
+        self._until: dict[int, int] = {}  # this node's doubts of others
+        self._mine: tuple[int, ...] = ()
+        self._mine_until: i64 = _NOT_YET
+        self._myself = (int(site.index),)
+        self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
+        self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
+        self._signed_until: i64 = _NOT_YET
+        self._excluded = [False] * size
+
+    def watch_setpoint(self, round: i64, earlier: Message, later: Message) -> None:
+        """A neighbor whose setpoint jumps is steering by other readings than it shows."""
+        if (
+            later.setpoint_before != earlier.setpoint_after
+            and later.round == earlier.round + 1
+            and later.incarnation == earlier.incarnation
+            and not (earlier.flags | later.flags) & JOINING
+        ):
+            self._doubt(round, later.sender)
+
+    def watch_reading(
+        self, round: i64, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
+    ) -> None:
+        """Take a reading that has entered the board, this node's own too."""
+        if doubts:
+            self._signed[origin] = date, doubts
+            self._signed_until = NEVER
+        else:
+            self.disregard(origin)
+        if origin not in doubts:
+            self._watch_lines(round, origin, date, voltage)
+
+    def disregard(self, origin: i64) -> None:
+        """Its entry on the board is void, and with it its doubts."""
+        if self._signed and self._signed.pop(origin, None) is not None:
+            self._signed_until = NEVER
+
+    def note_excluded(self, node: i64, excluded: bool) -> None:
+        """The doubts of a node that over ``f`` have isolated are left out with its readings."""
+        if excluded != self._excluded[node]:
+            self._excluded[node], self._signed_until = excluded, NEVER
+
+    def forget(self, node: i64) -> None:
+        """It has been reinstated. If it is this node, it may have been shown anything."""
+        self._signed.pop(node, None)
+        for other in self._grid.witnessed[self._me] if node == self._me else [int(node)]:
+            self._until.pop(other, None)
+            self._early.pop(other, None)
+        self._mine_until = self._signed_until = NEVER
+
+    def mine(self, round: i64) -> tuple[int, ...]:
+        """The doubts to sign. A node that doubts itself doubts nobody else."""
+        if self._early:
+            early, self._early = self._early, {}
+            for origin, (date, voltage) in early.items():
+                self._watch_lines(round, origin, date, voltage)
+        if round >= self._mine_until:
+            self._until = {node: until for node, until in self._until.items() if round < until}
+            self._mine_until = min(self._until.values(), default=_NOT_YET)
+            doubted = tuple(sorted(self._until))
+            if doubted != self._mine:
+                self._mine = doubted
+        return self._myself if self._sensors.faulty else self._mine
+
+    def review(self, round: i64) -> bool:
+        """Bring the names up to date, and tell whether the opponents changed."""
+        if round <= self._signed_until:
+            return False
+        oldest = round - READING_LIFE_ROUNDS
+        self._signed = {node: each for node, each in self._signed.items() if each[0] >= oldest}
+        self._signed_until = _NOT_YET
+        opponents: dict[int, set[int]] = {}
+        for origin, (date, doubts) in self._signed.items():
+            self._signed_until = min(self._signed_until, i64(date) + READING_LIFE_ROUNDS)
+            for node in () if self._excluded[origin] else doubts:
+                # Until its doubter can have heard of an order, a doubt is of the node before it.
+                generation = self._keyring.generations[node]
+                if node == origin or not generation or date >= generation + FLOOD_ROUNDS:
+                    opponents.setdefault(origin, set()).add(node)
+                    opponents.setdefault(node, set()).add(origin)
+        if opponents == self.opponents:
+            return False
+        self.opponents = opponents
+        nobody: set[int] = set()
+        for node in range(len(self.named)):
+            self.named[node] = refuted(self._grid, node, opponents.get(node, nobody))
+            self.self_doubting[node] = node in opponents.get(node, nobody)
+        for node, wired in enumerate(self._grid.wired):
+            others = opponents.get(node, nobody)
+            self.disputed[node] = any(far in others and not self.named[far] for far in wired)
+        return True
+
+    def _doubt(self, round: i64, node: i64) -> None:
+        if node not in self._until:
+            if node not in self._grid.witnessed[self._me]:
+                return
+            self._mine_until = NEVER
+        self._until[node] = round + READING_LIFE_ROUNDS
+
+    def _watch_lines(self, round: i64, origin: i64, date: i64, voltage: float) -> None:
+        """Ohm's law. A line without current may be open, and shows nothing."""
+        sensors = self._sensors
+        for place, line in enumerate(self._lines):
+            if line.far != origin:
+                continue
+            if date > sensors.round:
+                self._early[origin] = date, voltage
+            elif sensors.has_sample(date):
+                near, current = sensors.voltage_at(date), sensors.line_at(date, place)
+                room = ohm_room(self._grid, line.resistance, current, near, voltage)
+                flows = abs(current) > self._grid.accuracy.current_tolerance(current)
+                if flows and abs(near - line.resistance * current - voltage) > room:
+                    self._doubt(round, origin)

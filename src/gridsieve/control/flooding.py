@@ -1,0 +1,241 @@
+"""Signing this node's readings, checking the others', and passing each on to every neighbor.
+
+Of an origin's readings, the one of the greatest turn stands. Two different ones for one turn void
+its entry until the next. Both are passed on, a third is dropped unchecked, and nobody is accused.
+So whatever order readings come in, connected nodes end with the same board.
+
+Each change gets the next number in a log. A datagram covers a stretch of that log, and one receipt
+on each link says how much of it the neighbor has without a gap.
+"""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.board import Board
+from gridsieve.control.doubts import Doubts
+from gridsieve.control.keys import Keyring
+from gridsieve.control.packet import Packet
+from gridsieve.control.params import (
+    CHECKS_PER_ROUND,
+    HEARTBEAT_ROUNDS,
+    NEVER,
+    NEWS_SHARE,
+    NEWS_VOLTAGE,
+    READING_LIFE_ROUNDS,
+    RESEND_ROUNDS,
+    TURNS_AHEAD,
+)
+from gridsieve.control.reading import Reading, in_turn, sign_reading
+from gridsieve.control.seal import verify_signature
+from gridsieve.control.sensors import Sensors
+from gridsieve.control.site import Site
+
+_NOBODY: Final = 0
+
+
+@final
+class Origin:
+    """What is held of one node's readings. Sets of neighbors have a bit for each slot."""
+
+    def __init__(self, index: i64) -> None:
+        self.index = index
+        self.twin: Reading | None = None  # a second reading for the standing one's turn
+        self.number: i64 = 0  # its place in the log
+        self.holders: i64 = _NOBODY  # those known to have what stands
+        self.unchecked: Reading | None = None
+        self.relays: i64 = _NOBODY  # those who handed that in
+
+
+@final
+class Receipts:
+    """How far the logs have got over one link."""
+
+    def __init__(self, incarnation: i64) -> None:
+        self.incarnation = incarnation  # the neighbor's
+        self.received: i64 = 0  # of its log
+        self.acknowledged: i64 = 0  # of this node's log
+        self.sent: i64 = 0
+        self.drained = True  # the last datagram reached the end of the log
+        self.progress_at: i64 = 0
+
+
+@final
+class Flooding:
+    def __init__(
+        self,
+        site: Site,
+        incarnation: i64,
+        keyring: Keyring,
+        sensors: Sensors,
+        doubts: Doubts,
+        board: Board,
+    ) -> None:
+        self.standing: list[Reading | None] = [None] * site.grid.size  # checked, by origin
+        self.forgeries: list[tuple[int, Reading]] = []  # with each relay's slot; to be taken away
+        self._site = site
+        self._incarnation = incarnation
+        self._keyring = keyring
+        self._sensors = sensors
+        self._doubts = doubts
+        self._board = board
+        self._origins = [Origin(index) for index in range(site.grid.size)]
+        self._receipts = [Receipts(0) for _ in site.neighbors]
+        self._queue: list[Origin] = []
+        self._log: list[Origin] = []  # by rising number
+        self._last_number: i64 = 0
+        self._spent_turn: i64 = NEVER
+
+    def forfeit_turns(self, round: i64) -> None:
+        """After a restart, any turn that was open may have been spent."""
+        self._spent_turn = self._site.grid.turn(self._site.index, round - 1) + TURNS_AHEAD
+
+    def forget(self, node: i64) -> None:
+        """The node has a new key, which voids all that its old one signed and acknowledged."""
+        origin = self._origins[node]
+        self.standing[node] = origin.twin = origin.unchecked = None
+        self._board.void(node)
+        for slot, neighbor in enumerate(self._site.neighbors):
+            if node in (neighbor, self._site.index):
+                self._start_over(slot, 0)
+                self.forgeries = [each for each in self.forgeries if each[0] != slot]
+                for other in self._origins:
+                    other.relays &= ~(1 << slot)
+
+    def meet(self, slot: i64, incarnation: i64) -> None:
+        """A neighbor that has started again holds nothing."""
+        if incarnation != self._receipts[slot].incarnation:
+            self._start_over(slot, incarnation)
+
+    def take_receipt(self, round: i64, slot: i64, packet: Packet) -> None:
+        link = self._receipts[slot]
+        current = packet.message.incarnation == link.incarnation
+        news = link.acknowledged < packet.received <= self._last_number
+        if current and news and packet.echo == self._incarnation:
+            link.acknowledged, link.progress_at = packet.received, round
+
+    def take_readings(self, round: i64, slot: i64, packet: Packet) -> None:
+        link = self._receipts[slot]
+        gapless = packet.message.incarnation == link.incarnation and packet.after <= link.received
+        for reading in packet.readings:
+            generation: i64 = self._keyring.generations[reading.origin]
+            if reading.date > round or reading.generation > generation:
+                gapless = False  # so it will come again
+            elif reading.generation == generation and reading.origin != self._site.index:
+                self._offer(round, slot, reading)
+        if gapless:
+            link.received = max(link.received, packet.upto)
+
+    def check_some(self, round: i64) -> None:
+        """Check the readings that have waited longest."""
+        checks: i64 = 0
+        while self._queue and checks < CHECKS_PER_ROUND:
+            origin = self._queue.pop(0)
+            if origin.unchecked is not None:
+                self._check(round, origin, origin.unchecked)
+                checks += 1
+
+    def publish(self, round: i64, voltage: float, share: float) -> None:
+        """Sign this node's newest sample, if it is news or the last is old, and a turn is open."""
+        grid, me, date = self._site.grid, self._site.index, self._sensors.round
+        last, doubts = self.standing[me], self._doubts.mine(round)
+        if last is not None and not (
+            abs(voltage - last.voltage) > NEWS_VOLTAGE
+            or abs(share - last.share) > NEWS_SHARE
+            or date - last.date >= HEARTBEAT_ROUNDS
+            or (doubts is not last.doubts and doubts != last.doubts)
+        ):
+            return
+        open_turn = grid.turn(me, date)
+        turn = max(self._spent_turn + 1, open_turn)
+        if turn <= open_turn + TURNS_AHEAD:
+            self._spent_turn = turn
+            key, generation = self._keyring.signing, self._keyring.generations[me]
+            reading = sign_reading(key, grid, me, generation, turn, date, voltage, share, doubts)
+            self._accept(round, self._origins[me], reading, _NOBODY)
+        elif not self._board.entries[me].live:
+            self._board.post(me, date, voltage, share, voltage, share)  # unsigned, for now
+
+    def fill(self, round: i64, slot: i64, packet: Packet) -> None:
+        """Put in the receipt, and what the log has gained since the neighbor was last sent any."""
+        link = self._receipts[slot]
+        overdue = link.drained and round - link.progress_at >= RESEND_ROUNDS
+        if overdue or link.acknowledged >= link.sent:
+            link.sent, link.progress_at = link.acknowledged, round
+        packet.echo, packet.received, packet.after = link.incarnation, link.received, link.sent
+        log, neighbor = self._log, self._site.neighbors[slot]
+        at: i64 = len(log)
+        while at > 0 and log[at - 1].number > link.sent:
+            at -= 1
+        while at < len(log):
+            origin = log[at]
+            reading, twin = self.standing[origin.index], origin.twin
+            if reading is not None and origin.index != neighbor and not origin.holders >> slot & 1:
+                if not packet.has_room_for_a_reading() or (twin is not None and packet.readings):
+                    break
+                packet.readings.append(reading)
+                if twin is not None:
+                    packet.readings.append(twin)
+            link.sent = origin.number
+            at += 1
+        link.drained = at == len(log)
+        packet.upto = link.sent
+
+    def _start_over(self, slot: i64, incarnation: i64) -> None:
+        self._receipts[slot] = Receipts(incarnation)
+        for origin in self._origins:
+            origin.holders &= ~(1 << slot)
+
+    def _offer(self, round: i64, slot: i64, reading: Reading) -> None:
+        """Queue a reading for its check, if it is news."""
+        origin = self._origins[reading.origin]
+        waiting = origin.unchecked
+        if waiting is not None and self._is_news(round, reading):
+            if waiting.says_the_same(reading) and waiting.signed == reading.signed:
+                origin.relays |= 1 << slot
+                return
+            self._check(round, origin, waiting)  # or a forgery could push it out unchecked
+        if not self._is_news(round, reading):
+            if reading is self.standing[origin.index] and origin.twin is None:
+                origin.holders |= 1 << slot
+        elif not in_turn(reading, self._site.grid):
+            self.forgeries.append((slot, reading))
+        else:
+            if waiting is None:
+                self._queue.append(origin)
+            origin.unchecked, origin.relays = reading, 1 << slot
+
+    def _is_news(self, round: i64, reading: Reading) -> bool:
+        """An old reading is still news while it could be the twin of one that counts."""
+        standing = self.standing[reading.origin]
+        if standing is not None and reading.turn <= standing.turn:
+            single = self._origins[reading.origin].twin is None
+            return single and reading.turn == standing.turn and not reading.says_the_same(standing)
+        oldest = max(0, round - READING_LIFE_ROUNDS)
+        return reading.turn >= self._site.grid.turn(reading.origin, oldest)
+
+    def _check(self, round: i64, origin: Origin, reading: Reading) -> None:
+        origin.unchecked = None
+        if verify_signature(self._keyring.public[origin.index], reading.signed):
+            self._accept(round, origin, reading, origin.relays)
+            return
+        for slot in range(i64(len(self._receipts))):
+            if origin.relays >> slot & 1:
+                self.forgeries.append((slot, reading))
+
+    def _accept(self, round: i64, origin: Origin, reading: Reading, holders: i64) -> None:
+        node, date, sensors = origin.index, reading.date, self._sensors
+        standing = self.standing[node]
+        self._doubts.watch_reading(round, node, date, reading.voltage, reading.doubts)
+        if standing is not None and standing.turn == reading.turn:
+            origin.twin, origin.holders = reading, _NOBODY
+            self._board.void(node)
+            self._doubts.disregard(node)
+        else:
+            self.standing[node], origin.twin, origin.holders = reading, None, holders
+            my_voltage, my_share = sensors.voltage_at(date), sensors.share_at(date)
+            self._board.post(node, date, reading.voltage, reading.share, my_voltage, my_share)
+        if origin.number:
+            self._log.remove(origin)
+        self._log.append(origin)
+        self._last_number = origin.number = self._last_number + 1

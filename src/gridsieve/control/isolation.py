@@ -1,0 +1,167 @@
+"""Who is cut out: by this node, on proof, and island-wide, on more than ``f`` nodes' records.
+
+A record is *current* while both of its nodes have the generations that it names, so an order
+voids all that the cleaned node's old key signed, and all that was held against it. Everything
+takes effect when it is heard, except this node's own verdict `hijacked`: that begins and ends
+only once its cause is on the disk.
+"""
+
+from typing import final
+
+from mypy_extensions import i64
+
+from gridsieve.control.commits import Commits
+from gridsieve.control.frame import Malformed
+from gridsieve.control.keys import Keyring
+from gridsieve.control.records import ORDER_BYTES, Record, sign_isolation, topic_of
+from gridsieve.control.seal import verify_signature
+from gridsieve.control.site import Site
+
+
+@final
+class Isolation:
+    def __init__(
+        self, site: Site, keyring: Keyring, setpoint: float | None, stored: list[bytes]
+    ) -> None:
+        size = site.grid.size
+        self.commits = Commits(setpoint, site.grid.phase + site.index)
+        self.records: dict[int, Record] = {}  # the current ones that may be shown, by topic
+        self.digest: i64 = 0  # of those
+        self.isolated = [""] * size  # by index: the reason of this node's isolation of it
+        self.pending = [False] * size  # that isolation is still on its way to the disk
+        self.excluded = [False] * size  # more than f of its neighbors have isolated it
+        self.version: i64 = 0  # grows whenever one of those three may have changed
+        self._site = site
+        self._keyring = keyring
+        self.rekeyed: list[int] = []
+        self._on_disk: dict[int, Record] = {}  # by topic; none that an order on the disk voids
+        self._load(stored)
+
+    def accuse(self, round: i64, subject: i64, reason: str, evidence: list[bytes]) -> None:
+        """Isolate a neighbor, as soon as the disk has this."""
+        held = self.pending[subject] or topic_of(self._site.index, subject) in self.records
+        if not held and subject not in self.rekeyed:  # what its old key sent is forgiven
+            self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
+
+    def order(self, round: i64, order: bytes) -> None:
+        """Take an order from the operator. One for this node ends in its new signing key."""
+        self.hear(order[:ORDER_BYTES])
+        if order[ORDER_BYTES:] and self._keyring.adopt(order[ORDER_BYTES:]):
+            self.rekeyed.append(self._site.index)
+
+    def hear(self, signed: bytes) -> bool:
+        """Take a record from anybody. True if it is news. No bad record is held against a relay."""
+        try:
+            record = Record(signed)
+        except Malformed:
+            return False
+        if not self._is_news(record) or not self._is_authentic(record):
+            return False
+        me = self._site.index
+        if record.is_order or record.accuser == me or record.accuser in self._site.neighbors:
+            self.commits.append(record)  # the rest can be had again from the neighbors
+        if record.accuser == me and not record.is_order:
+            self.pending[record.subject] = True
+            self.version += 1
+        else:
+            self._publish(record)
+        return True
+
+    def confirm(self, round: i64, ok: bool, holding: bool) -> None:
+        """The commit that was out has ended."""
+        for record in self.commits.confirm(round, ok, holding):
+            self._note_stored(record)
+
+    def take_rekeyed(self) -> list[int]:
+        """The nodes whose keys have changed. What was heard under the old ones is void."""
+        rekeyed, self.rekeyed = self.rekeyed, []
+        return rekeyed
+
+    def lacks(self, topic: int, version: int) -> bool:
+        held = self.records.get(topic)
+        return held is None or held.version < version
+
+    def _load(self, stored: list[bytes]) -> None:
+        """Orders first, and the newest first, so that no void record costs a signature check."""
+        records = []
+        for signed in stored:
+            try:
+                records.append(Record(signed))
+            except Malformed:
+                continue  # as good as lost: the neighbors hand it back
+        records.sort(key=lambda record: (not record.is_order, -record.version))
+        void = set()
+        for record in records:
+            if self._is_news(record) and self._is_authentic(record):
+                self._publish(record)
+                self._note_stored(record)
+            elif self._is_known(record) and self._is_void(record):
+                void.add(record)
+        for record in sorted(void, key=lambda record: (record.version, record.topic)):
+            self.commits.retire(record)
+
+    def _is_known(self, record: Record) -> bool:
+        links = self._site.grid.links
+        return record.accuser < len(links) and (
+            record.is_order or record.subject in links[record.accuser]
+        )
+
+    def _is_void(self, record: Record) -> bool:
+        generations = self._keyring.generations
+        return record.subject_generation < generations[record.subject] or (
+            not record.is_order and record.accuser_generation < generations[record.accuser]
+        )
+
+    def _is_news(self, record: Record) -> bool:
+        if not self._is_known(record):
+            return False
+        generations = self._keyring.generations
+        if record.is_order:
+            return record.subject_generation > generations[record.subject]
+        return (
+            record.accuser_generation == generations[record.accuser]
+            and record.subject_generation == generations[record.subject]
+            and record.topic not in self.records
+            and not (record.accuser == self._site.index and self.pending[record.subject])
+        )
+
+    def _is_authentic(self, record: Record) -> bool:
+        keyring = self._keyring
+        signer = keyring.operator if record.is_order else keyring.public[record.accuser]
+        return verify_signature(signer, record.signed)
+
+    def _publish(self, record: Record) -> None:
+        self.records[record.topic] = record
+        if record.is_order:
+            cleaned = record.subject
+            self._keyring.rotate(cleaned, record.subject_generation, record.public)
+            self.rekeyed.append(cleaned)
+            self.records = {
+                topic: held for topic, held in self.records.items() if not self._is_void(held)
+            }
+            for neighbor in self._site.neighbors:
+                if cleaned in (self._site.index, neighbor):
+                    self.pending[neighbor] = False
+        accusers = [0] * len(self.excluded)
+        self.digest = 0
+        for held in self.records.values():
+            accusers[held.subject] += not held.is_order
+            self.digest ^= held.mark
+        for node, count in enumerate(accusers):
+            self.excluded[node] = count > self._site.grid.f
+        self.version += 1
+
+    def _note_stored(self, record: Record) -> None:
+        me = self._site.index
+        if record.is_order:
+            for old in list(self._on_disk.values()):
+                if record.subject in (old.accuser, old.subject):
+                    self.commits.retire(self._on_disk.pop(old.topic))
+                    if old.accuser == me:
+                        self.isolated[old.subject] = ""
+        elif record.accuser == me and not self._is_void(record):
+            self.isolated[record.subject] = record.reason
+            self.pending[record.subject] = False
+            self._publish(record)
+        self._on_disk[record.topic] = record
+        self.version += 1

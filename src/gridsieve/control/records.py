@@ -1,0 +1,91 @@
+"""The signed records of trust: isolations with their evidence, and the operator's orders.
+
+docs/run-folder.md gives their layout byte by byte.
+"""
+
+import struct
+from hashlib import blake2b
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.frame import Malformed
+from gridsieve.control.keys import PUBLIC_KEY_BYTES, Keyring
+from gridsieve.control.seal import SIGNATURE_BYTES, sign
+
+_ISOLATION: Final = b"I"  # no reading starts with either, so no signature serves for both
+_ORDER: Final = b"G"
+_HEAD: Final = struct.Struct("<cBBII")  # kind, accuser, subject, and their generations
+_ROUND: Final = struct.Struct("<I")
+_LENGTH: Final = struct.Struct("<H")
+_REASON_BYTES: Final = 200
+
+ORDER_BYTES: Final = SIGNATURE_BYTES + _HEAD.size + PUBLIC_KEY_BYTES
+LARGEST_RECORD_BYTES: Final = 2400  # room for the longest reason and a whole datagram
+
+
+def topic_of(accuser: i64, subject: i64) -> int:
+    """What a record is about. An order's accuser is its subject."""
+    return accuser << 8 | subject
+
+
+@final
+class Record:
+    """Parsed from its signed form. Parsing does not check the signature.
+
+    Of two records on one topic, the higher ``version`` stands. Only an order raises it.
+    """
+
+    def __init__(self, signed: bytes) -> None:
+        self.signed = signed
+        self.public = b""  # an order's: the subject's new key
+        self.round = 0  # for an isolation, the accuser's word
+        self.reason = ""
+        self.evidence: list[bytes] = []
+        try:
+            head = _HEAD.unpack_from(signed, SIGNATURE_BYTES)
+            self.is_order: bool = head[0] == _ORDER
+            self.accuser: int = head[1]
+            self.subject: int = head[2]
+            self.accuser_generation: int = head[3]
+            self.subject_generation: int = head[4]
+            rest = signed[SIGNATURE_BYTES + _HEAD.size :]
+            if self.is_order:
+                self.public, self.round = rest, self.subject_generation - 1
+            else:
+                self.round = _ROUND.unpack_from(rest)[0]
+                reason, *self.evidence = _split(rest[_ROUND.size :])
+                self.reason = reason.decode(errors="replace") or "no reason given"
+        except (struct.error, ValueError):
+            raise Malformed("a record is cut short") from None
+        if head[0] not in (_ISOLATION, _ORDER) or self.is_order != (self.accuser == self.subject):
+            raise Malformed("a record is of no known kind")
+        self.topic = topic_of(self.accuser, self.subject)
+        self.version = self.accuser_generation + self.subject_generation
+        # The same for all records of one topic and version, whatever their evidence.
+        identity = signed[SIGNATURE_BYTES : SIGNATURE_BYTES + _HEAD.size]
+        self.mark = int.from_bytes(blake2b(identity, digest_size=7).digest(), "little")
+
+
+def sign_order(operator_key: bytes, subject: int, round: int, public: bytes) -> bytes:
+    """The operator's word that ``subject`` is clean from ``round`` on, and has this key."""
+    return sign(operator_key, _HEAD.pack(_ORDER, subject, subject, 0, round + 1) + public)
+
+
+def sign_isolation(
+    keyring: Keyring, subject: int, round: int, reason: str, evidence: list[bytes]
+) -> bytes:
+    me, generations = keyring.index, keyring.generations
+    payload = _HEAD.pack(_ISOLATION, me, subject, generations[me], generations[subject])
+    parts = [reason.encode(errors="replace")[:_REASON_BYTES], *evidence]
+    payload += _ROUND.pack(round) + b"".join([_LENGTH.pack(len(part)) + part for part in parts])
+    return sign(keyring.signing, payload)
+
+
+def _split(data: bytes) -> list[bytes]:
+    parts = []
+    while data:
+        end = _LENGTH.size + _LENGTH.unpack_from(data)[0]
+        parts.append(data[_LENGTH.size : end])
+        data = data[end:]
+    return parts

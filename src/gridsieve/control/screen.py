@@ -1,0 +1,104 @@
+"""Proofs of a hijack: things that no controller running this code ever sends.
+
+Each is a function of one authenticated datagram, which is stored as the evidence. None depends
+on when it came, on what came before it, on a sensor of the observer or on a third node's word.
+That is the whole argument that no honest node is ever isolated. The same functions serve the
+screen and ``gridsieve explain``.
+"""
+
+from math import isnan
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.frame import LARGEST_BODY
+from gridsieve.control.gate import Gate, admits, contains
+from gridsieve.control.keys import Keyring
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.packet import Packet, encode_packet
+from gridsieve.control.policy import Policy
+from gridsieve.control.sensors import droop_room
+from gridsieve.control.site import Grid, Site
+
+# The reasons. The evidence is the datagram's body, but for the last, where it is the reading.
+WRONG_RESULT: Final = "wrong result"
+WRONG_SETPOINT: Final = "wrong setpoint"
+BROKEN_RULES: Final = "impossible inputs"
+OUTSIDE_GATE: Final = "estimates outside this node's gate"
+FORGED_GATE: Final = "echoed a gate that this node never gave"
+MALFORMED: Final = "malformed datagram"
+FORGED_READING: Final = "relayed a forged reading"
+
+_ROUNDING: Final = 1e-12
+
+
+def wrong_result(message: Message, policy: Policy) -> bool:
+    if message.flags & JOINING:
+        return message.est_voltage != 0.0 or message.est_share != 0.0
+    voltage, share = policy.rule(message)
+    return voltage != message.est_voltage or share != message.est_share
+
+
+def wrong_setpoint(message: Message, policy: Policy) -> bool:
+    if message.flags & JOINING or not message.steering:
+        return False
+    setpoint = policy.redo_setpoint(message)
+    return not isnan(setpoint) and setpoint != message.setpoint_after
+
+
+def hides_a_fault(message: Message, grid: Grid) -> bool:
+    """Whether its sample is off the droop line, and it says neither that nor that it is limited."""
+    if message.flags & (JOINING | SENSOR_FAULT) or message.at_floor or message.at_ceiling:
+        return False
+    excess = message.voltage + grid.droop * message.share - message.reference
+    return abs(excess) > droop_room(grid, message.voltage, message.share) + _ROUNDING
+
+
+def offers(packet: Packet) -> bool:
+    """Whether the receiver may average its estimates."""
+    return packet.echo_stamp != 0 and not packet.message.flags & (JOINING | SENSOR_FAULT)
+
+
+def outside_gate(packet: Packet) -> bool:
+    return offers(packet) and not admits(packet.echo_gate, packet.echo_stamp, packet.message)
+
+
+def evidence_of(packet: Packet) -> list[bytes]:
+    """The body without what it relays, on which no proof rests."""
+    bare = Packet(packet.message)
+    bare.echo_gate, bare.echo_stamp = packet.echo_gate, packet.echo_stamp
+    return [encode_packet(bare)]
+
+
+def evidence_of_malformed(body: bytes) -> list[bytes]:
+    return [body[: LARGEST_BODY + 1]]
+
+
+@final
+class Screen:
+    def __init__(self, site: Site, keyring: Keyring, policy: Policy) -> None:
+        self._grid = site.grid
+        self._policy = policy
+        voltage_slack, share_slack = policy.gate_slack()
+        self._gate = Gate(keyring, voltage_slack, share_slack)
+
+    def issue(self, round: i64, message: Message, aim_voltage: float, aim_share: float) -> None:
+        """Put this node's gate into its message."""
+        self._gate.follow(message, aim_voltage, aim_share)
+        message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
+
+    def check(self, packet: Packet) -> str:
+        """The reason to isolate its sender, or nothing."""
+        message = packet.message
+        if wrong_result(message, self._policy):
+            return WRONG_RESULT
+        if hides_a_fault(message, self._grid):
+            return BROKEN_RULES
+        if wrong_setpoint(message, self._policy):
+            return WRONG_SETPOINT
+        if outside_gate(packet):
+            return OUTSIDE_GATE
+        gate = self._gate
+        if offers(packet) and not contains(gate.bounds, message.est_voltage, message.est_share):
+            return "" if gate.issued(packet.echo_gate, packet.echo_stamp) else FORGED_GATE
+        return ""

@@ -1,0 +1,179 @@
+"""A node's own sample, held against its droop line so that a broken sensor accuses nobody else.
+
+A converter obeys ``voltage + droop * current = reference``, and its reference lags behind its
+setpoint. The tests use the data sheet's bounds and no load, so healthy sensors pass them. At a
+limit the equation becomes an inequality, and the node's share is what its droop line asks for.
+"""
+
+from math import inf, isnan, nan, sqrt
+from typing import Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve.control.params import (
+    BIAS_SIGMAS,
+    EASE_PER_ROUND,
+    LARGEST,
+    NEVER,
+    NOISE_SIGMAS,
+    READING_LIFE_ROUNDS,
+    clip,
+)
+from gridsieve.control.sample import CURRENT_LIMIT, Sample
+from gridsieve.control.site import Grid, Site
+
+_KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
+_FULL_SCALE: Final = LARGEST / 2.0
+_UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
+_STUCK_SAMPLES: Final = 5  # a noisy sensor repeats itself only where its noise is cut off
+_FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
+
+
+def droop_room(grid: Grid, voltage: float, current: float) -> float:
+    """By how much the readings of healthy sensors can miss the droop line."""
+    blur = grid.accuracy.current_tolerance(current)
+    slope = grid.droop * (blur + grid.droop_error * (abs(current) + blur))
+    return grid.accuracy.voltage_tolerance(voltage) + slope
+
+
+@final
+class Sensors:
+    """All that it shows is finite. An unsound sample leaves the last sound one in place."""
+
+    def __init__(self, site: Site, checks: bool = True) -> None:
+        """A policy that does not screen takes its samples unchecked."""
+        self.round: i64 = NEVER  # of the newest sample
+        self.sound = False  # the newest sample
+        self.unsound_at: i64 = NEVER
+        self.faulty = False  # for as long as a reading of an unsound sample could count
+        self.voltage = 1.0
+        self.share = 0.0
+        self.asked_share = nan
+        self.reference = 1.0  # the nearest to the readings that the lag allows
+        self.at_floor = self.at_ceiling = self.limited = False
+        self.low_voltage = self.high_voltage = 1.0  # of this bus and the far ends of its lines
+        grid = self._grid = site.grid
+        self._checks = checks
+        self._resistances = vec[float]([line.resistance for line in grid.feeders[site.index]])
+        self.lines = vec[float]([0.0] * len(self._resistances))
+        self._low_reference = self._high_reference = 1.0
+        self._smooth_voltage = 1.0
+        self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
+        self._raw_voltage = self._raw_current = 0.0
+        self._repeats: i64 = 0
+        self._over = self._under = 0.0  # running means of what only noise can account for
+        accuracy = grid.accuracy
+        current_noise = grid.droop * accuracy.current_noise
+        noise = sqrt(accuracy.voltage_noise**2 + current_noise**2)
+        self._noise_room = NOISE_SIGMAS * (accuracy.voltage_noise + current_noise)
+        self._most_bias = BIAS_SIGMAS * noise * sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))
+        self._dates = vec[i64]([NEVER] * _KEPT_ROUNDS)
+        self._voltages = vec[float]([1.0] * _KEPT_ROUNDS)
+        self._shares = vec[float]([0.0] * _KEPT_ROUNDS)
+        self._currents = vec[float]([0.0] * (_KEPT_ROUNDS * len(self._resistances)))
+
+    def sense(self, sample: Sample) -> None:
+        """Take a sample that is newer than the last."""
+        self._follow_setpoint(sample)
+        self.round = sample.round
+        self.sound = not self._checks or self._passes(sample)
+        if self.sound:
+            self._adopt(sample)
+        else:
+            self.unsound_at = sample.round
+            self.asked_share = nan
+        self.faulty = sample.round - self.unsound_at < READING_LIFE_ROUNDS
+        place = sample.round & (_KEPT_ROUNDS - 1)
+        self._dates[place] = sample.round
+        self._voltages[place], self._shares[place] = self.voltage, self.share
+        lines: i64 = len(self.lines)
+        for line in range(lines):
+            self._currents[place * lines + line] = self.lines[line]
+
+    def has_sample(self, date: i64) -> bool:
+        """Whether it has a sample of that very round, and none since was unsound."""
+        return self._dates[date & (_KEPT_ROUNDS - 1)] == date and date > self.unsound_at
+
+    def voltage_at(self, date: i64) -> float:
+        """In that round, or in the next that has a sample."""
+        return self._voltages[self._place(date)]
+
+    def share_at(self, date: i64) -> float:
+        return self._shares[self._place(date)]
+
+    def line_at(self, date: i64, line: i64) -> float:
+        return self._currents[self._place(date) * len(self.lines) + line]
+
+    def _place(self, date: i64) -> i64:
+        date = min(max(date, self.round - _KEPT_ROUNDS + 1), self.round)
+        while self._dates[date & (_KEPT_ROUNDS - 1)] != date:
+            date += 1
+        return date & (_KEPT_ROUNDS - 1)
+
+    def _follow_setpoint(self, sample: Sample) -> None:
+        """Bound the reference: each round leaves at most ``lag`` of its way to the setpoint."""
+        if sample.round != self.round + 1:
+            self._low_reference = 1.0 - _UNSEEN_SETPOINT
+            self._high_reference = 1.0 + _UNSEEN_SETPOINT
+        lag, setpoint = self._grid.lag, sample.setpoint
+        self._low_reference = setpoint + lag * min(self._low_reference - setpoint, 0.0)
+        self._high_reference = setpoint + lag * max(self._high_reference - setpoint, 0.0)
+
+    def _passes(self, sample: Sample) -> bool:
+        grid, voltage, current = self._grid, sample.voltage, sample.share
+        accuracy = grid.accuracy
+        repeated = (voltage == self._raw_voltage and accuracy.voltage_noise > _FAINTEST_NOISE) or (
+            current == self._raw_current and accuracy.current_noise > _FAINTEST_NOISE
+        )
+        self._repeats = self._repeats + 1 if repeated else 0
+        self._raw_voltage, self._raw_current = voltage, current
+        most_current = CURRENT_LIMIT + accuracy.current_tolerance(CURRENT_LIMIT)
+        if not (0.0 < abs(voltage) <= _FULL_SCALE and abs(current) <= most_current):
+            return False  # a dead voltmeter reads 0 or NaN
+        room = droop_room(grid, voltage, current)
+        implied = voltage + grid.droop * current
+        over = -inf if sample.at_floor else implied - self._high_reference
+        under = -inf if sample.at_ceiling else self._low_reference - implied
+        # A bias too small for one sample shows in the mean. Clipping lets a mended sensor return.
+        fixed_room, most = room - self._noise_room, self._noise_room
+        self._over += EASE_PER_ROUND * (clip(over - fixed_room, -most, most) - self._over)
+        self._under += EASE_PER_ROUND * (clip(under - fixed_room, -most, most) - self._under)
+        return (
+            max(over, under) <= room
+            and max(self._over, self._under) <= self._most_bias
+            and self._repeats < _STUCK_SAMPLES
+        )
+
+    def _adopt(self, sample: Sample) -> None:
+        grid = self._grid
+        voltage, current = _on_scale(sample.voltage), _on_scale(sample.share)
+        self.voltage = voltage
+        self.at_floor, self.at_ceiling = sample.at_floor, sample.at_ceiling
+        self.limited = sample.at_floor or sample.at_ceiling
+        implied = voltage + grid.droop * current
+        self.reference = clip(implied, self._low_reference, self._high_reference)
+        # Dividing by the droop would make much of the voltmeter's noise.
+        noise = NOISE_SIGMAS * grid.accuracy.voltage_noise
+        smooth = self._smooth_voltage + EASE_PER_ROUND * (voltage - self._smooth_voltage)
+        self._smooth_voltage = clip(smooth, voltage - noise, voltage + noise)
+        asked = (sample.setpoint - self._smooth_voltage) / grid.droop
+        if self.limited:
+            least = -_FULL_SCALE if sample.at_floor else current
+            most = _FULL_SCALE if sample.at_ceiling else current
+            self.share = self.asked_share = clip(asked - self._mismatch_share, least, most)
+        else:
+            # No more than the fixed errors explain, so that no transient is remembered.
+            most = max(droop_room(grid, voltage, current) - self._noise_room, 0.0) / grid.droop
+            self._mismatch_share = clip(asked - current, -most, most)
+            self.share, self.asked_share = current, nan
+        low = high = voltage
+        for line in range(i64(len(self.lines))):
+            self.lines[line] = _on_scale(sample.lines[line])
+            far = voltage - self._resistances[line] * self.lines[line]
+            low, high = min(low, far), max(high, far)
+        self.low_voltage, self.high_voltage = _on_scale(low), _on_scale(high)
+
+
+def _on_scale(reading: float) -> float:
+    return 0.0 if isnan(reading) else clip(reading, -_FULL_SCALE, _FULL_SCALE)

@@ -1,0 +1,161 @@
+"""Connected nodes come to hold the same board, and a liar controls its own entry alone."""
+
+from itertools import pairwise, permutations
+from random import Random
+from statistics import median
+
+import pytest
+from control_rig import NAMES, Rig
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gridsieve.control.board import Ranks
+from gridsieve.control.params import (
+    CHECKS_PER_ROUND,
+    FLOOD_ROUNDS,
+    HEARTBEAT_ROUNDS,
+    READING_LIFE_ROUNDS,
+    TURNS_AHEAD,
+)
+from gridsieve.control.screen import FORGED_READING
+
+
+def chain(size):
+    return " ".join(a + b for a, b in pairwise(NAMES[:size]))
+
+
+def hand_in(rig, link, *readings):
+    """For one round, these take the place of whatever the link carries."""
+    rig.lie(link, lambda packet: setattr(packet, "readings", list(readings)))
+    rig.run(1).mend()
+
+
+def mute(rig, origin):
+    """The node's own readings stop, so that a test can sign in its place."""
+    rig[origin].controller.links.flooding.forfeit_turns(10**6)
+
+
+@given(st.lists(st.sampled_from([-1.0, -0.0, 0.0, 0.5, 2.0]), min_size=1), st.randoms())
+def test_ranks_stay_sorted_as_values_come_and_go(values, random):
+    ranks = Ranks(len(values))
+    for value in values:
+        ranks.add(value)
+    random.shuffle(values)
+    while values:
+        assert list(ranks.values)[: ranks.count] == sorted(values)
+        assert ranks.median() == median(values)
+        ranks.remove(values.pop())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_reading_crosses_a_chain_that_loses_repeats_and_reorders(seed):
+    random = Random(seed)
+    rig = Rig(6, chain(6))
+    for a, b in permutations(NAMES[:6], 2):
+        rig.delays[a + b] = lambda: random.choices([0, 0, 1, 3], k=random.choice([0, 1, 1, 1, 2]))
+    for _ in rig.run(100).each(300):
+        assert all(len(rig.board(name)) == 6 for name in rig.nodes)
+
+
+def test_a_reading_crosses_eight_slow_links_within_its_allowance():
+    rig = Rig(9, chain(9))
+    rig.delay(" ".join(a + b for a, b in permutations(NAMES[:9], 2)), 5)
+    for _ in rig.run(150).each(200):
+        assert rig.round - rig.board("i")["a"][0] <= HEARTBEAT_ROUNDS + FLOOD_ROUNDS
+
+
+def test_at_rest_a_link_carries_each_reading_once():
+    rig = Rig(5, chain(5)).run(200)
+    carried = [one.signed for _ in rig.each(160) for one in rig.packet("cd").readings]
+    assert len(carried) == len(set(carried)) == 6  # two heartbeats each of a, b and c
+
+
+def test_a_restarted_node_is_handed_the_whole_board_and_signs_no_turn_twice():
+    rig = Rig(12, chain(12)).run(200)
+    spent = rig["f"].controller.links.flooding.standing[5].turn
+    rig.start("f")
+    assert len(rig.run(6).board("f")) == 12
+    for _ in rig.each(150):
+        assert len(rig.board("a")) == 12
+    assert rig["a"].controller.links.flooding.standing[5].turn > spent + TURNS_AHEAD
+
+
+def test_a_silent_nodes_reading_runs_out_everywhere_in_the_same_round():
+    rig = Rig(4, chain(4)).run(100)
+    rig["a"].running = False
+    date = rig.run(10).board("d")["a"][0]
+    for _ in rig.each(150):
+        lives = rig.round - 1 - date <= READING_LIFE_ROUNDS
+        assert ["a" in rig.board(name) for name in "bcd"] == [lives] * 3
+
+
+@pytest.mark.parametrize("age", [0, READING_LIFE_ROUNDS - 25], ids=["fresh", "nearly run out"])
+def test_two_readings_for_one_turn_void_the_entry_everywhere_until_the_next(age):
+    rig = Rig(6, chain(6) + " fa")
+    mute(rig, "a")
+    now = rig.run(300).round
+    first = rig.reading("a", now - 30, 1.0, 0.1, ahead=0)
+    date = now - 30 - min(age, TURNS_AHEAD * rig.grid.turn_rounds)
+    second = rig.resign(first, "a", share=0.9, date=date)
+    hand_in(rig, "ab", first)
+    assert "a" in rig.run(20).board("f")
+    hand_in(rig, "af", second)
+    assert not any("a" in rig.board(name) for name in "bcdef" if rig.run(10))
+    hand_in(rig, "ab", rig.resign(first, "a", share=0.5))
+    assert not any("a" in rig.board(name) for name in "bcdef" if rig.run(2))
+    hand_in(rig, "ab", rig.reading("a", rig.round, 1.0, 0.3))
+    assert [rig.run(2).board(name)["a"][2] for name in "bcdef"] == [0.3] * 5
+    assert rig.isolations() == set()
+
+
+def test_a_reading_that_is_dated_ahead_comes_again_and_is_held_against_nobody():
+    rig = Rig(3, chain(3))
+    rig["a"].lead = 4
+    for _ in rig.run(100).each(200):
+        assert "a" in rig.board("c")
+    assert rig.isolations() == set()
+
+
+@pytest.mark.parametrize("forgery", ["signature", "turn"])
+def test_a_forgery_isolates_its_relay_and_pushes_no_true_reading_out(forgery):
+    rig = Rig(4, "ab bc cd").run(100)
+    mute(rig, "d")
+    true = rig.reading("d", rig.round, 1.0, 0.4, ahead=3)
+    false = rig.resign(true, "a", share=0.9)
+    if forgery == "turn":
+        false = rig.resign(true, "d", turn=true.turn + 1)
+    rig.lie("ab", lambda packet: setattr(packet, "readings", [false]))
+    hand_in(rig, "cb", true)
+    assert rig.run(2).isolations() == {("b", "a", FORGED_READING)}
+    assert rig.board("b")["d"] == (true.date, 1.0, 0.4)
+
+
+def test_no_reading_under_an_old_key_counts_or_is_held_against_its_relay():
+    rig = Rig(3).run(100)
+    old = rig.reading("a", rig.round, 0.9, 0.9, ahead=3)
+    rig.hand(rig.order("a"), "abc")
+    hand_in(rig.run(1), "cb", old)
+    for _ in rig.each(30):
+        assert rig.board("b").get("a") != (old.date, 0.9, 0.9)
+    assert "a" in rig.board("b")
+    assert rig.isolations() == set()
+
+
+def test_a_round_checks_only_a_few_signatures():
+    spokes = " ".join("a" + name for name in NAMES[1:20])
+    rig = Rig(20, spokes)
+    sizes = [len(rig.board("a")) for _ in rig.each(6)]
+    assert max(later - earlier for earlier, later in pairwise(sizes)) == CHECKS_PER_ROUND
+    assert sizes[-1] == 20
+
+
+def test_however_a_load_swings_a_node_keeps_to_its_turns():
+    swings = [
+        {"at": at, "do": "load", "nodes": "abcd", "scale": 1 + at % 4 / 4}
+        for at in range(0, 400, 2)
+    ]
+    rig = Rig(events=swings)
+    dates = {rig.board("b").get("a") for _ in rig.each(400)} - {None}
+    turns = 400 // rig.grid.turn_rounds
+    assert turns <= len(dates) <= turns + 2 + TURNS_AHEAD
+    assert rig.isolations() == set()
