@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from struct import Struct
-from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
@@ -18,20 +17,15 @@ _PAGE = 4096
 _SLOTS = 2  # pages that hold the setpoint, in turn
 _HEADER = Struct("<I4sHHIHHQq")
 _SLOT = Struct("<dI")
-_NOTICE = Struct("<64xcBB?q")  # after the signature: "N", observer, subject, isolated, round
-_ORDER = Struct("<64xcBq")  # after the signature: "O", subject, round
+_SIGNATURE = 64  # bytes, at the start of each record
+_HEAD = Struct("<64xcBBII")  # "I" or "G", accuser, subject, and the generation of each
+_ISOLATION_ROUND = 4  # bytes
+_NOTICE = Struct("<64xcBB?q")  # format 1: "N", observer, subject, isolated, round
+_ORDER = Struct("<64xcBq")  # format 1: "O", subject, round
 
 
 class _Keys(msgspec.Struct):
     nodes: dict[str, str]
-
-
-class Notice(NamedTuple):
-    """Of two notices about one neighbor, the greater stands."""
-
-    order: int  # the round of the last reinstatement that it knows of, or -1
-    isolated: bool
-    has_evidence: bool
 
 
 @dataclass
@@ -40,25 +34,42 @@ class Stored:
     signed: list[bytes] = field(default_factory=list)
     damaged: bool = False
 
-    def notices(self, owner: int, key: bytes) -> dict[int, Notice]:
-        """What the owner holds of each subject, by the notices that bear its own signature."""
-        standing: dict[int, Notice] = {}
-        for signed in self.signed:
-            if len(signed) < _NOTICE.size:
+    def isolations(self, owner: int, key: bytes) -> dict[int, bool]:
+        """The owner's isolations that are in force and bear its signature: has each evidence?"""
+        if any(record[_SIGNATURE : _SIGNATURE + 1] == b"N" for record in self.signed):
+            return self._notices(owner, key)
+        heads = [(_HEAD.unpack_from(one), one) for one in self.signed if len(one) >= _HEAD.size]
+        generations: dict[int, int] = {}
+        for (kind, _, subject, _, generation), record in heads:
+            if kind == b"G" and generation > generations.get(subject, 0):
+                generations[subject] = generation
+                key = record[_HEAD.size :] if subject == owner else key
+        return {
+            subject: any(list(_parts(record[_HEAD.size + _ISOLATION_ROUND :]))[1:])
+            for (kind, accuser, subject, *dated), record in heads
+            if (kind, accuser) == (b"I", owner)
+            and dated == [generations.get(owner, 0), generations.get(subject, 0)]
+            and _signed_by(key, record)
+        }
+
+    def _notices(self, owner: int, key: bytes) -> dict[int, bool]:
+        """In format 1, of a node's notices on a neighbor, the one after the latest order stands."""
+        standing: dict[int, tuple[int, bool, bool]] = {}
+        for record in self.signed:
+            if len(record) < _NOTICE.size:
                 continue
-            kind, observer, subject, isolated, _ = _NOTICE.unpack_from(signed)
-            parts = list(_parts(signed[_NOTICE.size :]))
-            if (kind, observer) != (b"N", owner) or not parts or not _signed_by(key, signed):
-                continue
-            order = _ORDER.unpack(parts[0])[2] if len(parts[0]) == _ORDER.size else -1
-            notice = Notice(order, isolated, any(parts[2:]))
-            standing[subject] = max(notice, standing.get(subject, notice))
-        return standing
+            kind, observer, subject, isolated, _ = _NOTICE.unpack_from(record)
+            parts = list(_parts(record[_NOTICE.size :]))  # the order, the reason, the evidence
+            if (kind, observer) == (b"N", owner) and parts and _signed_by(key, record):
+                order = _ORDER.unpack(parts[0])[2] if len(parts[0]) == _ORDER.size else -1
+                notice = order, isolated, any(parts[2:])
+                standing[subject] = max(notice, standing.get(subject, notice))
+        return {subject: found for subject, (_, isolated, found) in standing.items() if isolated}
 
 
-def public_keys(folder: Path, problems: list[str]) -> dict[str, bytes]:
+def public_keys(folder: Path, damage: list[str]) -> dict[str, bytes]:
     path = folder / "keys.json"
-    with reading(path, folder, problems):
+    with reading(path, folder, damage):
         keys = msgspec.json.decode(path.read_bytes(), type=_Keys)
         return {node: bytes(VerifyKey(bytes.fromhex(key))) for node, key in keys.nodes.items()}
     return {}
@@ -89,7 +100,7 @@ def read(path: Path) -> Stored:
 
 
 def _parts(data: bytes) -> Iterator[bytes]:
-    """The order, the reason and the pieces of evidence, each after its length."""
+    """The parts of a record, each after its length."""
     while data:
         end = 2 + int.from_bytes(data[:2], "little")
         yield data[2:end]

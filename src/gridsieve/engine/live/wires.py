@@ -27,7 +27,7 @@ from gridsieve.control.sample import Sample
 if TYPE_CHECKING:
     from gridsieve.plant.grid import Plant
 
-_FIELDS: Final = 6  # round + 1, four readings, and after the line currents the sum of all these
+_FIELDS: Final = 7  # round + 1, four readings, the limits, and after the line currents their sum
 COMMAND_SIZE: Final = 16
 _HEADER: Final = 24  # the cable's number, the round, and the sender's ``newest``
 _TAG: Final = 12
@@ -46,6 +46,7 @@ def frame(plant: Plant, index: i64, round: i64) -> bytes:
     total += _put(out, plant.sensed_share[index])
     total += _put(out, plant.reference[index])
     total += _put(out, plant.followed[index])
+    total += _put(out, float(plant.at_floor(index) + 2 * plant.at_ceiling(index)))
     for tap in range(plant.line_start[index], plant.line_start[index + 1]):
         total += _put(out, plant.line_currents[tap])
     write_f64_le(out, total)
@@ -76,7 +77,9 @@ def sample(data: bytes, start: i64, lines: i64) -> Sample | None:
         read_f64_le(data, start + 16),
         read_f64_le(data, start + 24),
         read_f64_le(data, start + 32),
-        [read_f64_le(data, offset) for offset in range(start + 40, end, 8)],
+        [read_f64_le(data, offset) for offset in range(start + 48, end, 8)],
+        i64(read_f64_le(data, start + 40)) & 1 != 0,
+        i64(read_f64_le(data, start + 40)) & 2 != 0,
     )
 
 

@@ -72,15 +72,14 @@ class Durable(Check):
         if key is None:
             problems.append(f"keys.json has no key for {self.names[node]}")
             return
-        notices = stored.notices(node, key)
+        evidenced = stored.isolations(node, key)
         for edge in kept:
-            notice = notices.get(int(self.graph.subject[edge]))
-            if notice is None or not notice.isolated:
+            if int(self.graph.subject[edge]) not in evidenced:
                 yield f"lacks its isolation of {self.graph.ends(edge)[1]}", True
-            elif not notice.has_evidence:
+            elif not evidenced[int(self.graph.subject[edge])]:
                 yield f"has no evidence for its isolation of {self.graph.ends(edge)[1]}", True
         restarts = self.setting.faults.restarts
         if all(restart.intact for restart in restarts if restart.node == node):
             for edge in lifted:
-                if (notice := notices.get(int(self.graph.subject[edge]))) and notice.isolated:
+                if int(self.graph.subject[edge]) in evidenced:
                     yield f"lacks the reinstatement of {self.graph.ends(edge)[1]}", False
