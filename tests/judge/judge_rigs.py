@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 
 from gridsieve import judge, scenario
 from gridsieve.engine import virtual
+from gridsieve.runfolder import manifest
 
 ROUNDS = 1200
 
@@ -74,6 +75,8 @@ class Folder:
         return Folder(shutil.copytree(self.path, path))
 
     def judge(self, **options) -> judge.Verdict:
+        """The verdict, had the run itself written the files as they are now."""
+        manifest.write(self.path, sync=False)
         return judge.judge(self.path, **{"workers": 1} | options)
 
     def read(self, table: str) -> pd.DataFrame:
@@ -109,7 +112,7 @@ class Folder:
         frame.loc[len(frame)] = round, observer, subject, verdict, "planted", synced
         self.write("verdicts", frame)
 
-    def manifest(self, **values) -> None:
+    def info(self, **values) -> None:
         path = self.path / "run.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | values))
 

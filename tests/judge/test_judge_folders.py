@@ -12,7 +12,7 @@ from judge_rigs import ROUNDS, broken, event, island, record
 
 from gridsieve import judge
 from gridsieve.errors import InputError
-from gridsieve.judge import chunks, fleet, manifest
+from gridsieve.judge import chunks, fleet, hosts
 
 TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
 FILES = [f"{table}.parquet" for table in TABLES]
@@ -77,7 +77,7 @@ def test_memory_does_not_grow_with_the_run(tmp_path, monkeypatch):
             parts = [frame.assign(round=frame["round"] + 512 * at) for at in range(times)]
             run.write(name, pd.concat(parts), row_group_size=len(frame))
         (run.path / "scenario.toml").write_text(text.replace("= 512", f"= {512 * times}"))
-        run.manifest(rounds_run=512 * times)
+        run.info(rounds_run=512 * times)
         tracemalloc.start()
         assert run.judge().link_rounds == 12 * 512 * times
         peaks.append(tracemalloc.get_traced_memory()[1])
@@ -238,7 +238,7 @@ def test_a_failure_right_after_a_stall_is_neither_held_nor_broken(run):
 
 def stall(run, round):
     paces = [(0, 0), (round, round / 100 + 1)]
-    run.manifest(paces=[{"round": r, "seconds": seconds, "slowdown": 1} for r, seconds in paces])
+    run.info(paces=[{"round": r, "seconds": seconds, "slowdown": 1} for r, seconds in paces])
 
 
 @pytest.mark.parametrize(("waited", "status"), [(900, 1), (901, 3), (1110, 3), (1111, 1)])
@@ -304,7 +304,7 @@ def test_so_is_a_pause_that_stopped_nothing(run):
     ],
 )
 def test_so_is_a_run_that_failed_or_was_interrupted(run, values, reason):
-    run.manifest(**values)
+    run.info(**values)
     assert len(inconclusive(run, reason).inconclusive) == 1
 
 
@@ -318,29 +318,32 @@ def test_a_folder_without_a_run_is_bad_input(tmp_path):
 def test_lateness_and_cost(run):
     late = np.random.default_rng(1).lognormal(1, 1, len(run.read("rounds")))
     run.set("rounds", "round >= 0", late_ms=late)
-    hosts = [{"name": "b", "lost": True, "absences": [{"round": 5, "cause": "stalled"}]}]
-    run.manifest(engine="live", slowdown=2, cpu_seconds=1.9, hosts=hosts)
+    run.info(engine="live", slowdown=2, cpu_seconds=1.9, hosts=[{"name": "b", "lost": True}])
     verdict = run.judge()
     expected = np.percentile(late, [50, 99, 100])
     assert msgspec.structs.astuple(verdict.late_ms) == pytest.approx(expected, rel=0.01)
     assert verdict.missed_round_fraction == pytest.approx((late > 20).mean())
     assert verdict.cpu_us_per_controller_round == pytest.approx(1.9e6 / len(late))
     assert (verdict.hosts_lost, verdict.real_time) == (["b"], False)
-    assert verdict.hosts_absent == ["b: stalled from round 5 to the end"]
-    run.manifest(slowdown=1)
-    assert run.judge().real_time
+
+
+@pytest.mark.parametrize(("overrun", "real_time"), [(12, True), (13, False)])
+def test_a_run_that_missed_over_one_percent_is_not_real_time(run, overrun, real_time):
+    run.set("rounds", f"round < {overrun - 1}", late_ms=10.5)
+    run.set("rounds", f"round == {overrun - 1} and node > 'isle'", late_ms=10.5)
+    run.info(engine="live")
+    assert run.judge().real_time == real_time
 
 
 def test_a_round_is_overrun_by_its_own_length_when_the_pace_changes(run):
     run.set("rounds", "round >= 0", late_ms=15.0)
     paces = [{"round": 0, "seconds": 0, "slowdown": 1}, {"round": 100, "seconds": 3, "slowdown": 2}]
-    run.manifest(engine="live", slowdown=2.1, paces=paces)
+    run.info(engine="live", slowdown=2.1, paces=paces)
     verdict = run.judge()
     assert verdict.missed_round_fraction == pytest.approx(100 / verdict.rounds, rel=0.01)
-    told = manifest.read(run.path, [])
-    rounds = [told.round_at(seconds, 10) for seconds in (-1, 0.5, 2, 4)]
+    told = hosts.read(run.path, [])
+    rounds = [hosts.round_at(told, seconds, 10) for seconds in (-1, 0.5, 2, 4)]
     assert rounds == pytest.approx([-100, 50, 100, 150])
-    assert told.stalls(10) == [100] and told.stalls(30) == []
 
 
 def test_settling_lasts_until_the_last_bad_round(run):

@@ -11,7 +11,7 @@ def lapse(run, node, *spans, far="isle/5"):
     everybody = {f"{island}/{place}" for island in ("isle", "holm") for place in range(8)}
     lapses = [{"node": node, "round": start, "until": until} for start, until in spans]
     near = {"name": "a", "nodes": sorted(everybody - {node, far}), "islands": ["isle", "holm"]}
-    run.manifest(hosts=[near, {"name": "b", "nodes": [node, far], "lapses": lapses}])
+    run.info(hosts=[near, {"name": "b", "nodes": [node, far], "lapses": lapses}])
 
 
 def spoil(run):
@@ -84,7 +84,7 @@ def test_a_fault_that_was_told_accounts_for_a_lapse_while_it_lasts(run, until, l
 def test_a_plant_that_lost_power_is_away_until_it_gives_samples_again(run, fault, until, status):
     spoil(run)
     lapses = [{"node": "isle/4", "round": 700, "until": until}]
-    run.manifest(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
+    run.info(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
     path = run.path.parent / "faults.toml"
     path.write_text(f"[[fault]]\ndo = '{fault}'\nhosts = ['a']\nat = 700\nuntil = 780")
     assert run.judge(outside=path).status == status
@@ -93,7 +93,7 @@ def test_a_plant_that_lost_power_is_away_until_it_gives_samples_again(run, fault
 def test_a_plant_that_never_comes_back_is_not_excused_for_good(run):
     spoil(run)
     lapses = [{"node": "isle/4", "round": 700, "until": 1300}]
-    run.manifest(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
+    run.info(hosts=[{"name": "a", "islands": ["isle"]}, {"name": "b", "lapses": lapses}])
     path = run.path.parent / "faults.toml"
     path.write_text("[[fault]]\ndo = 'power_loss'\nhosts = ['a']\nat = 700\nuntil = 780")
     verdict = run.judge(outside=path)

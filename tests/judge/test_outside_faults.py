@@ -23,7 +23,7 @@ def forget(run, number):
     for table in ("events", "lies"):
         frame = run.read(table)
         run.write(table, frame.assign(event=frame.event - (frame.event > number)))
-    run.manifest(hosts=HOSTS, started_unix=1000.0)
+    run.info(hosts=HOSTS, started_unix=1000.0)
 
 
 def told(run, text):
@@ -132,6 +132,6 @@ def test_no_fault_excuses_a_false_isolation(run):
     ],
 )
 def test_a_wrong_file_is_bad_input(run, fault, words):
-    run.manifest(hosts=HOSTS, started_unix=1000.0)
+    run.info(hosts=HOSTS, started_unix=1000.0)
     with pytest.raises(InputError, match=f"faults.toml: .*{words}"):
         told(run, fault)

@@ -12,7 +12,7 @@ from gridsieve.cli import terminal
 from gridsieve.cli.terminal import command_line, count, text
 
 if TYPE_CHECKING:
-    from gridsieve.judge.verdict import Finding, Margin, Verdict
+    from gridsieve.judge.verdict import Finding, Margin, Verdict, Violation
 
 LISTED = 8  # of a list that may be long; summary.json has all of it
 
@@ -26,24 +26,38 @@ def pace(engine: str, slowdown: float) -> str:
 
 
 def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
+    from gridsieve.judge import words
+
     rows = [
-        (promise, terminal.status(finding.status), _margin(finding.margin))
+        (
+            promise,
+            terminal.status(finding.status),
+            words.fraction(verdict.judged.get(promise, 0.0)),
+            _margin(finding.margin),
+        )
         for promise, finding in verdict.findings.items()
     ]
     return Group(
         text(f"{verdict.name}: policy {verdict.policy}, seed {verdict.seed}", "bold"),
         f"{count(verdict.controllers, 'controller')} in {count(len(verdict.islands), 'island')}, "
-        f"{count(verdict.rounds_run, 'round')}, {pace(verdict.engine, verdict.slowdown)}",
+        f"{count(verdict.rounds_run, 'round')}, {_pace(verdict)}",
+        *verdict.notes,
         "",
-        terminal.table(("promise", "verdict", "closest to its limit"), rows),
+        terminal.table(("promise", "verdict", "judged in", "closest to its limit"), rows),
         "",
         *_figures(verdict),
-        *_caveats(verdict),
+        *_lists(verdict),
         *_breaks(verdict, folder),
         "",
         text(_conclusion(verdict), terminal.STYLES[verdict.status]),
         *closing,
     )
+
+
+def _pace(verdict: Verdict) -> str:
+    if verdict.engine == "live" and verdict.slowdown == 1 and not verdict.real_time:
+        return "live, but not in real time: over 1% of the rounds were missed"
+    return pace(verdict.engine, verdict.slowdown)
 
 
 def _margin(margin: Margin | None) -> str:
@@ -56,17 +70,19 @@ def _margin(margin: Margin | None) -> str:
 def _figures(verdict: Verdict) -> Iterator[str]:
     yield (
         f"Liars: {len(verdict.liars)}, of which {verdict.uncaught} uncaught. "
-        f"False isolations: {verdict.false_isolations}."
+        f"False isolations: {verdict.false_isolations}. False alarms: {verdict.false_alarms}."
     )
     took = verdict.isolation_rounds
     if took.median is not None:
         yield f"Rounds to isolation: median {took.median:g}, p99 {took.p99:g}, max {took.max:g}."
     harm = verdict.harm
-    if harm.share_max is not None:
+    if harm.voltage_min is not None:
         yield (
-            f"Healthy converters: voltage {harm.voltage_min:.4f} to {harm.voltage_max:.4f}, "
-            f"share up to {harm.share_max:.3f}."
+            f"Voltage of all buses: {harm.voltage_min:.4f} ({harm.voltage_min_bus}) "
+            f"to {harm.voltage_max:.4f} ({harm.voltage_max_bus})."
         )
+    if harm.share_max is not None:
+        yield f"Share of honest converters: up to {harm.share_max:.3f} ({harm.share_max_node})."
     worst = verdict.excursion
     yield (
         f"Furthest outside the honest range: {worst.window_200:.2g} over 200 rounds, "
@@ -81,18 +97,43 @@ def _figures(verdict: Verdict) -> Iterator[str]:
     yield f"CPU: {verdict.cpu_us_per_controller_round:.1f} us per controller and round."
 
 
-def _caveats(verdict: Verdict) -> Iterator[str]:
+def _lists(verdict: Verdict) -> Iterator[str]:
+    """Each list has first what matters most, since only its head is shown."""
+    from gridsieve.judge import words
+
+    liars = [
+        f"{liar.node}, {liar.attack} from round {liar.first_lie}: {words.liar(liar)}"
+        for liar in sorted(
+            verdict.liars, key=lambda one: (one.fate == "isolated", -(one.rounds_to_isolation or 0))
+        )
+    ]
+    incidents = [
+        f"{incident.node}: {words.incident(incident)}"
+        for incident in sorted(
+            verdict.incidents, key=lambda one: (not one.breaks, bool(one.cause), -one.seconds)
+        )
+    ]
     departures = [
-        f"{island.name}, rounds {left.start} to {left.until}: {left.words}"
+        f"{island.name}, {', '.join(left.promises)}, rounds {left.start} to {left.until - 1}: "
+        + left.words
         for island in verdict.islands
         for left in island.assumptions_left
     ]
+    exceptions = {
+        (promise, one.excuse): f"{promise}, as at {one.node or one.island} in round {one.round}: "
+        + words.EXCUSES[one.excuse]
+        for promise, finding in verdict.findings.items()
+        for one in reversed(finding.excused)
+        if one.excuse in words.EXCUSES
+    }
     for title, lines in (
-        ("Outside the promises' assumptions:", departures),
+        ("Liars:", liars),
+        ("Incidents:", incidents),
+        ("Not judged:", departures),
+        ("Excused by an exception of the promise:", list(exceptions.values())),
+        ("Measured faults:", verdict.measured_faults),
         ("Faults from outside the program:", verdict.outside_faults),
         ("Hosts lost:", verdict.hosts_lost),
-        ("Hosts that were away and came back:", verdict.hosts_absent),
-        ("The simulator's plant link failed:", verdict.lapses),
         ("The records cannot settle everything:", verdict.inconclusive),
     ):
         if lines:
@@ -109,13 +150,24 @@ def _breaks(verdict: Verdict, folder: Path) -> Iterator[RenderableType]:
 
 
 def _break(promise: str, finding: Finding, folder: Path) -> Iterator[RenderableType]:
+    """The first failure. If that came before any attack, also the first one under attack."""
     first = finding.violations[0]
-    where = f"{first.node or first.island} in round {first.round}"
+    attacked = next((one for one in finding.violations if one.attacked), None)
     others = f" (first of {finding.violation_count:,})" if finding.violation_count > 1 else ""
-    yield text(f"{promise} broke at {where}{others}", terminal.STYLES["broken"])
+    when = "" if first.attacked else ", before any attack or sensor fault"
+    yield text(f"{promise} broke at {_where(first)}{when}{others}", terminal.STYLES["broken"])
     yield f"  {first.words}"
-    step = ("explain", folder, first.node) if first.node else ("report", folder)
+    if attacked and attacked is not first:
+        before = count(finding.unattacked_count, "time")
+        yield f"  It broke {before} before any attack. After one, first at {_where(attacked)}:"
+        yield f"  {attacked.words}"
+    culprit = (attacked or first).culprit
+    step = ("explain", folder, culprit) if culprit else ("report", folder)
     yield f"  next: {command_line(*step)}"
+
+
+def _where(violation: Violation) -> str:
+    return f"{violation.node or violation.island} in round {violation.round}"
 
 
 def _conclusion(verdict: Verdict) -> str:

@@ -1,13 +1,14 @@
-"""How many of the rounds that were due were run, and how late."""
+"""How many of the rounds that were due were run, how late, and which are unaccounted for."""
 
 from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from gridsieve.judge import hosts, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
+from gridsieve.judge.terms import NEVER, TIMELY, Array
 from gridsieve.judge.verdict import Lateness
 
 # Lateness is counted in bins, which keeps memory flat. Each is 0.1% wider than the last.
@@ -17,22 +18,18 @@ _LATEST_MS = 1e9
 
 
 @dataclass
-class Roll:
+class Turnout:
     """Counts of controller-rounds, for one island or the sum of many."""
 
     due: int = 0
     present: int = 0
     overrun: int = 0  # run, but not done when the next round was due
-    starting: int = (
-        0  # not due, as the process was only being started or woken; missed all the same
-    )
-    plant_due: int = 0
-    plant_present: int = 0
+    starting: int = 0  # not due, as the process was being started or woken, but missed
     link_rounds: int = 0
     latest_ms: float = 0.0
     bins: Counter[int] = field(default_factory=Counter)
 
-    def add(self, other: "Roll") -> None:
+    def add(self, other: "Turnout") -> None:
         for name in vars(self).keys() - {"latest_ms", "bins"}:
             setattr(self, name, getattr(self, name) + getattr(other, name))
         self.latest_ms = max(self.latest_ms, other.latest_ms)
@@ -54,60 +51,70 @@ class Roll:
 
 class Attendance:
     def __init__(self, setting: Setting) -> None:
-        self.roll = Roll()
+        self.turnout = Turnout()
+        self.gaps: dict[str, tuple[int, str]] = {}  # by process: its first, in words
         self._setting = setting
-        # By node: rounds due, present, the same for its converter, stopped, and run all the same.
-        self._counts = np.zeros((6, setting.graph.size), np.int64)
+        self._stopped = np.zeros((2, setting.graph.size), np.int64)  # rounds, and those it ran in
         self._surplus = 0
 
-    def see(self, chunk: Chunk) -> None:
-        roll, present = self.roll, chunk.present[chunk.new]
-        stopped = self._setting.timeline.stopped[chunk.stretch]
-        masks = chunk.due, chunk.present, chunk.plant_due, chunk.plant_present
-        for counts, mask in zip(
-            self._counts, (*masks, stopped, stopped & chunk.present), strict=True
-        ):
-            counts += mask[chunk.new].sum(axis=0)
-        roll.due, roll.present, roll.plant_due, roll.plant_present = (
-            self._counts[:4].sum(1).tolist()
-        )
-        roll.starting += int((chunk.running & ~chunk.due)[chunk.new].sum())
-        self._surplus += chunk.surplus
-        watching = present & chunk.honest[chunk.new]
-        roll.link_rounds += int(watching.sum(axis=0) @ self._setting.graph.degree)
+    @property
+    def first_gap(self) -> int:
+        return min((round for round, _ in self.gaps.values()), default=NEVER)
 
-        late = np.fmin(np.fmax(chunk.late_ms[chunk.new][present], 0), _LATEST_MS)
-        roll.overrun += int((chunk.late_ms[chunk.new] > self._lengths_ms(chunk))[present].sum())
-        roll.latest_ms = float(late.max(initial=roll.latest_ms))
+    def see(self, chunk: Chunk) -> None:
+        turnout, new, timeline = self.turnout, chunk.new, self._setting.timeline
+        due = (chunk.running & ~timeline.starting[chunk.stretch]) | chunk.present
+        present, stopped = chunk.present[new], timeline.stopped[chunk.stretch[new]]
+        turnout.due += int(np.count_nonzero(due[new]))
+        turnout.present += int(np.count_nonzero(present))
+        turnout.starting += int(np.count_nonzero((chunk.running & ~due)[new]))
+        watching = (present & chunk.honest[new]).sum(axis=0)
+        turnout.link_rounds += int(watching @ self._setting.graph.degree)
+        self._stopped += np.array([stopped.sum(axis=0), (stopped & present).sum(axis=0)])
+        self._surplus += chunk.surplus
+        self._find_gaps(chunk, due & ~chunk.present)
+        if self._setting.case.live:
+            self._time(chunk)
+
+    def _find_gaps(self, chunk: Chunk, skipped: Array) -> None:
+        """A real controller may skip a few rounds. A plant catches up, and so skips none."""
+        setting = self._setting
+        if skipped.any():
+            allowed = TIMELY * setting.case.live
+            long = (windows.streak(skipped) > allowed)[chunk.new]
+            for node in np.flatnonzero(long.any(axis=0)):
+                name, start = setting.graph.names[node], chunk.start + int(long[:, node].argmax())
+                self._note_gap(f"the controller {name}", start - allowed)
+        present = chunk.bus_present if "buses" in setting.case.groups else chunk.plant_present
+        accounted = setting.timeline.plantless[chunk.stretch].any(axis=1)
+        if (lacking := np.asarray(~present.all(axis=1) & ~accounted)[chunk.new]).any():
+            name = setting.case.island.name
+            self._note_gap(f"the plant of {name}", chunk.start + int(lacking.argmax()))
+
+    def _note_gap(self, process: str, start: int) -> None:
+        words = f"rows of {process} are missing from round {start}, and no fault accounts for that"
+        self.gaps.setdefault(process, (start, words))
+
+    def _time(self, chunk: Chunk) -> None:
+        turnout, case, present = self.turnout, self._setting.case, chunk.present[chunk.new]
+        paces, late_ms = hosts.paces(case.run), chunk.late_ms[chunk.new]
+        changes = np.searchsorted([p.round for p in paces[1:]], chunk.rounds[chunk.new], "right")
+        lengths_ms = case.settings.round_ms * np.array([p.slowdown for p in paces])[changes, None]
+        turnout.overrun += int((late_ms > lengths_ms)[present].sum())
+        late = np.fmin(np.fmax(late_ms[present], 0), _LATEST_MS)
+        turnout.latest_ms = float(late.max(initial=turnout.latest_ms))
         counts = np.bincount(np.rint(np.log1p(late / _UNIT_MS) * _BINS_PER_E).astype(np.int64))
         used = np.flatnonzero(counts)
-        roll.bins.update(dict(zip(used.tolist(), counts[used].tolist(), strict=True)))
-
-    def _lengths_ms(self, chunk: Chunk) -> Array:
-        """How long each new round lasted on the wall clock, as a column."""
-        case = self._setting.case
-        changes = np.searchsorted(
-            [p.round for p in case.paces[1:]], chunk.rounds[chunk.new], "right"
-        )
-        slowdowns = np.array([pace.slowdown for pace in case.paces])
-        result: Array = case.settings.round_ms * slowdowns[changes, None]
-        return result
+        turnout.bins.update(dict(zip(used.tolist(), counts[used].tolist(), strict=True)))
 
     def problems(self) -> list[str]:
-        """What a fleet's totals would hide."""
-        setting, found = self._setting, []
-        names, island = setting.graph.names, setting.case.island.name
-        due, present, plant_due, plant_present, stopped, ran_on = self._counts
-        for table, lacking in (
-            ("rounds", 2 * present < due),
-            ("plant", 2 * plant_present < plant_due),
-        ):
-            if lacking.any():
-                who = island if lacking.all() else names[lacking.argmax()]
-                found.append(f"{table}.parquet lacks most rounds of {who}")
+        setting = self._setting
+        stopped, ran_on = self._stopped
+        found = [words for _, words in sorted(self.gaps.values())]
         for node in np.flatnonzero(ran_on > np.maximum(stopped / 2, setting.start_up)):
-            found.append(f"{names[node]} ran on while it was to be crashed or paused")
+            found.append(f"{setting.graph.names[node]} ran on while it was to be crashed or paused")
         # A real process that is killed and started within one round records that round twice.
         if self._surplus > len(setting.faults.restarts) * setting.case.live:
+            island = setting.case.island.name
             found.append(f"{island} has {self._surplus} repeated rows, or rows of no known status")
         return found

@@ -1,22 +1,25 @@
 """Split a run folder into one case for each island."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gridsieve import scenario as scenarios
 from gridsieve.judge import stores, tables
-from gridsieve.judge.manifest import Manifest, Pace
-from gridsieve.judge.outside import Placed
-from gridsieve.judge.tables import Group
+from gridsieve.judge.measured import Fault
+from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER
+from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Event, Island, Scenario
 
 _KIND_KEYS = {"hijack": "attack", "sensor": "fault", "disk": "fault", "crash": "disk"}
 _EVENT_COLUMNS = ("event", "round", "until", "do", "node", "kind", "first_lie")
 _LIE_COLUMNS = ("event", "node", "to", "round", "delivered")
+_AWAY = ("restart", "lost", "no_plant")  # faults under which an event may go unrecorded
 
 
 class Hit(NamedTuple):
@@ -42,131 +45,140 @@ class Case:
     """All that is needed to judge one island, bar the rows of the long tables."""
 
     folder: Path
-    island: Island
-    settings: Scenario  # without islands and events
-    live: bool
-    paces: list[Pace]
-    rounds: int
-    outside: list[Placed]
-    groups: dict[str, list[Group]]
-    keys: dict[str, bytes]
-    lost: set[str]  # nodes whose host was lost, and their stores with it
-    verdicts_intact: bool
-    lies_intact: bool = True
-    lapses: list[tuple[int, int]] = field(default_factory=list)  # spans that cast doubt on it
+    settings: Scenario  # with this island alone
+    run: RunInfo
+    rounds: int  # as far as this island got
+    groups: dict[str, list[Group]] = field(default_factory=dict)  # by table, if the run has it
+    keys: dict[str, bytes] = field(default_factory=dict)
+    faults: list[Fault] = field(default_factory=list)
     hits: list[Hit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
+    problems: list[str] = field(default_factory=list)  # events that never happened
+
+    @property
+    def island(self) -> Island:
+        return self.settings.islands[0]
+
+    @property
+    def live(self) -> bool:
+        """Whether rounds followed a wall clock, so that kills and starts are not exact."""
+        return self.run.engine != "virtual"
 
 
 def split(
-    folder: Path, scenario: Scenario, manifest: Manifest, outside: list[Placed], problems: list[str]
+    folder: Path, scenario: Scenario, run: RunInfo, faults: list[Fault], damage: list[str]
 ) -> list[Case]:
-    """The islands' cases; none if there is no telling which events happened."""
-    rounds = min(manifest.rounds_run or scenario.rounds, scenario.rounds)
-    if stopped := manifest.interrupted or rounds < scenario.rounds:
-        problems.append(f"the run stopped after {manifest.rounds_run} of {scenario.rounds} rounds")
+    """The cases of the islands that ran; none if there is no telling which events happened."""
+    keyed = {"rounds": "node", "plant": "node", "verdicts": "observer"}
+    if run.format > 1 and any(island.plain_buses for island in scenario.islands):
+        keyed["buses"] = "bus"
+    if (folder / "left_out.parquet").exists():
+        keyed["left_out"] = "observer"
     groups = {
-        table: tables.locate(folder / f"{table}.parquet", "node", problems)
-        for table in ("rounds", "plant")
+        table: tables.locate(folder / f"{table}.parquet", key, damage)
+        for table, key in keyed.items()
     }
-    keys = stores.public_keys(folder, problems)
-    known = len(problems)
-    groups["verdicts"] = tables.locate(folder / "verdicts.parquet", "observer", problems)
-    lost = {node for host in manifest.hosts if host.lost for node in host.nodes}
-    settings = replace(scenario, islands=[], events=[])
-    cases = {
-        island.name: Case(
+    keys = stores.public_keys(folder, damage)
+    cases = {}
+    for part in scenarios.split(scenario):
+        island = part.islands[0]
+        cases[island.name] = Case(
             folder=folder,
-            island=island,
-            settings=settings,
-            live=manifest.live,
-            paces=manifest.schedule(),
-            rounds=rounds,
-            outside=outside,
+            settings=part,
+            run=run,
+            rounds=min(run.island_rounds.get(island.name, run.rounds_run), scenario.rounds),
             groups={table: found[island.name] for table, found in groups.items()},
             keys={node: keys[node] for node in island.nodes if node in keys},
-            lost=lost.intersection(island.nodes),
-            verdicts_intact=len(problems) == known,
         )
-        for island in scenario.islands
-    }
-    _check_links(folder, scenario, problems)
-    _add_lies(folder, cases, problems)
-    known = len(problems)
-    hits = _hits(folder, scenario, problems)
-    if len(problems) > known:
+    _check_links(folder, scenario, damage)
+    _add_lies(folder, cases, damage)
+    known = len(damage)
+    hits = _hits(folder, scenario, damage)
+    if len(damage) > known:
         return []
+    for fault in faults:
+        if case := cases.get(_island(fault.node)):
+            case.faults.append(fault)
     for hit in hits:
-        if (case := cases.get(_island(hit.node))) and hit.start < rounds:
+        if (case := cases.get(_island(hit.node))) and hit.start < case.rounds:
             case.hits.append(hit)
-    if not stopped:
-        problems += _absent(scenario, hits, rounds)
-    return list(cases.values())
+    for case in cases.values():
+        case.hits = sorted([*case.hits, *_unrecorded(case)], key=lambda hit: hit[:3])
+    return [case for case in cases.values() if case.rounds > 0]
 
 
 def _island(node: str) -> str:
     return node.partition("/")[0]
 
 
-def _whole(value: Any) -> int | None:
-    """A round that may be null. A table that went through pandas has floats there."""
-    return None if value is None or value != value else min(int(value), NEVER)
-
-
-def _hits(folder: Path, scenario: Scenario, problems: list[str]) -> list[Hit]:
+def _hits(folder: Path, scenario: Scenario, damage: list[str]) -> list[Hit]:
     path = folder / "events.parquet"
     events: dict[tuple[int, str, str | None], Event] = {}
     hits = []
-    with tables.reading(path, folder, problems):
-        for row in tables.records(path, _EVENT_COLUMNS, problems):
+    with tables.reading(path, folder, damage):
+        for row in tables.records(path, _EVENT_COLUMNS, damage):
             number, start, until, do, node, kind, first_lie = row
             key = int(number), do, kind
             if key not in events:
                 events[key] = _event(scenario, *key)
-            ends = NEVER if (last := _whole(until)) is None else last
+            ends = NEVER if (last := whole(until)) is None else last
             start = max(int(start), 0)
-            hits.append(Hit(start, key[0], str(node), ends, events[key], _whole(first_lie)))
-    return sorted(hits, key=lambda hit: hit[:3])
+            hits.append(Hit(start, key[0], str(node), ends, events[key], whole(first_lie)))
+    return hits
 
 
 def _event(scenario: Scenario, number: int, do: str, kind: str | None) -> Event:
     """The scenario gives an event's sizes, and the table has the last word on what it was."""
-    event = Event(at=0, do=do)
-    if 0 <= number < len(scenario.events) and scenario.events[number].do == do:
-        event = scenario.events[number]
+    if not 0 <= number < len(scenario.events) or scenario.events[number].do != do:
+        raise ValueError(f"the scenario has no event {number} that is a {do}")
+    event = scenario.events[number]
     return replace(event, **{_KIND_KEYS[do]: kind}) if kind and do in _KIND_KEYS else event
 
 
-def _absent(scenario: Scenario, hits: list[Hit], rounds: int) -> list[str]:
-    happened = defaultdict(set)
-    for hit in hits:
-        happened[hit.number].add(hit.node)
-    return [
-        f"event {number} ({event.do} at round {event.at}) never hit {', '.join(sorted(missed)[:3])}"
-        for number, event in enumerate(scenario.events)
-        if event.at < rounds and (missed := set(event.named) - happened[number])
-    ]
+def _unrecorded(case: Case) -> Iterator[Hit]:
+    """Events that were due while a host was away. Any other that left no row is a problem.
+
+    Such an event tests nothing, but it may have begun after the host's last row, and other hosts
+    carry out their part of it. Only a crash or a pause surely did not happen.
+    """
+    recorded = {(hit.number, hit.node) for hit in case.hits}
+    away = defaultdict(list)
+    for fault in case.faults:
+        if fault.kind in _AWAY:
+            away[fault.node].append(fault)
+    for number, event in enumerate(case.settings.events):
+        missed = []
+        for node in dict.fromkeys(event.named) if event.at < case.rounds else ():
+            if (number, node) in recorded:
+                continue
+            own = away[node if node in case.island.nodes else case.island.nodes[0]]
+            if not any(fault.start <= event.at < fault.until for fault in own):
+                missed.append(node)
+            elif event.kind.target != "process":
+                yield Hit(event.at, number, node, event.until or NEVER, event, None)
+        if missed:
+            whom = ", ".join(missed[:3])
+            case.problems.append(
+                f"event {number} ({event.do} at round {event.at}) never hit {whom}"
+            )
 
 
-def _add_lies(folder: Path, cases: dict[str, Case], problems: list[str]) -> None:
+def _add_lies(folder: Path, cases: dict[str, Case], damage: list[str]) -> None:
     path = folder / "lies.parquet"
-    known = len(problems)
-    with tables.reading(path, folder, problems):
-        for number, liar, to, sent, delivered in tables.records(path, _LIE_COLUMNS, problems):
+    with tables.reading(path, folder, damage):
+        for number, liar, to, sent, delivered in tables.records(path, _LIE_COLUMNS, damage):
             if case := cases.get(_island(str(liar))):
                 told = case.lies.setdefault((int(number), liar), {})
-                told[to] = Lie(int(sent), _whole(delivered))
-    for case in cases.values():
-        case.lies_intact = len(problems) == known
+                told[to] = Lie(int(sent), whole(delivered))
 
 
-def _check_links(folder: Path, scenario: Scenario, problems: list[str]) -> None:
-    known = len(problems)
-    listed = set(map(frozenset, tables.records(folder / "links.parquet", ("a", "b"), problems)))
+def _check_links(folder: Path, scenario: Scenario, damage: list[str]) -> None:
+    known = len(damage)
+    listed = set(map(frozenset, tables.records(folder / "links.parquet", ("a", "b"), damage)))
     planned = {
         frozenset(f"{island.name}/{end}" for end in link)
         for island in scenario.islands
         for link in island.links
     }
-    if len(problems) == known and listed != planned:
-        problems.append("links.parquet and scenario.toml name different links")
+    if len(damage) == known and listed != planned:
+        damage.append("links.parquet and scenario.toml name different links")

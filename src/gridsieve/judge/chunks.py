@@ -1,7 +1,7 @@
 """An island's records as arrays of rounds by nodes, or rounds by edges, a chunk at a time.
 
-Each chunk repeats the last ``HISTORY`` rounds of the one before. No clause looks back further,
-so a check needs no state of its own to see across the seam.
+Each chunk repeats the last ``HISTORY`` rounds of the one before. Few clauses look back
+further, so most checks need no state of their own to see across the seam.
 """
 
 from collections.abc import Iterator
@@ -10,11 +10,11 @@ from functools import cached_property
 import numpy as np
 
 from gridsieve.judge import windows
+from gridsieve.judge.grid import Loads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN, Cursor, Rows
 from gridsieve.judge.terms import (
     HIJACKED,
-    MISSING,
     NEVER,
     QUIET,
     STATUS_NAMES,
@@ -23,9 +23,11 @@ from gridsieve.judge.terms import (
     VERDICTS,
     Array,
 )
+from gridsieve.scenario.conditions import conditions
 
 HISTORY = 256
-CELLS = 1 << 16  # rounds times nodes in one chunk
+CELLS = 1 << 16  # rounds times buses in one chunk
+_AT_LIMIT = 1e-6
 _ROUND_COLUMNS = ("est_voltage", "est_share", "setpoint", "committed", "heard", "late_ms")
 _PLANT_COLUMNS = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
 
@@ -35,9 +37,9 @@ class Chunk:
 
     held: Array  # each edge's verdict at the end of each round
     changes: Rows  # the new rounds' rows of verdicts.parquet
-    verdicts_intact: bool
+    left_out: Rows  # and of left_out.parquet
 
-    def __init__(self, setting: Setting, start: int, stop: int, own: Cursor, plant: Cursor) -> None:
+    def __init__(self, setting: Setting, start: int, stop: int, cursors: dict[str, Cursor]) -> None:
         self.setting = setting
         self.first, self.start, self.stop = max(start - HISTORY, 0), start, stop
         self.rounds = np.arange(self.first, stop, dtype=np.int32)
@@ -46,20 +48,34 @@ class Chunk:
         self.honest = setting.timeline.honest[self.stretch]
         self.healthy = setting.timeline.healthy[self.stretch]
         self.running = setting.timeline.running[self.stretch]
+        self.surplus = 0  # rows that repeat another, or have no known status
 
-        rows = own.between(self.first, stop)
-        status, *columns = self._lay_out(rows, ("status", *_ROUND_COLUMNS), UNKNOWN)
-        self.status = status
-        self.present = status != UNKNOWN
-        self.est_voltage, self.est_share, self.setpoint, self.committed = columns[:4]
-        self.heard, self.late_ms = columns[4:]
-        self.surplus = int((rows["round"] >= start).sum() - self.present[self.new].sum())
+        size = setting.graph.size
+        own = self._lay_out(cursors["rounds"], "node", size, mark="status")
+        self.status, self.present = own["status"], own["present"]
+        self.est_voltage, self.est_share = own["est_voltage"], own["est_share"]
+        self.setpoint, self.committed = own["setpoint"], own["committed"]
+        self.heard, self.late_ms = own["heard"], own["late_ms"]
+        self.asked_share = own.get("asked_share", np.broadcast_to(np.nan, self.status.shape))
+        # Under a measured fault a node counts as paused, whatever it recorded.
+        self.active = self.present & ~setting.timeline.away[self.stretch]
 
-        rows = plant.between(self.first, stop)
-        seen, *columns = self._lay_out(rows, ("node", *_PLANT_COLUMNS), UNKNOWN)
-        self.plant_present = seen != UNKNOWN
-        self.voltage, self.share, self.sensed_voltage, self.sensed_share, self.followed = columns
-        self.surplus += int((rows["round"] >= start).sum() - self.plant_present[self.new].sum())
+        plant = self._lay_out(cursors["plant"], "node", size, mark="node")
+        self.plant_present, self.followed = plant["present"], plant["setpoint"]
+        self.voltage, self.share = plant["voltage"], plant["share"]
+        self.sensed_voltage, self.sensed_share = plant["sensed_voltage"], plant["sensed_share"]
+
+        # Of every bus, the converters' first. Format 1 has no rows for the others.
+        self.bus_voltage, self.bus_present = self.voltage, self.plant_present
+        if others := len(setting.grid.names) - size:
+            buses = self._lay_out(cursors["buses"], "bus", others, mark="bus")
+            self.bus_voltage = np.hstack([self.voltage, buses["voltage"]])
+            self.bus_present = np.hstack([self.plant_present, buses["present"]])
+
+    def stretches(self) -> Iterator[tuple[int, slice]]:
+        """Each stretch of the timeline in this chunk, with its rows."""
+        for stretch in range(self.stretch[0], self.stretch[-1] + 1):
+            yield stretch, slice(*self.stretch.searchsorted((stretch, stretch + 1)))
 
     def since(self, marks: Array) -> Array:
         """For each round, the rounds since the last of these sorted marks, which start with 0."""
@@ -67,46 +83,38 @@ class Chunk:
         return result
 
     @cached_property
-    def due(self) -> Array:
-        """Where a controller owes a row. A real process gets some rounds to start or wake."""
-        down = windows.latest(~self.running)
-        starting = (down > windows.latest(self.present & self.running)) & (
-            np.arange(len(down))[:, None] - down <= self.setting.start_up
-        )
-        result: Array = (self.running & ~starting) | self.present
+    def quiet(self) -> Array:
+        return self.since(self.setting.faults.marks) >= QUIET
+
+    @cached_property
+    def loads(self) -> Loads:
+        case = self.setting.case
+        now = conditions(case.settings, case.island, self.first, self.stop)
+        return Loads(self.setting.grid, now)
+
+    @cached_property
+    def at_floor(self) -> Array:
+        result: Array = self.share <= self.loads.conditions.min_share + _AT_LIMIT
         return result
 
     @cached_property
-    def plant_due(self) -> Array:
-        due = np.ones(len(self.rounds), bool)
-        for start, until in self.setting.faults.plant_down:
-            due &= (self.rounds < start) | (self.rounds >= until)
-        result: Array = due[:, None] | self.plant_present
+    def at_ceiling(self) -> Array:
+        result: Array = self.share >= self.loads.conditions.max_share - _AT_LIMIT
         return result
 
     @cached_property
-    def plant_murky(self) -> Array:
-        """The rounds before which the plant recorded too little to convict anybody."""
-        return self._murky(~self.plant_present)
-
-    @cached_property
-    def murky(self) -> Array:
-        """The same of the plant or any controller: a stall that no event accounts for."""
-        result: Array = self.plant_murky | self._murky(self.due & ~self.present)
-        return result | (not self.verdicts_intact)
-
-    @cached_property
-    def disturbed(self) -> Array:
-        """Murky, or soon after the simulator's own wires failed: for what needs the network."""
-        result: Array = self.murky.copy()
-        for start, until in self.setting.case.lapses:
-            result |= (start <= self.rounds) & (self.rounds < until)
-        return result
+    def outside(self) -> dict[str, Array]:
+        """Each assumption that is left in some of these rounds, with those rounds."""
+        found = {"load": self.loads.excessive, "plant_rows": ~self.plant_present.all(axis=1)}
+        for stretch, rows in self.stretches():
+            for name in self.setting.left[stretch]:
+                found.setdefault(name, np.zeros(len(self.rounds), bool))[rows] = True
+        return {name: rounds for name, rounds in found.items() if rounds.any()}
 
     @cached_property
     def awake(self) -> Array:
         """For how many rounds before this one each node has run without a gap; -1 if absent."""
-        return windows.streak(self.present) - 1
+        return windows.streak(self.active) - 1
 
     @cached_property
     def silence(self) -> Array:
@@ -123,57 +131,78 @@ class Chunk:
         result: Array = np.clip(silence, -1, None)
         return np.minimum(result, self.awake[:, graph.observer])
 
-    def _murky(self, absent: Array) -> Array:
-        if not absent.any():
-            return np.zeros(len(self.rounds), bool)
-        worst = windows.count(absent, QUIET).max(axis=1)
-        result: Array = worst > MISSING * np.minimum(self.rounds + 1, QUIET + 1)
-        return result
-
-    def _lay_out(self, rows: Rows, columns: tuple[str, ...], blank: int) -> Iterator[Array]:
-        size = self.setting.graph.size
-        cell = (rows["round"] - self.first) * size + rows["node"]
-        full = len(cell) == len(self.rounds) * size and (np.diff(cell) == 1).all()
-        for name in columns:
-            values = rows[name]
+    def _lay_out(self, cursor: Cursor, key: str, width: int, mark: str) -> Rows:
+        """A table's columns by round and ``key``. A cell is present if its ``mark`` is known."""
+        rows = cursor.between(self.first, self.stop)
+        cell = (rows["round"] - self.first) * width + rows[key]
+        full = len(cell) == len(self.rounds) * width and (np.diff(cell) == 1).all()
+        columns = {}
+        for name, values in rows.items():
+            laid = values
             if not full:
-                absent = np.nan if values.dtype.kind == "f" else blank
-                values = np.full(len(self.rounds) * size, absent, values.dtype)
-                values[cell] = rows[name]
-            yield values.reshape(-1, size)
+                absent = np.nan if values.dtype.kind == "f" else UNKNOWN
+                laid = np.full(len(self.rounds) * width, absent, values.dtype)
+                laid[cell] = values
+            columns[name] = laid.reshape(-1, width)
+        columns["present"] = columns[mark] != UNKNOWN
+        new = np.count_nonzero(rows["round"] >= self.start)
+        self.surplus += int(new - np.count_nonzero(columns["present"][self.new]))
+        return columns
 
 
-def read(setting: Setting, problems: list[str]) -> Iterator[Chunk]:
+def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
     case, graph = setting.case, setting.graph
-    statuses = {name: code for code, name in enumerate(STATUS_NAMES)}
     nodes = {"node": graph.index}
-    pairs = {"observer": graph.index, "subject": graph.index, "verdict": VERDICTS}
-    own = Cursor(case.folder, case.groups["rounds"], _ROUND_COLUMNS, nodes | {"status": statuses})
-    plant = Cursor(case.folder, case.groups["plant"], _PLANT_COLUMNS, nodes)
-    verdicts = Cursor(case.folder, case.groups["verdicts"], ("synced_round",), pairs)
-    held = np.empty((0, graph.edges), np.int8)
-    length = max(CELLS // graph.size, 1)
+    statuses = {"status": {name: code for code, name in enumerate(STATUS_NAMES)}}
+    buses = {"bus": {name: at for at, name in enumerate(setting.grid.names[graph.size :])}}
+    pairs = {"observer": graph.index, "subject": graph.index}
+    wanted = {
+        "rounds": (_ROUND_COLUMNS + ("asked_share",) * (case.run.format > 1), nodes | statuses),
+        "plant": (_PLANT_COLUMNS, nodes),
+        "buses": (("voltage",), buses),
+        "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),
+        "left_out": (("left_out",), pairs),
+    }
+    cursors = {
+        table: Cursor(case.folder, case.groups.get(table, []), *columns)
+        for table, columns in wanted.items()
+    }
+    held = np.full((1, graph.edges), TRUSTED, np.int8)
+    length = max(CELLS // len(setting.grid.names), HISTORY)
     for start in range(0, case.rounds, length):
-        chunk = Chunk(setting, start, min(start + length, case.rounds), own, plant)
-        chunk.changes = verdicts.between(start, chunk.stop)
+        chunk = Chunk(setting, start, min(start + length, case.rounds), cursors)
+        chunk.changes = cursors["verdicts"].between(start, chunk.stop)
+        chunk.left_out = cursors["left_out"].between(start, chunk.stop)
         if (chunk.changes["verdict"] == UNKNOWN).any():
-            verdicts.problems.append("verdicts.parquet holds an unknown verdict")
-        chunk.verdicts_intact = case.verdicts_intact and not verdicts.problems
-        before = held[-1] if start else np.full(graph.edges, TRUSTED, np.int8)
-        chunk.held = held = np.concatenate([held[-HISTORY:], _replay(chunk, before)])
+            damage.append("verdicts.parquet holds an unknown verdict")
+        held = np.concatenate([held, _verdicts_held(chunk, held[-1])])[chunk.first - chunk.stop :]
+        chunk.held = held
         yield chunk
-    problems += [*own.problems, *plant.problems, *verdicts.problems]
+    damage += [problem for cursor in cursors.values() for problem in cursor.problems]
 
 
-def _replay(chunk: Chunk, before: Array) -> Array:
-    """The verdicts held in the new rounds. A node starts, and starts again, trusting all."""
-    graph, changes = chunk.setting.graph, chunk.changes
-    written = np.zeros((chunk.stop - chunk.start + 1, graph.edges), np.int8)
+def replay(
+    chunk: Chunk, before: Array, observers: Array, writes: tuple[Array, Array, Array]
+) -> Array:
+    """What each column holds in the new rounds, given the rounds, columns and verdicts written.
+
+    ``observers`` says whose each column is. A node starts, and starts again, trusting all.
+    """
+    written = np.zeros((chunk.stop - chunk.start + 1, len(before)), np.int8)
     written[0] = before
     for restart in chunk.setting.faults.restarts:
         if chunk.start <= restart.round < chunk.stop:
-            written[restart.round - chunk.start + 1, graph.listening(restart.node)] = TRUSTED
+            written[restart.round - chunk.start + 1, observers == restart.node] = TRUSTED
+    rounds, columns, verdicts = writes
+    written[rounds - chunk.start + 1, columns] = verdicts
+    eventful = written.any(axis=1) | (np.arange(len(written)) == 0)  # even with no columns
+    states = written[eventful]
+    states = np.take_along_axis(states, windows.latest(states != 0), axis=0)
+    return np.repeat(states, np.diff(np.flatnonzero(eventful), append=len(written)), axis=0)[1:]
 
+
+def _verdicts_held(chunk: Chunk, before: Array) -> Array:
+    graph, changes = chunk.setting.graph, chunk.changes
     # Rows of one round may have been reordered. An isolation is the last word of its round,
     # unless the subject is clean again: then it was reloaded, and lifted at once.
     row, subject = changes["round"] - chunk.first, changes["subject"]
@@ -182,5 +211,5 @@ def _replay(chunk: Chunk, before: Array) -> Array:
     lifted = cleaned[subject] & chunk.honest[row, subject]
     order = np.argsort((changes["verdict"] == HIJACKED) != lifted, kind="stable")
     order = order[((subject != UNKNOWN) & (edge >= 0) & (changes["verdict"] != UNKNOWN))[order]]
-    written[changes["round"][order] - chunk.start + 1, edge[order]] = changes["verdict"][order]
-    return np.take_along_axis(written, windows.latest(written != 0), axis=0)[1:]
+    writes = changes["round"][order], edge[order], changes["verdict"][order]
+    return replay(chunk, before, graph.observer, writes)

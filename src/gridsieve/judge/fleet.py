@@ -1,6 +1,5 @@
 """Judge a whole run: its islands, side by side, and the sum of their outcomes."""
 
-import os
 from collections.abc import Iterable, Sequence
 from functools import reduce
 from pathlib import Path
@@ -9,14 +8,14 @@ import msgspec
 import numpy as np
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, manifest
+from gridsieve.judge import case, hosts, measured
 from gridsieve.judge import outside as outside_file
-from gridsieve.judge.attendance import Roll
+from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import Outcome, judge_island
-from gridsieve.judge.lapses import Lapses
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
-from gridsieve.judge.terms import MISSING, QUIET, TIMELY
+from gridsieve.judge.promises.stale import FALSE_ISOLATION
+from gridsieve.judge.terms import NEVER
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
@@ -25,16 +24,23 @@ from gridsieve.judge.verdict import (
     Liar,
     Settling,
     Spread,
-    Status,
     Tally,
     Verdict,
     worst,
 )
+from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario import Scenario, read_resolved
 from gridsieve.workers import cores, each
 
 _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
 _REASONS = 20
+_MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
+_MOST_MISSED = 0.01  # in a run that is called real time
+_FORMAT_1 = (
+    "This folder is of format 1. It is judged on what it has: no digests show that its files are"
+    " whole, and it has no rows for buses without a converter."
+)
 
 
 def judge(folder: Path, *, outside: Path | None = None, workers: int | None = None) -> Verdict:
@@ -44,129 +50,150 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     Missing or damaged records make the verdict inconclusive; only a folder that holds no run
     at all, or a wrong ``outside`` file, is an ``InputError``.
     """
-    problems: list[str] = []
-    scenario = _scenario(folder, problems)
-    run = manifest.read(folder, problems)
+    if not any(
+        (folder / name).exists() for name in ("run.json", "rounds.parquet", "events.parquet")
+    ):
+        cause = "it holds no run.json and no records" if folder.is_dir() else "no such folder"
+        raise InputError(f"{folder}: not a run folder: {cause}")
+    altered = manifest.problems(folder)
+    damage = [line for line in altered if line.startswith(("run.json", "scenario.toml"))]
+    run = hosts.read(folder, damage)
+    scenario = _scenario(folder, damage)
     told = outside or folder / outside_file.FILE_NAME
-    faults = outside_file.read(told) if outside or told.exists() else []
-    # Without run.json or the scenario there are no hosts, times or nodes to place them by.
-    unplaced = bool(faults) and (run.engine == "unknown" or not scenario.islands)
-    placed = [] if unplaced else outside_file.place(faults, told, scenario, run)
-    cases = []
-    if scenario.islands and not unplaced:
-        cases = case.split(folder, scenario, run, placed, problems)
-    lapses = Lapses(run, placed)
-    for one in cases:
-        one.lapses = lapses.around(one.island)
-        one.lapses += [(at - TIMELY, at + QUIET) for at in run.stalls(scenario.round_ms)]
-    controllers = sum(len(island.converters) for island in scenario.islands)
-    rounds = cases[0].rounds if cases else run.rounds_run
-    count = min(workers or cores(), max(controllers * rounds // _ROWS_PER_WORKER, 1))
-    outcomes = list(each(judge_island, cases, count))
+    outside_faults = outside_file.read(told) if outside or told.exists() else []
+    placed, faults, cases = [], [], []
+    if not damage and (run.rounds_run or run.format == 1):
+        placed = outside_file.place(outside_faults, told, scenario, run)
+        faults = measured.read(folder, scenario, run, damage)
+        cases = case.split(folder, scenario, run, outside_file.added(placed, faults), damage)
+    rows = sum(one.rounds * len(one.island.converters) for one in cases)
+    outcomes = list(
+        each(judge_island, cases, min(workers or cores(), rows // _ROWS_PER_WORKER + 1))
+    )
+    # The digests name the file and say what is wrong with it, which no reader can do better.
+    damage = altered or [*damage, *(line for o in outcomes for line in o.damage)]
 
-    roll = Roll()
+    turnout = Turnout()
     for outcome in outcomes:
-        roll.add(outcome.roll)
-    missing = _missing(roll)
-    problems += [*missing, *lapses.problems(roll.due)]
+        turnout.add(outcome.turnout)
+    errors = [failure.strip().partition("\n")[0] for failure in run.failures]
+    stopped = run.interrupted or run.rounds_run < scenario.rounds
+    how_far = f"after {run.rounds_run} of {scenario.rounds} rounds"
+    problems = [*damage, *(f"the simulator failed: {error}" for error in errors)]
+    if stopped and not (run.asked_to_stop or scenario.open_ended) and (cases or not damage):
+        problems.append(f"the run stopped {how_far}")
+    if (skipped := 1 - turnout.present / turnout.due if turnout.due else 0.0) > _MOST_SKIPPED:
+        problems.append(f"{skipped:.1%} of the controllers' rounds are missing, over 5%")
+    doubts: list[str] = []
     for outcome in outcomes:
-        for ledger in outcome.ledgers.values() if missing else ():
-            ledger.doubt()
-        if problems or outcome.problems:
-            island = outcome.verdict
-            island.promises = {
-                name: _open(ledger.finding().status) for name, ledger in outcome.ledgers.items()
-            }
-            island.status = worst(island.promises.values())
-    problems += [problem for outcome in outcomes for problem in outcome.problems]
-    findings = {
-        name: _finding([one.ledgers[name].finding() for one in outcomes]) for name in PROMISES
-    }
-    for finding in findings.values() if problems else ():
-        finding.status = _open(finding.status)
+        gap = 0 if skipped > _MOST_SKIPPED else outcome.first_gap
+        doubts += _settle(outcome, run, gap, damaged=bool(damage), is_open=bool(problems))
+    problems += [] if damage else [line for outcome in outcomes for line in outcome.problems]
+    findings = {name: _finding([one.findings[name] for one in outcomes]) for name in PROMISES}
+    for finding in findings.values():
+        finding.status = worst([finding.status, "inconclusive" if problems else "not_exercised"])
     promises = {name: finding.status for name, finding in findings.items()}
-    status = worst(promises.values())
+
     islands = [outcome.verdict for outcome in outcomes]
     liars = [liar for outcome in outcomes for liar in outcome.liars]
+    incidents = [incident for outcome in outcomes for incident in outcome.incidents]
+    notes = [_FORMAT_1] * (run.format == 1)
+    if stopped and cases:
+        notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
+    missed = turnout.missed_fraction
     return Verdict(
         name=scenario.name,
         seed=scenario.seed,
         policy=scenario.control.policy,
         engine=run.engine,
-        controllers=controllers,
+        controllers=sum(len(island.converters) for island in scenario.islands),
         rounds=scenario.rounds,
-        rounds_run=rounds,
+        rounds_run=run.rounds_run,
         slowdown=run.slowdown,
-        real_time=run.engine == "live" and run.slowdown <= 1,
-        status="held" if status == "not_exercised" else status,
+        real_time=run.engine == "live" and run.slowdown <= 1 and missed <= _MOST_MISSED,
+        status=worst(["held", *promises.values()]),
         promises=promises,
+        judged={
+            name: sum(island.judged[name] for island in islands) / max(len(scenario.islands), 1)
+            for name in PROMISES
+        },
         false_isolations=sum(island.false_isolations for island in islands),
+        false_alarms=sum(island.false_alarms for island in islands),
         uncaught=sum(island.uncaught for island in islands),
         isolation_rounds=_spread(took for one in outcomes for took in one.isolation_rounds),
-        missed_round_fraction=roll.missed_fraction,
-        late_ms=roll.lateness(),
-        cpu_us_per_controller_round=1e6 * run.cpu_seconds / roll.present if roll.present else 0.0,
-        inconclusive=_few([*problems, *(doubt for one in outcomes for doubt in one.doubts)]),
+        missed_round_fraction=missed,
+        late_ms=turnout.lateness(),
+        cpu_us_per_controller_round=1e6 * run.cpu_seconds / max(turnout.present, 1),
+        inconclusive=_few([*problems, *doubts]),
+        notes=notes,
+        errors=errors,
         findings=findings,
         excursion=Excursion(
             window_200=max((island.excursion.window_200 for island in islands), default=0.0),
             window_50=max((island.excursion.window_50 for island in islands), default=0.0),
         ),
         harm=reduce(worse, (island.harm for island in islands), Harm()),
+        incidents=sorted(incidents, key=lambda incident: incident.round),
         settling=_settling(outcomes),
-        link_rounds=roll.link_rounds,
-        hosts_lost=[host.name for host in run.hosts if host.lost],
-        hosts_absent=[words for host in run.hosts for words in host.absent()],
-        lapses=lapses.words(),
+        link_rounds=turnout.link_rounds,
+        hosts_lost=[host.name for host in hosts.of(run) if host.lost],
+        measured_faults=measured.words(faults),
+        hosts_absent=measured.words(faults, "restart", "lost", "skipped"),
+        lapses=measured.words(faults, "no_plant"),
         outside_faults=[one.words for one in placed],
-        outside=faults,
+        outside=outside_faults,
         attacks=_tallies(liars),
         liars=liars,
         islands=islands,
     )
 
 
-def save(verdict: Verdict, folder: Path) -> None:
+def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> None:
     """Write ``summary.json``, and the outside faults so that the next verdict is the same."""
     stored = folder / outside_file.FILE_NAME
     if verdict.outside or stored.exists():
-        _replace(stored, outside_file.encode(verdict.outside))
-    _replace(folder / "summary.json", msgspec.json.format(msgspec.json.encode(verdict)) + b"\n")
+        folders.replace(stored, outside_file.encode(verdict.outside), sync=sync)
+    summary = msgspec.json.format(msgspec.json.encode(verdict)) + b"\n"
+    folders.replace(folder / "summary.json", summary, sync=sync)
 
 
-def _replace(path: Path, content: bytes) -> None:
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    draft.write_bytes(content)
-    draft.replace(path)
-
-
-def _scenario(folder: Path, problems: list[str]) -> Scenario:
-    if not any(
-        (folder / name).exists() for name in ("run.json", "rounds.parquet", "events.parquet")
-    ):
-        cause = "it holds no run.json and no records" if folder.is_dir() else "no such folder"
-        raise InputError(f"{folder}: not a run folder: {cause}")
+def _scenario(folder: Path, damage: list[str]) -> Scenario:
     try:
         return read_resolved(folder / "scenario.toml")
     except InputError as error:
-        problems.append(str(error))
+        damage.append(str(error))
         return Scenario(islands=[])
 
 
-def _missing(roll: Roll) -> list[str]:
-    return [
-        f"{1 - present / due:.1%} of {whose} rounds are missing, over {MISSING:.0%}"
-        for whose, present, due in (
-            ("the controllers'", roll.present, roll.due),
-            ("the plant's", roll.plant_present, roll.plant_due),
-        )
-        if due - present > MISSING * due
-    ]
+def _settle(outcome: Outcome, run: RunInfo, gap: int, *, damaged: bool, is_open: bool) -> list[str]:
+    """Strike out the failures that the records cannot prove, and give them in words.
 
-
-def _open(status: Status) -> Status:
-    """With records missing, what was seen to break is broken, and nothing else is known."""
-    return "broken" if status == "broken" else "inconclusive"
+    Damaged files prove nothing. A host's error may explain any later failure but a false
+    isolation, and a gap in the rows any later one that is not grave.
+    """
+    error = (run.failed_round or 0) if run.failures else NEVER
+    doubts = []
+    for promise, finding in outcome.findings.items():
+        grave = outcome.grave[promise]
+        seen = earliest([*finding.violations, *grave])
+        finding.violations = [
+            one
+            for one in ([] if damaged else seen)
+            if one.round < min(error, NEVER if one in grave else gap)
+            or one.clause == FALSE_ISOLATION
+        ]
+        if not finding.violations:
+            finding.violation_count = finding.unattacked_count = 0
+            if is_open or outcome.problems:
+                finding.status = "inconclusive"
+            doubts += [
+                f"{promise} failed at {one.node or one.island} in round {one.round},"
+                f" but that may be owed to the above: {one.words}"
+                for one in seen[: not damaged]
+            ]
+        outcome.verdict.promises[promise] = finding.status
+    outcome.verdict.status = worst(outcome.verdict.promises.values())
+    return doubts
 
 
 def _few(reasons: list[str]) -> list[str]:
@@ -183,6 +210,7 @@ def _finding(parts: list[Finding]) -> Finding:
         margins=margins,
         violations=earliest(violation for part in parts for violation in part.violations),
         violation_count=sum(part.violation_count for part in parts),
+        unattacked_count=sum(part.unattacked_count for part in parts),
         excused=earliest(violation for part in parts for violation in part.excused),
         excused_count=sum(part.excused_count for part in parts),
     )

@@ -18,6 +18,7 @@ class Graph:
         self.edge[self.observer, self.subject] = np.arange(self.edges)
         self.back = self.edge[self.subject, self.observer]  # the same link, the other way
         self.degree = np.bincount(self.observer, minlength=self.size)
+        self._pieces: dict[bytes, Array] = {}
 
     def listening(self, node: int) -> list[int]:
         """The edges on which this node is the observer."""
@@ -50,5 +51,21 @@ class Graph:
 
     def pieces(self, usable: Array) -> Array:
         """For each node, the lowest node that it is joined to over the usable edges."""
-        result: Array = self.within(usable, self.size).argmax(axis=1)
-        return result
+        if (key := usable.tobytes()) not in self._pieces:
+            self._pieces[key] = self.within(usable, self.size).argmax(axis=1)
+        return self._pieces[key]
+
+    def nearest(self, node: int, among: Array) -> int:
+        """Of the nodes in a mask, the one that is the fewest hops from this node."""
+        reached = np.arange(self.size) == node
+        for _ in range(self.size):
+            if (reached & among).any():
+                return int((reached & among).argmax())
+            reached[self.subject[reached[self.observer]]] = True
+        return int(among.argmax())
+
+
+def together(pieces: Array, members: Array) -> Array:
+    """For each node, how many members its piece has. Members may be given by round."""
+    result: Array = members @ (pieces[:, None] == pieces).astype(np.float32)
+    return result

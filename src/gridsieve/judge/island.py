@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from gridsieve.judge import chunks
-from gridsieve.judge.attendance import Attendance, Roll
+from gridsieve.judge.assumptions import Coverage
+from gridsieve.judge.attendance import Attendance, Turnout
 from gridsieve.judge.case import Case
-from gridsieve.judge.ledger import Ledger, Standing
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -16,65 +16,49 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.verdict import IslandVerdict, Liar, Step, worst
+from gridsieve.judge.verdict import Finding, Incident, IslandVerdict, Liar, Step, Violation, worst
 
 
 @dataclass
 class Outcome:
     verdict: IslandVerdict
-    ledgers: dict[str, Ledger]  # by promise
-    roll: Roll
+    findings: dict[str, Finding]  # by promise
+    grave: dict[str, list[Violation]]
+    first_gap: int  # the first round from which rows are missing for no known reason
+    turnout: Turnout
     liars: list[Liar]
     isolation_rounds: list[int]
+    incidents: list[Incident]
     steps: list[Step]
     unsettled: int
-    problems: list[str]  # with the records; they leave every promise open
-    lapses: list[tuple[int, int]]
-
-    @property
-    def doubts(self) -> list[str]:
-        """For each promise, the first failure that missing records or a lapse may explain."""
-        return [
-            f"{promise} failed at {doubt.node or doubt.island} in round {doubt.round},"
-            f" but {self._obstacle(doubt.round)}: {doubt.words}"
-            for promise, ledger in self.ledgers.items()
-            for doubt in ledger.found[Standing.DOUBTFUL][:1]
-        ]
-
-    def _obstacle(self, round: int) -> str:
-        lapsed = any(start <= round < until for start, until in self.lapses)
-        return (
-            "the machine had stalled or the plant link had failed"
-            if lapsed
-            else "records are missing"
-        )
+    damage: list[str]  # files that cannot be read
+    problems: list[str]  # what else leaves the verdict open
 
 
 def judge_island(case: Case) -> Outcome:
     setting = Setting(case)
-    attendance = Attendance(setting)
+    attendance, coverage = Attendance(setting), Coverage()
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
-    problems: list[str] = []
+    damage: list[str] = []
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
-        for chunk in chunks.read(setting, problems):
-            attendance.see(chunk)
-            for check in checks:
-                check.see(chunk)
+        for chunk in chunks.read(setting, damage):
+            for reader in (attendance, coverage, *checks):
+                reader.see(chunk)
         caught.close()
-        durable.close(problems)
-    problems += [*attendance.problems(), *caught.liars.problems()]
+        durable.close(damage)
+        safe.close()
 
-    ledgers = {check.promise: check.ledger for check in checks}
-    promises = {promise: ledger.finding().status for promise, ledger in ledgers.items()}
+    findings = {check.promise: check.ledger.close() for check in checks}
+    promises = {promise: finding.status for promise, finding in findings.items()}
     liars, isolation_rounds = caught.liars.figures()
     verdict = IslandVerdict(
         name=case.island.name,
         status=worst(promises.values()),
         controllers=setting.graph.size,
         promises=promises,
-        assumptions_left=setting.assumptions.left,
+        assumptions_left=sorted(coverage.left, key=lambda left: (left.start, left.assumption)),
         false_isolations=len(stale.falsely_isolated),
         liars=len({liar.node for liar in liars}),
         uncaught=len({liar.node for liar in liars if liar.isolated_by < liar.neighbors}),
@@ -83,17 +67,22 @@ def judge_island(case: Case) -> Outcome:
         mean_voltage_error=agreement.worst.get("mean"),
         share_spread=agreement.worst.get("shares"),
         harm=safe.harm,
-        missed_round_fraction=attendance.roll.missed_fraction,
+        missed_round_fraction=attendance.turnout.missed_fraction,
+        judged={name: rounds / case.run.rounds_run for name, rounds in coverage.judged.items()},
+        false_alarms=stale.false_alarms,
     )
     steps, unsettled = agreement.stopwatch.steps()
     return Outcome(
-        verdict,
-        ledgers,
-        attendance.roll,
-        liars,
-        isolation_rounds,
-        steps,
-        unsettled,
-        problems,
-        case.lapses,
+        verdict=verdict,
+        findings=findings,
+        grave={check.promise: check.ledger.grave for check in checks},
+        first_gap=attendance.first_gap,
+        turnout=attendance.turnout,
+        liars=liars,
+        isolation_rounds=isolation_rounds,
+        incidents=safe.incidents,
+        steps=steps,
+        unsettled=unsettled,
+        damage=damage,
+        problems=[*case.problems, *attendance.problems(), *caught.liars.problems()],
     )

@@ -1,38 +1,36 @@
 """The account that is kept of one promise in one island."""
 
 from collections.abc import Callable, Iterable
-from enum import Enum
+from itertools import chain
 
 import numpy as np
 
+from gridsieve.judge import assumptions
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
-from gridsieve.judge.verdict import Finding, Margin, Status, Violation
+from gridsieve.judge.verdict import Finding, Margin, Violation
 
 KEPT = 5  # violations that are put into words
 _ROUNDING = 1e-12
+_HARMED_BY_LIARS = ("range", "agreement")
 
-Describe = Callable[[int, int], tuple[str, str]]  # row and column of a chunk: node and words
-
-
-class Standing(Enum):
-    FIRM = "breaks the promise"
-    EXCUSED = "happened outside the promise's assumptions"
-    DOUBTFUL = "may be owed to missing records"
-
-
-def standing(excused: bool, doubtful: bool) -> Standing:
-    return Standing.EXCUSED if excused else Standing.DOUBTFUL if doubtful else Standing.FIRM
+# For a row and a column of a chunk: the node, what went wrong, and perhaps whom that concerns.
+Describe = Callable[[int, int], tuple[str, str] | tuple[str, str, str]]
+# The exceptions to a clause: names, with masks by round or by cell. Only a failure consumes them.
+Exceptions = Iterable[tuple[str, Array]]
 
 
 def earliest(violations: Iterable[Violation]) -> list[Violation]:
-    """The first few, one for each node and clause, and each clause's first ahead of the rest."""
-    distinct: dict[tuple[str, str, str], Violation] = {}
-    firsts: dict[str, Violation] = {}
-    for violation in sorted(violations, key=lambda one: (one.round, one.island, one.node)):
-        distinct.setdefault((violation.island, violation.node, violation.clause), violation)
-        firsts.setdefault(violation.clause, violation)
-    kept = sorted(distinct.values(), key=lambda one: firsts[one.clause] is not one)
+    """The first few, one for each node and kind, and each kind's first ahead of the rest."""
+    distinct: dict[object, Violation] = {}
+    firsts: dict[object, Violation] = {}
+    for one in sorted(violations, key=lambda one: (one.round, one.island, one.node)):
+        kind = one.clause, one.attacked, one.excuse
+        distinct.setdefault((one.island, one.node, kind), one)
+        firsts.setdefault(kind, one)
+    leading = set(map(id, firsts.values()))
+    kept = sorted(distinct.values(), key=lambda one: id(one) not in leading)
     return sorted(kept[: max(KEPT, len(firsts))], key=lambda one: one.round)
 
 
@@ -45,13 +43,12 @@ def tightest(margins: Iterable[Margin]) -> list[Margin]:
 
 
 class Ledger:
-    def __init__(self, island: str) -> None:
+    def __init__(self, promise: str, setting: Setting) -> None:
         self.exercised = False
-        self.found: dict[Standing, list[Violation]] = {kind: [] for kind in Standing}
-        self._island = island
-        self._counts = dict.fromkeys(Standing, 0)
-        self._margins: list[Margin] = []
-        self._grave: list[Violation] = []
+        self.finding = Finding(status="not_exercised")
+        self.grave: list[Violation] = []
+        self._promise = promise
+        self._setting = setting
 
     def fail(
         self,
@@ -59,26 +56,35 @@ class Ledger:
         round: int,
         node: str,
         words: str,
-        kind: Standing = Standing.FIRM,
+        culprit: str = "",
         *,
+        excuse: str = "",
         grave: bool = False,
+        times: int = 1,
     ) -> None:
-        """``grave`` is for a false, unsynced or lost isolation, which no stall explains."""
-        self._counts[kind] += 1
+        """``grave`` is for what no gap in a controller's rows explains, as a lost isolation."""
+        setting, finding = self._setting, self.finding
+        if not culprit and self._promise in _HARMED_BY_LIARS:
+            culprit = setting.culprit(node, round)
         violation = Violation(
-            island=self._island, node=node, round=int(round), clause=clause, words=words
+            island=setting.case.island.name,
+            node=node,
+            round=int(round),
+            clause=clause,
+            words=words,
+            attacked=bool(round >= setting.first_attack),
+            culprit=culprit,
+            excuse=excuse,
         )
-        self.found[kind] = earliest([*self.found[kind], violation])
-        if grave and kind is Standing.FIRM:
-            self._grave.append(violation)
-
-    def doubt(self) -> None:
-        """The run lacks too many rounds, so that only grave failures break the promise."""
-        rest = [one for one in self.found[Standing.FIRM] if one not in self._grave]
-        self.found[Standing.DOUBTFUL] = earliest([*rest, *self.found[Standing.DOUBTFUL]])
-        self.found[Standing.FIRM] = earliest(self._grave)
-        self._counts[Standing.DOUBTFUL] += self._counts[Standing.FIRM] - len(self._grave)
-        self._counts[Standing.FIRM] = len(self._grave)
+        if excuse:
+            finding.excused = earliest([*finding.excused, violation])
+            finding.excused_count += times
+            return
+        finding.violations = earliest([*finding.violations, violation])
+        finding.violation_count += times
+        finding.unattacked_count += times * (not violation.attacked)
+        if grave:
+            self.grave = earliest([*self.grave, violation])
 
     def measure(
         self, clause: str, worst: float, limit: float, unit: str, node: str, round: int
@@ -88,91 +94,78 @@ class Ledger:
             worst=finite(worst),
             limit=float(limit),
             unit=unit,
-            island=self._island,
+            island=self._setting.case.island.name,
             node=node,
             round=int(round),
         )
-        self._margins = tightest([*self._margins, margin])
+        self.finding.margins = tightest([*self.finding.margins, margin])
 
     def sweep(
-        self,
-        chunk: Chunk,
-        clause: str,
-        bad: Array,
-        describe: Describe,
-        *,
-        excused: Array | bool = False,
-        doubtful: Array | bool = False,
-    ) -> None:
-        """Book each true cell of the chunk's new rounds.
-
-        The last two masks are by round, or by cell.
-        """
-        if not bad[chunk.new].any():
-            return
-        new = bad & _cells(chunk.rounds >= chunk.start)
-        binding = new & ~_cells(excused)
-        for kind, cells in (
-            (Standing.EXCUSED, new & ~binding),
-            (Standing.DOUBTFUL, binding & _cells(doubtful)),
-            (Standing.FIRM, binding & ~_cells(doubtful)),
-        ):
-            firsts = [(int(cells[:, at].argmax()), int(at)) for at in np.flatnonzero(cells.any(0))]
-            for row, column in sorted(firsts)[:KEPT]:
-                self.fail(clause, chunk.first + row, *describe(row, column), kind)
-            self._counts[kind] += int(cells.sum()) - len(firsts[:KEPT])
+        self, chunk: Chunk, clause: str, bad: Array, describe: Describe, exceptions: Exceptions = ()
+    ) -> Array:
+        """Book each true cell of the chunk's new rounds, and return those that have no excuse."""
+        bad = bad & _cells(chunk.rounds >= chunk.start)
+        if not bad.any():
+            return bad
+        for excuse, mask in chain(assumptions.excuses(chunk, self._promise), exceptions):
+            self._book(chunk, clause, bad & _cells(mask), describe, excuse)
+            bad = bad & ~_cells(mask)
+            if not bad.any():
+                return bad
+        attacked = _cells(chunk.rounds >= self._setting.first_attack)
+        for cells in (bad & ~attacked, bad & attacked):
+            self._book(chunk, clause, cells, describe, "")
+        return bad
 
     def gauge(
         self,
         chunk: Chunk,
         clause: str,
         values: Array,
-        limit: tuple[float, str],
+        limit: tuple[Array | float, str],
         describe: Describe,
-        *,
-        excused: Array | bool = False,
-        doubtful: Array | bool = False,
+        exceptions: Exceptions = (),
     ) -> bool:
         """Hold values to a limit with its unit, and say whether the promise bound any of them.
 
-        A cell that the clause does not apply to is negative or NaN.
+        The limit may be by round. A cell that the clause does not apply to is negative or NaN.
         """
         if not values.size:
             return False
-        if np.fmax.reduce(values[chunk.new], None) > limit[0]:
-            bad = values > limit[0] + _ROUNDING
-            self.sweep(chunk, clause, bad, describe, excused=excused, doubtful=doubtful)
-        if np.any(excused):
-            values = np.where(_cells(excused), -1, values)
-        worst = np.fmax(np.fmax.reduce(values, axis=1), -1).astype(np.float64)
-        worst[chunk.rounds < chunk.start] = -1
-        row = int(worst.argmax())
-        if worst[row] < 0:
+        limits = np.broadcast_to(limit[0], chunk.rounds.shape)
+        worst = np.fmax.reduce(values, axis=1)
+        if (worst > limits + _ROUNDING)[chunk.new].any():
+            over = values > _cells(limits) + _ROUNDING
+            broken = self.sweep(chunk, clause, over, describe, exceptions)
+            values = np.where(over & ~broken, -1, values)
+            worst = np.fmax.reduce(values, axis=1)
+        bound = assumptions.inside(chunk, self._promise) & (chunk.rounds >= chunk.start)
+        bound &= worst >= 0
+        if not bound.any():
             return False
-        node, _ = describe(row, int(np.nanargmax(values[row])))
-        self.measure(clause, worst[row], *limit, node, chunk.first + row)
+        row = int(np.where(bound, worst / limits, -1).argmax())
+        node = describe(row, int(np.nanargmax(values[row])))[0]
+        self.measure(clause, worst[row], limits[row], limit[1], node, chunk.first + row)
         return True
 
-    def finding(self) -> Finding:
-        status: Status = "held" if self.exercised else "not_exercised"
-        if self._counts[Standing.FIRM]:
-            status = "broken"
-        elif self._counts[Standing.DOUBTFUL]:
-            status = "inconclusive"
-        return Finding(
-            status=status,
-            margin=self._margins[0] if self._margins else None,
-            margins=self._margins,
-            violations=self.found[Standing.FIRM],
-            violation_count=self._counts[Standing.FIRM],
-            excused=self.found[Standing.EXCUSED],
-            excused_count=self._counts[Standing.EXCUSED],
-        )
+    def close(self) -> Finding:
+        finding = self.finding
+        finding.margin = finding.margins[0] if finding.margins else None
+        if finding.violations or self.exercised:
+            finding.status = "broken" if finding.violations else "held"
+        return finding
+
+    def _book(self, chunk: Chunk, clause: str, bad: Array, describe: Describe, excuse: str) -> None:
+        columns = np.flatnonzero(bad.any(axis=0))
+        firsts = sorted(zip(bad[:, columns].argmax(axis=0).tolist(), columns.tolist(), strict=True))
+        times = int(bad.sum()) - len(firsts[1:KEPT])
+        for row, column in firsts[:KEPT]:
+            self.fail(clause, chunk.first + row, *describe(row, column), excuse=excuse, times=times)
+            times = 1
 
 
-def _cells(mask: Array | bool) -> Array:
-    """A mask for all rounds, by round or by cell, in a shape that fits rounds by columns."""
-    mask = np.atleast_1d(mask)
+def _cells(mask: Array) -> Array:
+    """An array by round or by cell, in a shape that fits rounds by columns."""
     return mask.reshape(len(mask), -1)
 
 

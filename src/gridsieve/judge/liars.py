@@ -8,9 +8,10 @@ import numpy as np
 from gridsieve.judge.case import Hit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, HIJACKED, LEFT_OUT, NEVER, NOTICE, OK, PHYSICS
-from gridsieve.judge.verdict import Liar
+from gridsieve.judge.terms import DEGRADED, HIJACKED, LEFT_OUT, NOTICE, OK, PHYSICS, TIMELY
+from gridsieve.judge.verdict import Fate, Liar
 from gridsieve.judge.watch import Wait, Watch
+from gridsieve.scenario.model import Event
 
 PLAIN = ("constant", "offset", "ramp", "random", "replay", "two_faced", "garbage")
 _PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
@@ -33,6 +34,7 @@ class Hijack:
     limit: int  # the rounds that its kind of lie may go unnoticed
     told: list[Told]
     untold: list[Told]  # neighbors to which the network dropped every lie
+    plainly_told: set[int]  # the neighbors to which it tells a lie that is proof by itself
     must_catch: bool
     chances: int = 0  # rounds in which it was due to lie, and had estimates to lie about
 
@@ -60,6 +62,7 @@ class Liars:
             if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
             and hijack.hit.event.attack != "frame"
             and self._setting.graph.degree[hijack.node]
+            and not self._unrecorded(hijack)
         ]
 
     def figures(self) -> tuple[list[Liar], list[int]]:
@@ -70,10 +73,21 @@ class Liars:
             if hit.first_lie is None:
                 continue
             counted = [one for one in hijack.told + hijack.untold if self._in_reach(hijack, one)]
-            met = [told.isolated.met for told in counted if told.isolated.met is not None]
-            took = max(met) - hit.first_lie if met and len(met) == len(counted) else None
+            isolated = [one.isolated.met for one in counted if one.isolated.met is not None]
+            left_out = [one.left_out.met for one in counted if one.left_out.met is not None]
+            took, until_left_out = (
+                max(met) - hit.first_lie if met and len(met) == len(counted) else None
+                for met in (isolated, left_out)
+            )
             if took is not None and not all(told.isolated.already for told in counted):
                 times.append(took)
+            fates: dict[Fate, object] = {
+                "isolated": took is not None,
+                "left_out": until_left_out is not None,
+                "noticed": left_out,
+                "unnoticed": counted,
+                "out_of_reach": True,
+            }
             liars.append(
                 Liar(
                     island=self._setting.case.island.name,
@@ -83,12 +97,21 @@ class Liars:
                     first_lie=hit.first_lie,
                     must_catch=hijack.must_catch,
                     neighbors=len(counted),
-                    isolated_by=len(met),
-                    left_out_by=sum(told.left_out.met is not None for told in counted),
+                    isolated_by=len(isolated),
+                    left_out_by=len(left_out),
                     rounds_to_isolation=took,
+                    rounds_to_left_out=until_left_out,
+                    fate=next(fate for fate, applies in fates.items() if applies),
                 )
             )
         return liars, times
+
+    def _unrecorded(self, hijack: Hijack) -> bool:
+        """Whether a measured fault may have kept it from lying, or lost the record of that."""
+        timeline, hit = self._setting.timeline, hijack.hit
+        return bool(
+            timeline.away[timeline.during(hit.start, hit.start + TIMELY), hijack.node].any()
+        )
 
     def _down_throughout(self, hijack: Hijack) -> bool:
         timeline, hit = self._setting.timeline, hijack.hit
@@ -97,10 +120,11 @@ class Liars:
 
     def _hijack(self, node: int, hit: Hit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
-        limit = NOTICE if hit.event.attack in PLAIN else PHYSICS
+        plainly_told = self._plainly_told(node, hit.event)
+        limit = NOTICE if plainly_told else PHYSICS
         if hit.event.every > 1 and hit.event.attack != "forge":
             limit += _PER_GAP * hit.event.every
-        hijack = Hijack(node, hit, limit, [], [], hit.event.attack in PLAIN)
+        hijack = Hijack(node, hit, limit, [], [], plainly_told, bool(plainly_told))
         if hit.first_lie is None:
             return hijack
         lies = case.lies.get((hit.number, hit.node))
@@ -112,9 +136,18 @@ class Liars:
                     group = hijack.untold
                 else:
                     delay += lie.delivered - min(other.sent for other in lies.values())
-            waits = (self._watch.add(edge, hit.first_lie, w, NEVER) for w in (HIJACKED, LEFT_OUT))
+            waits = (
+                self._watch.add(edge, hit.first_lie, wanted) for wanted in (HIJACKED, LEFT_OUT)
+            )
             group.append(Told(edge, delay, *waits))
         return hijack
+
+    def _plainly_told(self, node: int, event: Event) -> set[int]:
+        graph = self._setting.graph
+        neighbors = graph.observer[graph.watching(node)].tolist()
+        if event.attack == "spoof" and (spare := event.options.get("spare")) is not None:
+            return set([one for one in neighbors if graph.names[one] not in event.nodes][spare:])
+        return set(neighbors) if event.attack in PLAIN else set()
 
     def _in_reach(self, hijack: Hijack, told: Told) -> bool:
         """Whether a neighbor that is honest, running and in reach counts for or against a liar.

@@ -1,15 +1,18 @@
-"""Faults that came from outside the program, as told in a TOML file."""
+"""Faults that came from outside the program, told in a TOML file, as measured faults."""
 
 import math
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from gridsieve.errors import InputError
-from gridsieve.judge.manifest import Host, Manifest
-from gridsieve.judge.terms import QUIET
+from gridsieve.judge import hosts, measured
+from gridsieve.judge.measured import Fault
+from gridsieve.judge.terms import CONNECTS_DELAY, CONNECTS_LOSS, NEVER
 from gridsieve.judge.verdict import OutsideFault
+from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
 
 FILE_NAME = "outside.toml"
@@ -21,17 +24,10 @@ class _File(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Placed(NamedTuple):
-    """A fault in the run's own terms: rounds, nodes and plants."""
+    """A fault that was told, in the run's own terms."""
 
-    fault: OutsideFault
-    start: int  # it cannot have begun before this round, nor lasted until `until`
-    until: int
-    slack: int  # from twice this after `start` to twice this before `until`, it was surely on
-    delay: float  # in rounds; infinite for a disk of unknown slowness
-    sides: list[frozenset[str]]  # the nodes of each host that it names, or each node alone
-    plants: frozenset[str]  # the islands whose plant is on one of those hosts
     words: str
-    plants_back: int  # `until`; after a power loss, when they gave samples again if that is later
+    rows: list[Fault]
 
 
 def read(path: Path) -> list[OutsideFault]:
@@ -47,27 +43,41 @@ def encode(faults: list[OutsideFault]) -> bytes:
     return msgspec.toml.encode(_File(faults))
 
 
-def place(
-    faults: list[OutsideFault], path: Path, scenario: Scenario, manifest: Manifest
-) -> list[Placed]:
+def place(faults: list[OutsideFault], path: Path, scenario: Scenario, run: RunInfo) -> list[Placed]:
     """Resolve the faults of this file against the run that they hit."""
     placed = []
     for number, fault in enumerate(faults):
         try:
-            placed.append(_place(fault, scenario, manifest))
+            placed.append(_place(fault, scenario, run))
         except InputError as error:
             raise InputError(f"{path}: fault[{number}].{error}") from None
     return placed
 
 
-def _place(fault: OutsideFault, scenario: Scenario, manifest: Manifest) -> Placed:
+def added(placed: list[Placed], faults: list[Fault]) -> list[Fault]:
+    """The measured faults and those that were told. A restart that was measured counts once."""
+    restarts = [fault for fault in faults if fault.kind == "restart"]
+
+    def known(row: Fault) -> bool:
+        return any(
+            one.node == row.node and one.start <= row.until and row.start <= one.until
+            for one in restarts
+        )
+
+    told = (row for one in placed for row in one.rows)
+    return faults + [
+        r._replace(kind="skipped") if r.kind == "restart" and known(r) else r for r in told
+    ]
+
+
+def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Placed:
     if bool(fault.hosts) == bool(fault.nodes):
         raise InputError("hosts: give either hosts or nodes")
     if unknown := set(fault.nodes).difference(*(island.nodes for island in scenario.islands)):
         raise InputError(f"nodes: the run has no node {min(unknown)!r}")
-    hosts = [_host(name, manifest) for name in fault.hosts]
-    round_s = scenario.round_ms * min(pace.slowdown for pace in manifest.schedule()) / 1000
-    start, until = _rounds(fault, manifest, scenario.round_ms)
+    named = [_host(name, hosts.of(run)) for name in fault.hosts]
+    round_s = scenario.round_ms * min(pace.slowdown for pace in hosts.paces(run)) / 1000
+    start, until = _rounds(fault, run, scenario.round_ms)
     slack_s = fault.slack_s
     if slack_s is None:
         slack_s = 0.0 if fault.at_unix is None else _UNIX_SLACK_S
@@ -75,51 +85,65 @@ def _place(fault: OutsideFault, scenario: Scenario, manifest: Manifest) -> Place
     if start - slack >= scenario.rounds or (until is not None and until + slack <= 0):
         key = "at" if fault.at_unix is None else "at_unix"
         raise InputError(f"{key}: the fault lies outside the run, at round {start}")
-    unknown_delay = math.inf if fault.do == "disk" else 0.0
-    who = ", ".join([host.name for host in hosts] or fault.nodes)
-    end = scenario.rounds + 2 * slack if until is None else until + slack
-    plants = frozenset(island for host in hosts for island in host.islands)
-    outages = [
-        lapse.until
-        for host in (manifest.hosts if fault.do == "power_loss" else [])
-        for lapse in host.lapses
-        if lapse.island in plants and start - slack <= lapse.round < end
-        if lapse.until + QUIET < scenario.rounds  # else nothing shows that they came back
+
+    delay = None if fault.delay_ms is None else fault.delay_ms / 1000 / round_s
+    span = start - slack, NEVER if until is None else until + slack
+    sync_rounds = math.inf if delay is None else delay
+    rows = [
+        Fault(kind, *span, node, peer, margin=2 * slack, sync_rounds=sync_rounds)
+        for kind, node, peer in _struck(fault, named, scenario, delay or 0.0, exact=not slack)
     ]
-    return Placed(
-        fault=fault,
-        start=start - slack,
-        until=end,
-        slack=slack,
-        delay=unknown_delay if fault.delay_ms is None else fault.delay_ms / 1000 / round_s,
-        sides=[frozenset(host.nodes) for host in hosts] or [frozenset([n]) for n in fault.nodes],
-        plants=plants,
-        plants_back=max([end, *outages]),
-        words=f"{fault.do} of {who} from round {max(start, 0)} "
-        + ("to the end" if until is None else f"until {until}"),
-    )
+    who = ", ".join([host.name for host in named] or fault.nodes)
+    end = "to the end" if until is None else f"until {until}"
+    return Placed(f"{fault.do} of {who} from round {max(start, 0)} {end}", rows)
 
 
-def _host(name: str | int, manifest: Manifest) -> Host:
-    for number, host in enumerate(manifest.hosts):
+def _struck(
+    fault: OutsideFault, named: list[hosts.Host], scenario: Scenario, delay: float, *, exact: bool
+) -> Iterator[tuple[str, str, str]]:
+    """The kind, node and peer of each row that an engine would have measured."""
+    side = {node: host.name for host in named for node in host.nodes} | {n: n for n in fault.nodes}
+    plants = {island for host in named for island in host.islands}
+    # Only a restart that is told to the round can be held to the clauses on restarts.
+    own = {"pause": "skipped", "power_loss": "restart" if exact else "skipped", "disk": "slow_sync"}
+    yield from ((own.get(fault.do, "noted"), node, "") for node in side)
+
+    def severed(node: str, peer: str) -> bool:
+        if fault.do == "partition":
+            return (node in side) != (peer in side) and (peer in side or not fault.one_way)
+        loss = 1 - (1 - scenario.network.loss) * (1 - fault.loss)
+        too_bad = round(loss, 9) > CONNECTS_LOSS or delay > CONNECTS_DELAY
+        return fault.do == "network" and too_bad and side.get(node) != side.get(peer)
+
+    yield from (("silence", *pair) for pair in measured.links(scenario, severed))
+    for island in scenario.islands if named else []:
+        here = island.name in plants
+        for node in island.nodes:
+            parted = fault.do == "partition" and (node in side) != here
+            if parted or (here and fault.do in ("pause", "power_loss")):
+                yield "no_plant", node, ""
+
+
+def _host(name: str | int, machines: list[hosts.Host]) -> hosts.Host:
+    for number, host in enumerate(machines):
         if name in (number, host.name):
             return host
-    known = ", ".join(host.name for host in manifest.hosts) or "none"
+    known = ", ".join(host.name for host in machines) or "none"
     raise InputError(f"hosts: the run has no host {name!r}; it has {known}")
 
 
-def _rounds(fault: OutsideFault, manifest: Manifest, round_ms: float) -> tuple[int, int | None]:
+def _rounds(fault: OutsideFault, run: RunInfo, round_ms: float) -> tuple[int, int | None]:
     if fault.at is not None and fault.at_unix is None and fault.until_unix is None:
         if fault.until is not None and fault.until <= fault.at:
             raise InputError("until: must come after at")
         return fault.at, fault.until
     if fault.at_unix is None or fault.at is not None or fault.until is not None:
         raise InputError("at: give at and until, or at_unix and until_unix")
-    if manifest.started_unix is None:
+    if run.started_unix is None:
         raise InputError("at_unix: run.json does not say when round 0 was; give rounds")
-    start = math.floor(manifest.round_at(fault.at_unix - manifest.started_unix, round_ms))
+    start = math.floor(hosts.round_at(run, fault.at_unix - run.started_unix, round_ms))
     if fault.until_unix is None:
         return start, None
     if fault.until_unix <= fault.at_unix:
         raise InputError("until_unix: must come after at_unix")
-    return start, math.ceil(manifest.round_at(fault.until_unix - manifest.started_unix, round_ms))
+    return start, math.ceil(hosts.round_at(run, fault.until_unix - run.started_unix, round_ms))

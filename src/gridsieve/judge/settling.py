@@ -17,8 +17,8 @@ class Stopwatch:
 
     def __init__(self, setting: Setting) -> None:
         self._setting = setting
-        marks = [*map(int, setting.faults.marks), setting.case.rounds]
         starts = sorted({hit.start for hit in setting.case.hits if hit.event.do == "load"})
+        marks = sorted({*setting.faults.marks.tolist(), *starts, setting.case.rounds})
         spans = [(start, marks[bisect_right(marks, start)]) for start in starts]
         self._spans = np.array([span for span in spans if span[1] - span[0] >= _LASTS], np.int64)
         self._spans = self._spans.reshape(-1, 2)

@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.judge.terms import NEVER, Array
+from gridsieve.runfolder.manifest import table_files
 
 Rows = dict[str, Array]
 UNKNOWN = -1  # the code of a word that the reader was not given
@@ -44,16 +45,14 @@ def reading(path: Path, folder: Path, problems: list[str]) -> Iterator[None]:
         problems.append(f"{name} is damaged: {str(error).strip().partition(chr(10))[0]}")
 
 
-def files(table: Path) -> list[Path]:
-    """A table's files. Like pyarrow, leave out those whose names start with a dot or a bar."""
-    if not table.is_dir():
-        return [table]
-    return sorted(path for path in table.rglob("[!._]*") if path.is_file())
+def whole(value: Any) -> int | None:
+    """A round that may be null. A table that went through pandas has floats there."""
+    return None if value is None or value != value else min(int(value), NEVER)
 
 
 def records(table: Path, columns: Sequence[str], problems: list[str]) -> Iterator[tuple[Any, ...]]:
     """The rows of a small table."""
-    for path in files(table):
+    for path in table_files(table):
         with reading(path, table.parent, problems), _open(path) as file:
             for batch in file.iter_batches(columns=list(columns), use_threads=False):
                 yield from zip(*(batch.column(name).to_pylist() for name in columns), strict=True)
@@ -62,7 +61,7 @@ def records(table: Path, columns: Sequence[str], problems: list[str]) -> Iterato
 def locate(table: Path, key: str, problems: list[str]) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it."""
     found: dict[str, list[Group]] = defaultdict(list)
-    for path in files(table):
+    for path in table_files(table):
         with reading(path, table.parent, problems), _open(path, [key]) as file:
             place = {name: at for at, name in enumerate(file.schema.names)}["round"]
             for number in range(file.num_row_groups):
@@ -155,6 +154,8 @@ def _codes(column: Any, codes: Mapping[str, int]) -> Array:
 
 
 def _numbers(column: Any) -> Array:
+    if column.type == pa.bool_():
+        return np.array(column.to_pylist(), float)
     parts = [_values(part, np.nan) for part in column.chunks if len(part)]
     return np.concatenate([np.empty(0), *parts])
 

@@ -13,10 +13,15 @@ NOTICE: Final = 20  # to notice silence, or a plain lie
 PHYSICS: Final = 50  # to notice a reading that physics contradicts
 COMMIT: Final = 100  # at most, between two commits of a moving setpoint
 ORDER: Final = 50  # to carry out an operator's order
-TIMELY: Final = 10  # a message older than this is late
-BLIND: Final = 60  # without a sample, after which a controller drops out
+TIMELY: Final = 10  # a message older than this is late; a delay or gap up to it is no fault
+MENDING: Final = 60  # after its sensor is mended, until a node's estimates are judged
+LINGERING: Final = MENDING + QUIET  # and until it can no longer cause a false alarm
 START_UP: Final = 20  # what a real process may take to start or wake
-MISSING: Final = 0.05  # the share of rounds that may lack a record
+HOPS: Final = 8
+CALM: Final = 0.01  # the most stir in a round that counts as judged
+NEAR_LIMIT: Final = 0.01  # per unit, of a voltage or a share
+CONNECTS_LOSS: Final = 0.2
+CONNECTS_DELAY: Final = 5
 
 # What a node holds of a neighbor, as bits, so that a set of verdicts is a mask.
 TRUSTED: Final = 1

@@ -1,20 +1,19 @@
 """Who was honest, healthy, running and connected in each stretch between two faults.
 
 Each attribute is an array with a row for each stretch, and a column for each node or edge.
-It follows from the events alone, never from what a controller recorded.
+It follows from the events and measured faults alone, never from what a controller recorded.
 """
 
 import math
 
 import numpy as np
 
+from gridsieve.judge import windows
 from gridsieve.judge.case import Case
 from gridsieve.judge.faults import Faults
-from gridsieve.judge.graph import Graph
-from gridsieve.judge.terms import NEVER, TIMELY, Array
+from gridsieve.judge.graph import Graph, together
+from gridsieve.judge.terms import COMMIT, CONNECTS_DELAY, CONNECTS_LOSS, NEVER, TIMELY, Array
 
-_CONNECTS_LOSS = 0.2
-_CONNECTS_DELAY = 5
 _KILL_LAG = 2  # a real process may still send in the round that it is killed in
 _EPSILON = 1e-9
 
@@ -22,37 +21,53 @@ _EPSILON = 1e-9
 class Timeline:
     def __init__(self, case: Case, graph: Graph, faults: Faults) -> None:
         self._effects = faults.effects
+        self._graph = graph
         self.rounds = case.rounds
-        edges = {edge for effect in faults.effects for edge in (effect.start, effect.until)}
-        self.starts = np.array(sorted({0} | {edge for edge in edges if 0 < edge < case.rounds}))
+        cuts = {at for own in faults.effects.values() for effect in own for at in effect[:2]}
+        self.starts = np.array(sorted({0} | {at for at in cuts if 0 < at < case.rounds}))
         self.ends = np.append(self.starts[1:], case.rounds)
 
         self.honest = ~self._any("hijacked", graph.size)
         self.stained = np.logical_or.accumulate(~self.honest)  # hijacked now, or ever before
         self.healthy = self.honest & ~self._any("broken", graph.size)
-        self.running = ~self._any("down", graph.size)
-        self.stopped = self._any("down", graph.size, sure=True)
-        self.blind = self._any("blind", graph.size)
+        self.mending = self._any("mending", graph.size)
+        self.sound = self.honest & ~self._any("lingering", graph.size)
+        self.stopped = self._any("stopped", graph.size)
+        self.away = self._any("away", graph.size)
+        self.running = ~self.stopped & ~self.away
+        self.starting = self._any("starting", graph.size)
+        self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
+        self.can_commit = self.disk <= COMMIT / 2
         self.slow = self._any("slow", graph.size)
+        self.syncing = self._any("syncing", graph.size)
+        self._link_states(case)
 
-        network = case.settings.network
+        both_healthy = self.healthy[:, graph.observer] & self.healthy[:, graph.subject]
+        self.bonds = self.connects & both_healthy
+        # Healthy nodes that are connected through healthy nodes have the same piece.
+        self.piece = np.array([graph.pieces(row) for row in self.bonds])
+        self.piece_size = np.array([np.bincount(row)[row] for row in self.piece])
+        self.minor = 2 * self.piece_size <= graph.size
+        healthy = self.healthy.sum(axis=1)
+        self.whole = self.running.all(axis=1) & (self.piece_size.max(axis=1) == healthy)
+
+    def _link_states(self, case: Case) -> None:
+        graph, network = self._graph, case.settings.network
         named = self._total("loss", graph.edges, np.maximum, -1.0)
-        own_loss = np.where(named < 0, network.loss, named)
-        loss = 1 - (1 - own_loss) * (1 - self._total("more_loss", graph.edges, np.maximum, 0.0))
+        loss = np.where(named < 0, network.loss, named)
         spike = network.spike_ms / case.settings.round_ms
         spike *= network.spike_rate > 0 and network.spike_rounds > 0
-        steady = self._total("delay", graph.edges, np.add, 0.0)
+        ordered = self._total("delay", graph.edges, np.add, 0.0)
         # The most rounds that the network may add to a message.
-        self.flight = np.ceil(np.minimum(steady + spike, NEVER) - _EPSILON).astype(np.int32)
-        if network.spike_rate == 1:
-            steady += spike
+        self.flight = np.ceil(np.minimum(ordered + spike, NEVER) - _EPSILON).astype(np.int32)
+        self.delay = ordered + spike * (network.spike_rate == 1)
 
-        working = self.running & ~self.blind
-        passes = working[:, graph.observer] & working[:, graph.subject]
-        passes &= ~self._any("cut", graph.edges)
-        near = passes & (loss < 1) & (steady <= TIMELY + _EPSILON)
-        good = passes & (loss <= _CONNECTS_LOSS + _EPSILON) & (steady <= _CONNECTS_DELAY + _EPSILON)
+        cut = self._any("cut", graph.edges)
+        passes = self.running[:, graph.observer] & self.running[:, graph.subject]
+        passes &= ~cut & ~self._any("unfit", graph.edges)
+        near = passes & (loss < 1) & (self.delay <= TIMELY + _EPSILON)
+        good = near & (loss <= CONNECTS_LOSS + _EPSILON) & (self.delay <= CONNECTS_DELAY + _EPSILON)
         # A reinstatement takes effect only once it is on the observer's disk.
         cleaned = self.stained & self.honest
         self.reinstated = cleaned[:, graph.observer] | cleaned[:, graph.subject]
@@ -62,21 +77,22 @@ class Timeline:
         self.connects = good & good[:, graph.back]
         self.rough = ~passes | (loss > 0) | (self.flight > 0)
 
-        silent = self.stopped[:, graph.subject] | self._any("cut", graph.edges, sure=True)
-        silent |= own_loss == 1
-        silent |= self._total("delay", graph.edges, np.add, 0.0, sure=True) > TIMELY + _EPSILON
-        self.heard_until = self._heard_until(silent, _KILL_LAG * case.live)
+        silent = self.stopped[:, graph.subject] | cut | (loss == 1) | (ordered > TIMELY + _EPSILON)
+        arrives = np.where(silent, 0, self.ends[:, None] + self.flight + _KILL_LAG * case.live)
+        # On a silent edge, the last round in which a timely message can have come in.
+        last = np.minimum(np.maximum.accumulate(arrives), NEVER)
+        self.heard_until = np.where(silent, last, NEVER).astype(np.int32)
 
-        both_healthy = self.healthy[:, graph.observer] & self.healthy[:, graph.subject]
-        # Healthy nodes that are connected through healthy nodes have the same piece.
-        self.piece = np.array([graph.pieces(row) for row in self.connects & both_healthy])
-        self.whole = working.all(axis=1) & np.array(
-            [len(set(row[ok])) == 1 for row, ok in zip(self.piece, self.healthy, strict=True)]
-        )
+    def outvoted(self, stretch: int) -> Array:
+        """The nodes of each minor piece that at least as many hijacked nodes have a path to."""
+        reach = self._graph.pieces(self.connects[stretch])
+        liars = together(reach, ~self.honest[stretch])
+        result: Array = self.minor[stretch] & (liars >= self.piece_size[stretch])
+        return result
 
     def at(self, rounds: Array | int) -> Array:
         """The stretch of each of these rounds."""
-        return np.asarray(np.searchsorted(self.starts, rounds, side="right") - 1)
+        return np.asarray(self.starts.searchsorted(rounds, side="right") - 1)
 
     def during(self, start: int, last: int) -> slice:
         """The stretches that touch the rounds from ``start`` to ``last``."""
@@ -85,41 +101,34 @@ class Timeline:
     def is_honest(self, node: int, round: int) -> bool:
         return bool(self.honest[self.at(round), node])
 
-    def spells(self, mask: Array, since: int = 0) -> list[tuple[int, int]]:
-        """The start and end of each span of rounds, from ``since`` on, that the mask covers."""
-        change = np.diff(mask.astype(np.int8), prepend=0, append=0)
-        pairs = zip(self.starts[change[:-1] > 0], self.ends[change[1:] < 0], strict=True)
-        return [(max(int(start), since), int(end)) for start, end in pairs if end > since]
+    def spells(self, mask: Array) -> list[tuple[int, int]]:
+        """The start and end of each span of rounds that the mask covers."""
+        return [(int(self.starts[a]), int(self.ends[b - 1])) for a, b in windows.spans(mask)]
 
     def first_spell(self, mask: Array, since: int, length: int) -> int | None:
         """The first round, from ``since`` on, in which and ``length`` more the mask holds."""
-        spells = self.spells(mask, since)
-        return next((start for start, end in spells if start + length < end), None)
+        start = since
+        for stretch in range(int(self.at(since)), len(mask)):
+            if not mask[stretch]:
+                start = max(int(self.ends[stretch]), since)
+            elif start + length < self.ends[stretch]:
+                return start
+        return None
 
     def sync_rounds(self, node: int, start: int, last: int) -> int:
         """The rounds that a disk fault may add to a write, one being under way already."""
         slowest = float(self.disk[self.during(start, last), node].max())
         return math.ceil(min(2 * slowest, NEVER))
 
-    def _heard_until(self, silent: Array, lag: int) -> Array:
-        """On a silent edge, the last round in which a timely message can have come in."""
-        result = np.full(silent.shape, NEVER, np.int32)
-        last = np.zeros(silent.shape[1], np.int64)
-        for stretch, quiet in enumerate(silent):
-            result[stretch, quiet] = np.minimum(last, NEVER)[quiet]
-            arrives = self.ends[stretch] + self.flight[stretch] + lag
-            last = np.where(quiet, last, np.maximum(last, arrives))
-        return result
+    def _any(self, what: str, width: int) -> Array:
+        found = np.zeros((len(self.starts), width), bool)
+        for start, until, where, _ in self._effects.get(what, ()):
+            found[slice(*self.starts.searchsorted((start, until))), where] = True
+        return found
 
-    def _any(self, what: str, width: int, *, sure: bool = False) -> Array:
-        return self._total(what, width, np.maximum, -1.0, sure=sure) >= 0
-
-    def _total(
-        self, what: str, width: int, combine: np.ufunc, base: float, *, sure: bool = False
-    ) -> Array:
+    def _total(self, what: str, width: int, combine: np.ufunc, base: float) -> Array:
         total = np.full((len(self.starts), width), base)
-        for effect in self._effects:
-            if effect.what == what and (effect.sure or not sure):
-                rows = slice(*np.searchsorted(self.starts, (effect.start, effect.until)))
-                total[rows, effect.where] = combine(total[rows, effect.where], effect.amount)
+        for start, until, where, amount in self._effects.get(what, ()):
+            cells = slice(*self.starts.searchsorted((start, until))), where
+            total[cells] = combine(total[cells], amount)
         return total

@@ -84,7 +84,6 @@ class Departure(Struct, kw_only=True):
     until: int
     promises: list[str]  # those that rest on it
     words: str
-    nodes: list[str] = []  # the only ones that it excuses; empty for the whole island
 
 
 class Spread(Struct, kw_only=True):
@@ -226,8 +225,8 @@ class Verdict(Struct, kw_only=True):
     settling: Settling
     link_rounds: int  # directed: an honest observer's rounds, times its neighbors
     hosts_lost: list[str]  # by name; their stores and last records were never gathered
-    hosts_absent: list[str] = []  # in words: each time that a host was out of touch or restarted
-    lapses: list[str] = []  # in words: each time that controllers lost their plants, untold
+    hosts_absent: list[str] = []  # those of `measured_faults` in which nodes did not run
+    lapses: list[str] = []  # those in which they had no plant
     outside_faults: list[str]  # in words
     outside: list[OutsideFault] = []  # the same, as told
     attacks: dict[str, Tally]

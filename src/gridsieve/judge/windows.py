@@ -16,6 +16,17 @@ def trailing(extreme: np.ufunc, values: Array, before: int) -> Array:
     return result
 
 
+def swing(values: Array, before: int) -> Array:
+    """The greatest less the least of each row and the ``before`` rows ahead of it."""
+    result: Array = trailing(np.maximum, values, before) - trailing(np.minimum, values, before)
+    return result
+
+
+def lately(mask: Array, before: int) -> Array:
+    """Whether the mask is true in a row or the ``before`` rows ahead of it."""
+    return trailing(np.logical_or, mask, before)
+
+
 def count(mask: Array, before: int) -> Array:
     """How often the mask is true in each row and the ``before`` rows ahead of it."""
     total = np.cumsum(mask, axis=0, dtype=np.int32)
@@ -35,6 +46,19 @@ def streak(mask: Array) -> Array:
     return result
 
 
+def accrued(counts: Array, lasts: Array, carried: Array) -> Array:
+    """How often ``counts`` was true in each streak of ``lasts``, one going on from ``carried``."""
+    total = np.cumsum(counts & lasts, axis=0) + carried
+    result: Array = total - np.maximum.accumulate(np.where(lasts, 0, total), axis=0)
+    return result
+
+
+def spans(mask: Array) -> list[tuple[int, int]]:
+    """The first row of each streak of a single column, and the first after it."""
+    flips = np.flatnonzero(np.diff(mask, prepend=False, append=False)).tolist()
+    return list(zip(flips[::2], flips[1::2], strict=True))
+
+
 def previous(values: Array, first: float) -> Array:
     """Each row's predecessor, with ``first`` ahead of the first row."""
     result = np.empty_like(values)
@@ -50,12 +74,6 @@ def last_known(values: Array) -> Array:
     if not gaps[1:].any():
         return shifted
     return np.take_along_axis(shifted, np.maximum(latest(~gaps), 0), axis=0)
-
-
-def spread(values: Array) -> Array:
-    """The greatest minus the least of each row, NaN aside."""
-    result: Array = np.fmax.reduce(values, axis=1) - np.fmin.reduce(values, axis=1)
-    return result
 
 
 def _rows(like: Array) -> Array:

@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, manifest, outside, tables
+from gridsieve.judge import case, hosts, measured, outside, tables
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import OutsideFault
@@ -109,7 +109,7 @@ class Archive:
             raise InputError(f"{folder}: not a run folder: {cause}")
         self.folder = folder
         self.scenario = read_resolved(folder / "scenario.toml")
-        self._run = manifest.read(folder, [])
+        self._run = hosts.read(folder, [])
         self._problems: list[str] = []
         self._keys = PublicKeys()
         with tables.reading(folder / "keys.json", folder, self._problems):
@@ -127,7 +127,7 @@ class Archive:
             folder=self.folder,
             settings=msgspec.structs.replace(self.scenario, islands=[], events=[]),
             island=island,
-            cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in run.hosts),
+            cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in hosts.of(run)),
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
             hits={bus: self._hits[bus] for bus in buses if bus in self._hits},
@@ -138,7 +138,8 @@ class Archive:
     def cases(self, faults: list[OutsideFault]) -> list[case.Case]:
         """The islands as the judge takes them; none if the events are unreadable."""
         placed = outside.place(faults, self.folder / outside.FILE_NAME, self.scenario, self._run)
-        return case.split(self.folder, self.scenario, self._run, placed, [])
+        rows = outside.added(placed, measured.read(self.folder, self.scenario, self._run, []))
+        return case.split(self.folder, self.scenario, self._run, rows, [])
 
     def _read_hits(self) -> dict[str, list[Hit]]:
         path = self.folder / "events.parquet"

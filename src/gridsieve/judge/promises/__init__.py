@@ -1,1 +1,1 @@
-"""One check for each promise. docs/verify.md states every clause and how it is read."""
+"""One check for each promise. docs/promises.md states every clause and how it is read."""

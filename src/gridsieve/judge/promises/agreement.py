@@ -3,13 +3,16 @@
 import numpy as np
 
 from gridsieve.judge import windows
+from gridsieve.judge.causes import Causes, near_a_limit
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import Describe, finite
+from gridsieve.judge.graph import together
+from gridsieve.judge.ledger import Describe, Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.terms import (
     FAULTY,
+    NEAR_LIMIT,
     OK,
     QUIET,
     STATUS_NAMES,
@@ -21,13 +24,14 @@ from gridsieve.judge.terms import (
 ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
 SHARE_BASE_LIMIT = 0.01  # plus twice the current sensors' error
+_PER_UNWITNESSED = 0.1  # of the mean voltage, for the fraction of converters that nobody can check
+_NEAR_FULL = 0.03  # of a share
 
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
     """How far each estimate is above the lowest among the healthy nodes connected to its own."""
     above = np.full(estimates.shape, np.nan)
-    for stretch in range(chunk.stretch[0], chunk.stretch[-1] + 1):
-        rows = slice(*np.searchsorted(chunk.stretch, (stretch, stretch + 1)))
+    for stretch, rows in chunk.stretches():
         piece = chunk.setting.timeline.piece[stretch]
         for label in np.flatnonzero(np.bincount(piece) > 1):
             values = estimates[rows, piece == label]
@@ -45,17 +49,18 @@ class Agreement(Check):
         self._share_limit = 2 * setting.case.settings.sensors.current_error + SHARE_BASE_LIMIT
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
+        self._upsets = np.zeros(graph.size, np.int64)  # of each node, since its disk failed
 
     def see(self, chunk: Chunk) -> None:
-        quiet = chunk.since(self.setting.faults.marks) >= QUIET
-        voltage = self._estimates(chunk, quiet, "voltage", chunk.est_voltage)
-        share = self._estimates(chunk, quiet, "share", chunk.est_share)
-        self.stopwatch.see(chunk, voltage | share, self._grid(chunk, quiet))
-        if quiet[chunk.new].any():
-            self._trust(chunk, quiet)
+        voltage = self._estimates(chunk, "voltage", chunk.est_voltage)
+        share = self._estimates(chunk, "share", chunk.est_share)
+        whole = self.timeline.whole[chunk.stretch]
+        wrong = self._mean_voltage(chunk, whole) | self._true_shares(chunk, whole)
+        self.stopwatch.see(chunk, voltage | share, wrong)
+        if chunk.quiet[chunk.new].any():
+            self._trust(chunk)
 
-    def _estimates(self, chunk: Chunk, quiet: Array, what: str, estimates: Array) -> Array:
-        """Judge one of the two estimates, and return the rounds in which it was not agreed."""
+    def _estimates(self, chunk: Chunk, what: str, estimates: Array) -> Array:
         above = above_lowest(chunk, estimates)
 
         def describe(row: int, node: int) -> tuple[str, str]:
@@ -66,100 +71,134 @@ class Agreement(Check):
                 f" above that of {self.names[lowest]}"
             )
 
-        self._note(chunk, quiet, "estimates", above)
-        clause, excused = f"{what} estimates apart", self.excused(chunk.first, chunk.stop)
-        return self._gauge(chunk, quiet, clause, above, ESTIMATE_LIMIT, describe, excused)
+        exceptions = self._cannot_follow(chunk) if what == "share" else ()
+        clause = f"{what} estimates apart"
+        return self._gauge(chunk, "estimates", clause, above, ESTIMATE_LIMIT, describe, exceptions)
 
-    def _grid(self, chunk: Chunk, quiet: Array) -> Array:
-        """Judge the physical truth, and return the rounds in which it was wrong."""
-        whole, excused = self.timeline.whole[chunk.stretch], self.excused_converters(chunk)
-        mean = np.where(whole, chunk.voltage.mean(axis=1), np.nan)[:, None]
-        off = np.abs(mean - 1)
+    def _cannot_follow(self, chunk: Chunk) -> Exceptions:
+        limits, timeline = self.setting.case.settings.limits, self.timeline
+        pressed = near_a_limit(chunk.bus_voltage, limits.voltage) @ self.setting.grid.beside > 0
+        pressed |= (np.abs(chunk.share) >= limits.share - _NEAR_FULL) & chunk.quiet[:, None]
+        stuck = windows.lately(pressed, QUIET)
+        outvoted = np.zeros_like(stuck)
+        for stretch, rows in chunk.stretches():
+            outvoted[rows] = timeline.outvoted(stretch)
+            stuck[rows] &= 2 * together(timeline.piece[stretch], ~stuck[rows]) <= self.graph.size
+        yield "outvoted", outvoted
+        rest = above_lowest(chunk, np.where(stuck, np.nan, chunk.est_share))
+        yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
+
+    def _mean_voltage(self, chunk: Chunk, whole: Array) -> Array:
+        mean = np.where(whole, chunk.voltage.mean(axis=1), np.nan)
+        off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), MEAN_VOLTAGE_LIMIT)
+        if not chunk.healthy.all():
+            closed = chunk.loads.conditions.line_closed
+            limit += _PER_UNWITNESSED * self.setting.grid.unwitnessed(chunk.healthy, closed)
 
         def describe(row: int, _: int) -> tuple[str, str]:
-            return "", f"the converter buses' mean voltage is {mean[row, 0]:.4f}"
+            return "", f"the converter buses' mean voltage is {mean[row]:.4f}"
 
-        self._note(chunk, quiet, "mean", off)
-        helpless = np.asarray((excused | ~chunk.healthy).all(axis=1))
-        wrong = self._gauge(
-            chunk, quiet, "mean voltage off", off, MEAN_VOLTAGE_LIMIT, describe, helpless
-        )
-        return wrong | self._shares(chunk, quiet, chunk.healthy & whole[:, None], excused)
+        def exceptions() -> Exceptions:
+            yield from self._beyond_help(chunk, off[:, 0] > limit)
+            # Promises 3 and 5 forbid a node to move without a neighbor, or without its disk.
+            able = chunk.healthy & self.timeline.can_commit[chunk.stretch]
+            yield "must_hold", np.asarray(~able.any(axis=1) | (self.graph.size == 1))
 
-    def _shares(self, chunk: Chunk, quiet: Array, judged: Array, excused: Array) -> Array:
-        """Judge the spread of the converters that are bound, then that of all if any is not."""
-        groups = judged & ~excused, judged
-        apart = np.column_stack([windows.spread(np.where(g, chunk.share, np.nan)) for g in groups])
-        self._note(chunk, quiet, "shares", apart)
-        apart[(groups[0] == judged).all(axis=1), 1] = np.nan
+        return self._gauge(chunk, "mean", "mean voltage off", off, limit, describe, exceptions())
 
-        def describe(row: int, group: int) -> tuple[str, str]:
-            shares = np.where(groups[group][row], chunk.share[row], np.nan)
-            low, high = np.nanargmin(shares), np.nanargmax(shares)
+    def _true_shares(self, chunk: Chunk, whole: Array) -> Array:
+        """One at its upper limit may be lower than the others, and one at its lower, higher."""
+        now, counted = chunk.loads.conditions, chunk.healthy & whole[:, None]
+        highs = np.where(counted & (chunk.share > now.min_share + NEAR_LIMIT), chunk.share, np.nan)
+        lows = np.where(counted & (chunk.share < now.max_share - NEAR_LIMIT), chunk.share, np.nan)
+        frozen = self._frozen(chunk, whole)
+
+        def spread(highs: Array, lows: Array) -> Array:
+            result: Array = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)
+            return result.clip(0)
+
+        def describe(row: int, _: int) -> tuple[str, str]:
+            low, high = np.nanargmin(lows[row]), np.nanargmax(highs[row])
             return self.names[high], (
-                f"it carries a share of {shares[high]:.4f},"
-                f" and {self.names[low]} one of {shares[low]:.4f}"
+                f"it carries a share of {highs[row, high]:.4f},"
+                f" and {self.names[low]} one of {lows[row, low]:.4f}"
             )
 
-        free = np.broadcast_to([False, True], apart.shape)
-        return self._gauge(
-            chunk, quiet, "true shares apart", apart, self._share_limit, describe, free
-        )
+        def exceptions() -> Exceptions:
+            yield from self._beyond_help(chunk, apart > limit)
+            rest = spread(np.where(frozen, np.nan, highs), np.where(frozen, np.nan, lows))
+            yield "must_hold", ~(rest > _widened(chunk, limit))
 
-    def _note(self, chunk: Chunk, quiet: Array, figure: str, values: Array) -> None:
-        judged = values[chunk.new][quiet[chunk.new]]
-        worst = np.fmax.reduce(judged, None, initial=self.worst.get(figure, -1.0))
-        if worst >= 0:
-            self.worst[figure] = finite(worst)
+        apart, limit, clause = spread(highs, lows), self._share_limit, "true shares apart"
+        return self._gauge(chunk, "shares", clause, apart[:, None], limit, describe, exceptions())
+
+    def _frozen(self, chunk: Chunk, whole: Array) -> Array:
+        """The nodes that cannot commit, unless their setpoint was right and the grid is as then."""
+        frozen: Array = ~self.timeline.can_commit[chunk.stretch]
+        if not frozen.any():
+            self._upsets[:] = 0
+            return frozen
+        closed = chunk.loads.conditions.line_closed
+        moved = (chunk.loads.stir > 0) | (closed != closed[np.r_[0, : len(closed) - 1]]).any(axis=1)
+        right = chunk.healthy & (chunk.quiet & whole)[:, None]
+        upset = moved[:, None] | windows.previous(~frozen & ~right, True)
+        upsets = windows.accrued(upset[chunk.new], frozen[chunk.new], self._upsets)
+        self._upsets = upsets[-1]
+        frozen[chunk.new] = upsets > 0
+        return frozen
+
+    def _beyond_help(self, chunk: Chunk, wrong: Array) -> Exceptions:
+        rows = np.flatnonzero(wrong & chunk.quiet & (chunk.rounds >= chunk.start))
+        causes = Causes(chunk, rows)
+        for name in ("overload", "weak_lines"):
+            applies = np.zeros_like(wrong)
+            applies[rows] = getattr(causes, name)
+            yield name, applies
 
     def _gauge(
         self,
         chunk: Chunk,
-        quiet: Array,
+        figure: str,
         clause: str,
         values: Array,
-        limit: float,
+        limit: Array | float,
         describe: Describe,
-        excused: Array,
+        exceptions: Exceptions,
     ) -> Array:
-        judged = np.where(quiet[:, None], values, np.nan)
+        """Judge the quiet rounds, and return all in which the limit was passed, stir aside."""
+        judged = np.where(chunk.quiet[:, None], values, np.nan)
+        worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
+        if worst >= 0:
+            self.worst[figure] = finite(worst)
         self.ledger.exercised |= self.ledger.gauge(
-            chunk,
-            clause,
-            judged,
-            (limit, "pu"),
-            describe,
-            excused=excused,
-            doubtful=chunk.disturbed,
+            chunk, clause, judged, (_widened(chunk, limit), "pu"), describe, exceptions
         )
-        return np.asarray((values > limit).any(axis=1))
+        return np.asarray(np.fmax.reduce(values, axis=1) > limit)
 
-    def _trust(self, chunk: Chunk, quiet: Array) -> None:
-        graph, excused = self.graph, self.excused(chunk.first, chunk.stop)
-        accompanied = graph.by_observer(np.logical_or, self._mates, False)[chunk.stretch]
+    def _trust(self, chunk: Chunk) -> None:
+        graph, quiet = self.graph, chunk.quiet[:, None]
 
         def describe_status(row: int, node: int) -> tuple[str, str]:
             status = STATUS_NAMES[chunk.status[row, node]]
             return self.names[node], f"it is {status} though it has a healthy, connected neighbor"
 
-        def describe_verdict(row: int, edge: int) -> tuple[str, str]:
+        def describe_verdict(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
             verdict = VERDICT_NAMES[chunk.held[row, edge]]
-            return observer, f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
+            words = f"it holds its healthy neighbor {subject} {verdict} in a quiet island"
+            return observer, words, subject
 
-        unwell = accompanied & chunk.present & (chunk.status != OK)
-        wary = (self._mates & ~self.timeline.pending)[chunk.stretch] & (
-            chunk.held & (SUSPECT | FAULTY) != 0
+        accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
+        unwell = quiet & accompanied & chunk.present & (chunk.status != OK)
+        self.ledger.sweep(chunk, "a connected node is ok", unwell, describe_status)
+        mates = (self._mates & ~self.timeline.pending)[chunk.stretch]
+        wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
+        mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
+        self.ledger.sweep(
+            chunk, "a healthy neighbor is not left out", wary, describe_verdict, mended
         )
-        for clause, bad, describe in (
-            ("a connected node is ok", unwell, describe_status),
-            ("a healthy neighbor is not left out", wary, describe_verdict),
-        ):
-            self.ledger.sweep(
-                chunk,
-                clause,
-                bad & quiet[:, None],
-                describe,
-                excused=excused,
-                doubtful=chunk.disturbed,
-            )
+
+
+def _widened(chunk: Chunk, limit: Array | float) -> Array:
+    result: Array = limit + 2 * chunk.loads.stir
+    return result

@@ -6,15 +6,15 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import standing
-from gridsieve.judge.liars import PLAIN, Hijack, Liars, Told
+from gridsieve.judge.liars import Hijack, Liars, Told
 from gridsieve.judge.promises.check import Check
+from gridsieve.judge.promises.exclusion import Exclusion
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.sizes import SHARE_OFF, VOLTAGE_OFF, sizes
 from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     LEFT_OUT,
+    NEVER,
     PHYSICS,
     QUIET,
     START_UP,
@@ -23,11 +23,18 @@ from gridsieve.judge.terms import (
     Array,
 )
 from gridsieve.judge.watch import Wait, Watch
+from gridsieve.scenario.model import Event
+
+VOLTAGE_OFF = 0.02
+SHARE_OFF = 0.15
+_PER_DROOP_ERROR = 3  # what the size for a current sensor grows by
+_NO_OPTION = (("late", 0), ("relay", True))
 
 
 class _Duty(NamedTuple):
     clause: str
     wait: Wait
+    limit: int
     cause: str  # what started the clock
     tests: bool = True  # whether it tests the promise even if it is met at once
 
@@ -43,10 +50,15 @@ class Caught(Check):
         self._sensors = [pair for pair in setting.hits("sensor") if pair[1].event.sensor != "line"]
         # Where an edge's observer is bound by the promise.
         self._bound = self.timeline.connects & self.timeline.healthy[:, self.graph.observer]
+        self._unnamed = np.zeros(self.graph.edges, np.int64)  # rounds that count toward the 50
+        self._exclusions = [
+            Exclusion(setting, self.ledger, node)
+            for node in sorted({hijack.node for hijack in self.liars.hijacks})
+        ]
         self._forgeries: list[tuple[Hijack, Told]] = []
         for hijack in self.liars.hijacks:
             for told in hijack.told:
-                if hijack.hit.event.attack in PLAIN:
+                if self._plain(hijack, told):
                     self._expect_isolation(hijack, told)
                 elif hijack.hit.event.attack == "forge":
                     self._forgeries.append((hijack, told))
@@ -57,6 +69,8 @@ class Caught(Check):
         self._forgeries = [pair for pair in self._forgeries if not self._expect_flag(chunk, *pair)]
         self._watch.see(chunk)
         self.liars.see(chunk)
+        for exclusion in self._exclusions:
+            exclusion.see(chunk)
         if self._sensors:
             self._broken_sensors(chunk)
 
@@ -64,36 +78,60 @@ class Caught(Check):
         self.ledger.exercised |= any(
             self._met_early(hijack, told) for hijack in self.liars.hijacks for told in hijack.told
         )
-        for clause, wait, cause, tests in self._duties:
+        for clause, wait, limit, cause, tests in self._duties:
             observer, subject = self.graph.ends(wait.edge)
-            limit = wait.deadline - wait.start
-            excused = bool(self.excused(wait.start, wait.deadline + 1).any())
+            excuse = self._excuse(wait.start, wait.start + limit)
             took = (self.timeline.rounds if wait.met is None else wait.met) - wait.start
-            if not excused and (tests or took):
+            if not excuse and (tests or took):
                 self.ledger.exercised = True
                 self.ledger.measure(clause, took, limit, "rounds", observer, wait.start)
             if took > limit:
                 wanted = " or ".join(n for bit, n in VERDICT_NAMES.items() if bit & wait.wanted)
-                outcome = "never" if wait.met is None else f"only after {took} rounds"
-                words = (
-                    f"it marked {subject} {wanted} {outcome}; {limit} rounds from {cause} are due"
-                )
-                doubtful = wait.doubtful or not self.setting.case.lies_intact
+                words = f"it marked {subject} {wanted} only after {took} rounds"
+                if wait.met is None:
+                    words = f"it never marked {subject} {wanted}"
+                words += f"; that was due within {limit} rounds of {cause}"
                 self.ledger.fail(
-                    clause, wait.deadline, observer, words, standing(excused, doubtful)
+                    clause, wait.start + limit, observer, words, subject, excuse=excuse
                 )
+        self._no_proof()
+
+    def _excuse(self, start: int, last: int) -> str:
+        """An assumption that is left in any of these rounds."""
+        during = self.setting.left[self.timeline.during(start, last)]
+        return next((n for left in during for n in ("neighbors", "minority") if n in left), "")
+
+    def _plain(self, hijack: Hijack, told: Told) -> bool:
+        return int(self.graph.observer[told.edge]) in hijack.plainly_told
 
     def _met_early(self, hijack: Hijack, told: Told) -> bool:
         """A liar that is caught has tested the promise, even if its deadline never comes."""
-        wait = told.left_out if hijack.hit.event.attack == "forge" else told.isolated
-        if wait.met is None or wait.already or hijack.hit.event.attack not in (*PLAIN, "forge"):
+        forged = hijack.hit.event.attack == "forge"
+        wait = told.left_out if forged else told.isolated
+        if wait.met is None or wait.already or not (forged or self._plain(hijack, told)):
             return False
         bound = self._bound[self.timeline.during(wait.start, wait.met), wait.edge].all()
-        return bool(bound and not self.excused(wait.start, wait.met + 1).any())
+        return bool(bound) and not self._excuse(wait.start, wait.met)
+
+    def _no_proof(self) -> None:
+        """Two broken sensors can give any readings, so readings alone must isolate nobody."""
+        provable: dict[int, int] = {}  # by node: when it first did more than that
+        for hijack in self.liars.hijacks:
+            if not _only_readings(hijack.hit.event):
+                provable.setdefault(hijack.node, hijack.hit.start)
+        for hijack in self.liars.hijacks:
+            for edge, _, isolated, _ in hijack.told:
+                met = isolated.met
+                if met is None or isolated.already or met >= provable.get(hijack.node, NEVER):
+                    continue
+                if self.timeline.is_honest(self.graph.observer[edge], met):
+                    observer, subject = self.graph.ends(edge)
+                    words = f"it isolated {subject} for readings that broken sensors could give"
+                    self.ledger.fail("readings alone isolate nobody", met, observer, words, subject)
 
     def _add(self, duty: tuple[str, str], edge: int, start: int, wanted: int, limit: int) -> None:
-        wait = self._watch.add(edge, start, wanted, start + limit)
-        self._duties.append(_Duty(duty[0], wait, f"{duty[1]} in round {start}", wanted != TRUSTED))
+        wait, cause = self._watch.add(edge, start, wanted), f"{duty[1]} in round {start}"
+        self._duties.append(_Duty(duty[0], wait, limit, cause, wanted != TRUSTED))
 
     def _expect_isolation(self, hijack: Hijack, told: Told) -> None:
         timeline, edge, first_lie = self.timeline, told.edge, told.isolated.start
@@ -161,58 +199,57 @@ class Caught(Check):
                     self._add(duty, edge, start, TRUSTED, QUIET)
 
     def _broken_sensors(self, chunk: Chunk) -> None:
-        graph, held = self.graph, chunk.held
-        promised, sure = self._far_off(chunk)
-        if not promised.any():
+        graph, held, new = self.graph, chunk.held, chunk.new
+        off = self._far_off(chunk)
+        if not off.any():
+            self._unnamed[:] = 0
             return
-        unnamed = windows.streak(held & (FAULTY | HIJACKED) == 0)
-        lasted, surely = windows.streak(promised), windows.streak(sure)
-        # A fault too small to show for good may show only as a change, and so may its repair.
+        counts = ~(chunk.at_floor | chunk.at_ceiling)[:, graph.subject]
+        named = held & (FAULTY | HIJACKED) != 0
+        # It must be named in time. After that it may be stale or suspect, but not trusted.
+        unnamed = np.zeros(off.shape, np.int64)
+        unnamed[new] = windows.accrued(counts[new], (off & ~named)[new], self._unnamed)
+        self._unnamed = unnamed[-1]
+        never_named = windows.streak(~named) >= windows.streak(off)
         waited = np.maximum(
-            np.where(promised & (unnamed >= lasted), lasted, -1),
-            np.where(sure & (held == TRUSTED), surely, -1),
+            np.where(off & counts & (never_named | (held == TRUSTED)), unnamed, -1),
+            np.where(off & counts & (held == TRUSTED), windows.streak(off & counts), -1),
         )
 
-        def describe(row: int, edge: int) -> tuple[str, str]:
+        def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
-            return observer, (
+            words = (
                 f"it holds {subject} {VERDICT_NAMES[held[row, edge]]}, not faulty, though a sensor"
-                f" there has been dead or far off for {lasted[row, edge] - 1} rounds"
+                f" there has been dead or far off for {waited[row, edge] - 1} rounds"
             )
+            return observer, words, subject
 
+        self.ledger.exercised |= bool((off & (named | (waited > PHYSICS))).any())
         clause = "rounds until a sensor is faulty"
-        excused = windows.count(self.excused(chunk.first, chunk.stop), PHYSICS) > 0
-        tested = (unnamed < lasted) | (lasted > PHYSICS)
-        self.ledger.exercised |= bool((tested & ~excused[:, None]).any())
-        self.ledger.gauge(
-            chunk,
-            clause,
-            waited,
-            (PHYSICS, "rounds"),
-            describe,
-            excused=excused,
-            doubtful=chunk.disturbed,
-        )
+        self.ledger.gauge(chunk, clause, waited, (PHYSICS, "rounds"), describe)
 
     def _far_off(self, chunk: Chunk) -> Array:
-        """The bound edges whose subject has a sensor dead or far off, for each of the sizes."""
-        case, graph = self.setting.case, self.graph
-        off = np.zeros((2, *chunk.present.shape), bool)
+        """The edges that the promise binds, whose subject has a sensor dead or far off."""
+        droop_error = self.setting.case.settings.converters.droop_error
+        off = np.zeros(chunk.present.shape, bool)
         for node, hit in self._sensors:
             event = hit.event
-            sensed, truth = (
-                (chunk.sensed_voltage, chunk.voltage)
+            sensed, truth, limit = (
+                (chunk.sensed_voltage, chunk.voltage, VOLTAGE_OFF)
                 if event.sensor == "voltage"
-                else (chunk.sensed_share, chunk.share)
+                else (chunk.sensed_share, chunk.share, SHARE_OFF + _PER_DROOP_ERROR * droop_error)
             )
             error = np.abs(sensed[:, node] - truth[:, node])
-            broken = (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
-            for at, limit in enumerate(sizes(event, case.settings.sensors, case.island.droop)):
-                # By its size, for a sound sensor's noise may take single readings under the limit.
-                large = abs(event.size or 0) > limit
-                far = (error > limit) | (large and event.fault == "bias") & (error > limit / 2)
-                far |= event.fault == "dead" or (large and event.fault == "noise")
-                off[at, :, node] |= broken & far
-        off = (off & chunk.honest & chunk.present)[:, :, graph.subject]
-        result: Array = off & self._bound[chunk.stretch] & chunk.present[:, graph.observer]
+            # By its size, for a sound sensor's noise may take single readings under the limit.
+            large = abs(event.size or 0) > limit
+            far = (error > limit) | (large and event.fault == "bias") & (error > limit / 2)
+            far |= event.fault == "dead" or (large and event.fault == "noise")
+            off[:, node] |= far & (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
+        bound = (self._bound & self.setting.inside[:, None])[chunk.stretch]
+        result: Array = (off & chunk.honest)[:, self.graph.subject] & bound
         return result
+
+
+def _only_readings(event: Event) -> bool:
+    options = {key for key, value in event.options.items() if (key, value) not in _NO_OPTION}
+    return event.attack == "drive" or (event.attack == "spoof" and options <= {"flip"})

@@ -6,7 +6,6 @@ from typing import ClassVar
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
 
 
 class Check(ABC):
@@ -19,15 +18,7 @@ class Check(ABC):
         self.graph = setting.graph
         self.timeline = setting.timeline
         self.names = setting.graph.names
-        self.ledger = Ledger(setting.case.island.name)
+        self.ledger = Ledger(self.promise, setting)
 
     @abstractmethod
     def see(self, chunk: Chunk) -> None: ...
-
-    def excused(self, first: int, stop: int) -> Array:
-        """For each of these rounds, whether the island was outside this promise's assumptions."""
-        return self.setting.assumptions.excuse(self.promise, first, stop)
-
-    def excused_converters(self, chunk: Chunk) -> Array:
-        """The same by round and node, for a clause about a node's true voltage or share."""
-        return self.setting.assumptions.excuse_converters(self.promise, chunk.first, chunk.share)

@@ -8,7 +8,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.faults import Restart
-from gridsieve.judge.ledger import Ledger, standing
+from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SENSOR_FAULT, STATUS_NAMES
@@ -24,10 +24,16 @@ class Memory(NamedTuple):
     committed: float = math.nan
     low: float = math.nan
     high: float = math.nan
-    final: bool = False  # whether the run ended, or the node was stopped, right after that row
+    final: bool = False  # whether the run ended, or an event stopped the node, right after that row
+    earlier: frozenset[float] = frozenset()  # what it had lately committed before `committed`
 
     def allows(self, stored: float) -> bool:
-        return math.isnan(self.committed) or self.low - ONE_STEP <= stored <= self.high + ONE_STEP
+        """If the node may have run on unrecorded, its store may be newer, but never older."""
+        if math.isnan(self.committed):
+            return True
+        if self.final:
+            return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
+        return not math.isnan(stored) and stored not in self.earlier
 
 
 class Start(NamedTuple):
@@ -37,7 +43,6 @@ class Start(NamedTuple):
     reset: int  # the round in which the first of those crashes ended
     round: int
     intact: bool
-    doubtful: bool
 
 
 class Commits:
@@ -68,15 +73,16 @@ class Commits:
         setpoint, committed = chunk.setpoint, chunk.committed
         before = windows.last_known(committed)
         fresh = ~np.isnan(committed) & (committed != before)
-        hindered = self._setting.timeline.disk[chunk.stretch] > COMMIT / 2
+        timeline = self._setting.timeline
+        hindered = ~timeline.can_commit[chunk.stretch]
         settled = fresh | (setpoint == committed) | ~chunk.running | hindered | ~chunk.honest
         moves = np.abs(setpoint - windows.last_known(setpoint)) > 0
-        owing = windows.streak(windows.latest(moves) > windows.latest(settled))
+        behind = windows.latest(moves) > windows.latest(settled)
+        owing = windows.accrued(~timeline.syncing[chunk.stretch], behind, np.zeros(1, np.int64))
 
         def describe_wait(row: int, node: int) -> tuple[str, str]:
-            return self._names[
-                node
-            ], f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
+            words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
+            return self._names[node], words
 
         self._ledger.gauge(
             chunk,
@@ -84,14 +90,11 @@ class Commits:
             np.where(chunk.present & (owing > 0), owing + 1, -1),
             (COMMIT, "rounds"),
             describe_wait,
-            doubtful=chunk.murky,
         )
 
         def describe_value(row: int, node: int) -> tuple[str, str]:
-            value = f"{committed[row, node]:.6f}"
-            return self._names[
-                node
-            ], f"it committed {value}, which was no recent setpoint of its own"
+            words = f"it committed {committed[row, node]:.6f}, no recent setpoint of its own"
+            return self._names[node], words
 
         # A restart brings back an older value, and a slow disk confirms one.
         steady = chunk.present & chunk.honest & ~hindered
@@ -101,7 +104,7 @@ class Commits:
         self._ledger.sweep(chunk, "what is committed was the setpoint", foreign, describe_value)
 
     def _joining(self, chunk: Chunk) -> None:
-        joining = chunk.honest & (chunk.status == JOINING)
+        joining = chunk.honest & chunk.active & (chunk.status == JOINING)
         if not joining.any():
             return
 
@@ -113,19 +116,18 @@ class Commits:
 
     def _restart(self, chunk: Chunk, node: int, row: int, over: list[Restart]) -> None:
         round, name = chunk.first + row, self._names[node]
-        doubtful = bool(chunk.murky[row] or (chunk.due & ~chunk.present)[max(row - 1, 0), node])
         intact = all(restart.intact for restart in over)
-        self.starts.append(Start(node, over[0].round, round, intact, doubtful))
+        self.starts.append(Start(node, over[0].round, round, intact))
         if not chunk.honest[row, node]:
             return
         self._ledger.exercised = True
 
         def fail(clause: str, words: str) -> None:
-            self._ledger.fail(clause, round, name, words, standing(False, doubtful))
+            self._ledger.fail(clause, round, name, words)
 
         memory = self._recall(chunk, node, row)
         status, committed = chunk.status[row, node], chunk.committed[row, node]
-        if intact and memory.final and not memory.allows(committed):
+        if intact and not memory.allows(committed):
             words = f"it had committed {memory.committed:.6f}, and restarted with {committed:.6f}"
             fail("a restart reloads the setpoint", words)
         broken = status == SENSOR_FAULT and not chunk.healthy[row, node]
@@ -137,7 +139,9 @@ class Commits:
         known = [memory.setpoint, chunk.followed[row, node], committed if intact else math.nan]
         setpoint = chunk.setpoint[row, node]
         distance = np.fmin.reduce(np.abs(setpoint - np.array(known)))
-        if distance > (0 if status == JOINING else ONE_STEP):
+        if (memory.final or chunk.plant_present[row, node]) and distance > (
+            0 if status == JOINING else ONE_STEP
+        ):
             words = f"it left off at {memory.setpoint:.6f}, and began at {setpoint:.6f}"
             fail("a restart begins from the last setpoint", words)
 
@@ -150,5 +154,7 @@ class Commits:
         recent = np.append(chunk.setpoint[max(last - COMMIT, 0) : last + 1, node], committed)
         low, high = np.fmin.reduce(recent), np.fmax.reduce(recent)
         round, timeline = chunk.first + last, self._setting.timeline
-        final = round + 1 == timeline.rounds or not timeline.running[timeline.at(round + 1), node]
-        return Memory(round, chunk.setpoint[last, node], committed, low, high, final)
+        final = bool(timeline.stopped[timeline.at(round + 1), node])
+        final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
+        earlier = frozenset(() if final else chunk.committed[:last, node].tolist()) - {committed}
+        return Memory(round, chunk.setpoint[last, node], committed, low, high, final, earlier)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from pathlib import Path
 
 from gridsieve.judge import stores
 from gridsieve.judge.chunks import Chunk
@@ -27,26 +28,28 @@ class Durable(Check):
         self._commits.see(chunk)
         self._isolations.see(chunk)
 
-    def close(self, problems: list[str]) -> None:
+    def close(self, damage: list[str]) -> None:
         self._isolations.close(self._commits.starts)
         folder = self.setting.case.folder
         for node, name in enumerate(self.names):
             path = folder / "state" / name / "store"
-            if not self._has_store(node):
+            if not self._has_store(node, path):
                 continue
-            with reading(path, folder, problems):
+            with reading(path, folder, damage):
                 stored = stores.read(path)
-                faults = [*self._setpoint(node, stored), *self._notices(node, stored, problems)]
+                faults = [*self._setpoint(node, stored), *self._records(node, stored, damage)]
                 if faults and stored.damaged:
                     raise ValueError("a page fails its checksum, or is gone")
                 for fault, grave in faults:
                     words = f"its store {fault}"
                     self.ledger.fail("the store holds it", self._last, name, words, grave=grave)
 
-    def _has_store(self, node: int) -> bool:
+    def _has_store(self, node: int, path: Path) -> bool:
         """Whether a node is honest, has written to its disk, and has not lost that since."""
         memory = self._commits.memories[node]
-        if self.names[node] in self.setting.case.lost and not self.timeline.running[-1, node]:
+        if (
+            self.timeline.away[-1, node] or self.setting.case.run.interrupted
+        ) and not path.exists():
             return False
         return (
             self.timeline.is_honest(node, self._last)
@@ -59,10 +62,10 @@ class Durable(Check):
 
     def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]
-        if memory.final and not memory.allows(stored.setpoint):
+        if not memory.allows(stored.setpoint):
             yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
-    def _notices(self, node: int, stored: stores.Stored, problems: list[str]) -> _Faults:
+    def _records(self, node: int, stored: stores.Stored, damage: list[str]) -> _Faults:
         isolations, last, edges = self._isolations, self._last, self.graph.listening(node)
         kept = [edge for edge in edges if isolations.must_hold(edge, last, last)]
         lifted = [edge for edge in edges if isolations.lifted(edge, last)]
@@ -70,16 +73,16 @@ class Durable(Check):
             return
         key = self.setting.case.keys.get(self.names[node])
         if key is None:
-            problems.append(f"keys.json has no key for {self.names[node]}")
+            damage.append(f"keys.json has no key for {self.names[node]}")
             return
-        evidenced = stored.isolations(node, key)
+        in_force = stored.isolations(node, key)
         for edge in kept:
-            if int(self.graph.subject[edge]) not in evidenced:
-                yield f"lacks its isolation of {self.graph.ends(edge)[1]}", True
-            elif not evidenced[int(self.graph.subject[edge])]:
-                yield f"has no evidence for its isolation of {self.graph.ends(edge)[1]}", True
+            has_evidence = in_force.get(int(self.graph.subject[edge]))
+            if not has_evidence:
+                lacks = "lacks" if has_evidence is None else "has no evidence for"
+                yield f"{lacks} its isolation of {self.graph.ends(edge)[1]}", True
         restarts = self.setting.faults.restarts
         if all(restart.intact for restart in restarts if restart.node == node):
             for edge in lifted:
-                if int(self.graph.subject[edge]) in evidenced:
+                if int(self.graph.subject[edge]) in in_force:
                     yield f"lacks the reinstatement of {self.graph.ends(edge)[1]}", False

@@ -5,7 +5,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.terms import DEGRADED, JOINING, NOTICE, OK, TIMELY, TRUSTED, Array
+from gridsieve.judge.terms import DEGRADED, HIJACKED, JOINING, NOTICE, OK, STALE, TIMELY, Array
 
 
 def moved(chunk: Chunk, still: Array) -> tuple[Array, Array]:
@@ -23,12 +23,11 @@ class Hold(Check):
 
     def see(self, chunk: Chunk) -> None:
         alone = self._alone(chunk)
-        unsure = not chunk.verdicts_intact
 
         def describe_late(row: int, node: int) -> tuple[str, str]:
             return self.names[node], f"it is ok {alone[row, node]} rounds after its last neighbor"
 
-        cut_off = chunk.honest & ((alone >= NOTICE) | (chunk.status == DEGRADED))
+        cut_off = chunk.honest & chunk.active & ((alone >= NOTICE) | (chunk.status == DEGRADED))
         waiting = chunk.honest & (chunk.status == OK) & (alone > 0)
         self.ledger.gauge(
             chunk,
@@ -36,19 +35,22 @@ class Hold(Check):
             np.where(waiting, alone + 1, -1),
             (NOTICE, "rounds"),
             describe_late,
-            doubtful=unsure,
         )
         if cut_off[chunk.new].any():
             self.ledger.exercised = True
-            self._holding(chunk, cut_off & (chunk.status != OK), unsure)
+            self._holding(chunk, cut_off & (chunk.status != OK))
 
     def _alone(self, chunk: Chunk) -> Array:
-        """The least number of rounds since each node heard a neighbor that it can use."""
-        unusable = np.maximum(chunk.silence, windows.streak(chunk.held != TRUSTED) - 1)
+        """The least number of rounds since each node heard a neighbor that it can use.
+
+        It may use one that is suspect or faulty, for the readings that it passes on.
+        """
+        shunned = windows.streak(chunk.held & (STALE | HIJACKED) != 0) - 1
+        unusable = np.maximum(chunk.silence, shunned)
         alone = self.graph.by_observer(np.minimum, unusable, len(chunk.rounds))
         return np.minimum(alone, chunk.awake)
 
-    def _holding(self, chunk: Chunk, holding: Array, unsure: bool) -> None:
+    def _holding(self, chunk: Chunk, holding: Array) -> None:
         setpoint, committed = chunk.setpoint, chunk.committed
 
         def describe_move(row: int, node: int) -> tuple[str, str]:
@@ -70,12 +72,10 @@ class Hold(Check):
             )
 
         own, converter = moved(chunk, holding)
-        self.ledger.sweep(chunk, "the setpoint stays", own, describe_move, doubtful=unsure)
-        self.ledger.sweep(
-            chunk, "the converter stays", converter, describe_converter, doubtful=chunk.disturbed
-        )
+        self.ledger.sweep(chunk, "the setpoint stays", own, describe_move)
+        self.ledger.sweep(chunk, "the converter stays", converter, describe_converter)
         # A slow write may land under a held setpoint, and a full disk may never have taken one.
         troubled = (self.timeline.disk[chunk.stretch] > 0) & np.isnan(committed)
         can_write = windows.count(troubled | self.timeline.slow[chunk.stretch], NOTICE) == 0
         apart = holding & (chunk.status != JOINING) & (setpoint != committed) & can_write
-        self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap, doubtful=unsure)
+        self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap)

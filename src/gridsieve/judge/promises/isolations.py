@@ -1,6 +1,7 @@
 """The half of promise 5 that is about isolations: synced first, kept, and got back."""
 
 import math
+from bisect import bisect_right
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.faults import Restart
-from gridsieve.judge.ledger import Ledger, standing
+from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.commits import Start
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED
@@ -31,19 +32,18 @@ class Isolations:
         self._timeline = setting.timeline
         self._ledger = ledger
         self._spells: list[list[Spell]] = [[] for _ in range(self._graph.edges)]
-        self._intact = True
         self._wiped = [one for one in setting.faults.restarts if not one.intact]
         self._trusting: set[tuple[int, int]] = set()  # edge and round, when first ok after that
 
     def see(self, chunk: Chunk) -> None:
-        self._intact = chunk.verdicts_intact
         self._synced(chunk)
         self._wiped = [restart for restart in self._wiped if not self._rejoined(chunk, restart)]
         isolated = chunk.held == HIJACKED
         if not isolated.any():
             return
-        flips = isolated != windows.previous(isolated, False)
-        for row, edge in np.argwhere(flips[chunk.new]).tolist():
+        flips = (isolated != windows.previous(isolated, False))[chunk.new]
+        for cell in np.flatnonzero(flips).tolist():
+            row, edge = divmod(cell, self._graph.edges)
             spells = self._spells[edge]
             if isolated[chunk.new][row, edge]:
                 spells.append(Spell(chunk.start + row))
@@ -54,9 +54,11 @@ class Isolations:
 
     def close(self, starts: list[Start]) -> None:
         for edge, spells in enumerate(self._spells):
+            restarts, before = self._restarts(edge), -1
             for spell in spells:
-                if spell.until < NEVER:
-                    self._ended(edge, spell.until)
+                if spell.until < NEVER and spell.until not in restarts:
+                    self._ended(edge, spell.until, before)
+                    before = spell.until
         for start in starts:
             for edge in self._graph.listening(start.node):
                 if self._spells[edge] and self._timeline.is_honest(start.node, start.round):
@@ -107,7 +109,7 @@ class Isolations:
     def _overdue(self, chunk: Chunk) -> None:
         graph = self._graph
         clean = self._timeline.reinstated[chunk.stretch] & chunk.honest[:, graph.subject]
-        able = chunk.honest & chunk.present & (self._timeline.disk[chunk.stretch] == 0)
+        able = chunk.honest & chunk.active & (self._timeline.disk[chunk.stretch] == 0)
         overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
 
         def describe(_: int, edge: int) -> tuple[str, str]:
@@ -120,18 +122,15 @@ class Isolations:
             np.where(overdue, windows.streak(overdue), -1),
             (ORDER, "rounds"),
             describe,
-            doubtful=chunk.murky,
         )
 
-    def _ended(self, edge: int, round: int) -> None:
-        """An isolation may end with its observer's process, or on an operator's order."""
+    def _ended(self, edge: int, round: int, before: int) -> None:
+        """Short of a restart, only an order ends an isolation. The last such end was ``before``."""
         observer, subject = int(self._graph.observer[edge]), int(self._graph.subject[edge])
-        restarts = self._restarts(edge)
-        if round in restarts or not self._timeline.is_honest(observer, round):
+        if not self._timeline.is_honest(observer, round):
             return
         # An order lifts one isolation, and that again whenever a lost disk brings it back.
-        ends = [spell.until for spell in self._spells[edge] if spell.until not in restarts]
-        unused = self._orders(edge, max((end for end in ends if end < round), default=-1), round)
+        unused = self._orders(edge, before, round)
         again = self._timeline.is_honest(subject, round) or self._starting(observer, round)
         if not (unused or (again and self._orders(edge, -1, round))):
             words = f"it dropped its isolation of {self._graph.names[subject]} without an order"
@@ -142,12 +141,10 @@ class Isolations:
         held = self._spell(edge, start.round) is not None
         if not held and self.must_hold(edge, start.reset - 1, start.round):
             words = f"it restarted on its disk without its isolation of {subject}"
-            self._fail(
-                "a restart reloads isolations", edge, start.round, words, start.doubtful, grave=True
-            )
+            self._fail("a restart reloads isolations", edge, start.round, words, grave=True)
         if held and self.lifted(edge, start.reset - 1):
             words = f"it restarted with an isolation of {subject} that it had lifted"
-            self._fail("a reinstatement stays", edge, start.round, words, start.doubtful)
+            self._fail("a reinstatement stays", edge, start.round, words)
 
     def _handed_back(self, start: Start, edge: int) -> None:
         timeline, graph = self._timeline, self._graph
@@ -187,26 +184,18 @@ class Isolations:
         if ok is None:
             lost = self._spells[edge][-1].start < start.reset  # and not merely late
             words = f"it lost its disk, and did not get back {what}"
-            self._fail("isolations come back", edge, deadline, words, start.doubtful, grave=lost)
+            self._fail("isolations come back", edge, deadline, words, grave=lost)
         else:
             words = f"it lost its disk, and was ok before it got back {what}"
-            self._fail("it catches up first", edge, ok, words, start.doubtful)
+            self._fail("it catches up first", edge, ok, words)
 
-    def _fail(
-        self,
-        clause: str,
-        edge: int,
-        round: int,
-        words: str,
-        doubtful: bool = False,
-        *,
-        grave: bool = False,
-    ) -> None:
-        kind = standing(False, doubtful or not self._intact)
-        self._ledger.fail(clause, round, self._graph.ends(edge)[0], words, kind, grave=grave)
+    def _fail(self, clause: str, edge: int, round: int, words: str, *, grave: bool = False) -> None:
+        observer, subject = self._graph.ends(edge)
+        self._ledger.fail(clause, round, observer, words, subject, grave=grave)
 
     def _spell(self, edge: int, round: int) -> Spell | None:
-        return next((one for one in self._spells[edge] if one.start <= round < one.until), None)
+        begun = self._spells[edge][: bisect_right(self._spells[edge], (round, NEVER))][-1:]
+        return next((one for one in begun if round < one.until), None)
 
     def _restarts(self, edge: int) -> list[int]:
         observer = self._graph.observer[edge]
@@ -219,5 +208,5 @@ class Isolations:
     def _orders(self, edge: int, after: int, last: int) -> bool:
         """Whether either end was reinstated in these rounds. That voids what it held, too."""
         reinstated = self._setting.faults.reinstated
-        rounds = reinstated[self._graph.subject[edge]] + reinstated[self._graph.observer[edge]]
-        return any(after < round <= last for round in rounds)
+        ends = reinstated[self._graph.subject[edge]], reinstated[self._graph.observer[edge]]
+        return any(bisect_right(rounds, last) > bisect_right(rounds, after) for rounds in ends)

@@ -4,23 +4,31 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.ledger import finite
+from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, OK, Array
+from gridsieve.judge.terms import DEGRADED, NOTICE, OK, Array
 from gridsieve.judge.verdict import Excursion
+from gridsieve.scenario.schedule import CURRENT_LIMIT
 
 WINDOW = 200
 SHORT_WINDOW = 50
 TOLERANCE = 0.0001
+_SIGMAS = 4  # where a sensor's noise is cut off
 
 
 def honest_range(sensed: Array, healthy: Array, window: int) -> tuple[Array, Array]:
     """The least and greatest value sensed by a then healthy node, in each round's window."""
-    values = np.where(healthy, sensed, np.nan)
-    low = windows.trailing(np.fmin, np.fmin.reduce(values, axis=1), window)
-    high = windows.trailing(np.fmax, np.fmax.reduce(values, axis=1), window)
-    return low[:, None], high[:, None]
+    return _over(_extremes(np.where(healthy, sensed, np.nan)), window)
+
+
+def _extremes(values: Array) -> tuple[Array, Array]:
+    return np.fmin.reduce(values, axis=1)[:, None], np.fmax.reduce(values, axis=1)[:, None]
+
+
+def _over(extremes: tuple[Array, Array], window: int) -> tuple[Array, Array]:
+    low, high = extremes
+    return windows.trailing(np.fmin, low, window), windows.trailing(np.fmax, high, window)
 
 
 def _outside(estimates: Array, low: Array, high: Array) -> Array:
@@ -36,22 +44,25 @@ class Range(Check):
         self.excursion = Excursion()
 
     def see(self, chunk: Chunk) -> None:
-        self._judge(chunk, "voltage", chunk.est_voltage, chunk.sensed_voltage)
-        self._judge(chunk, "share", chunk.est_share, chunk.sensed_share)
+        bound = chunk.healthy & chunk.active & ~self.timeline.mending[chunk.stretch]
+        voltages = np.where(chunk.healthy, chunk.sensed_voltage, np.nan)
+        shares = np.where(chunk.healthy, chunk.sensed_share, np.nan)
+        if not np.isnan(chunk.asked_share).all():
+            shares = np.hstack([shares, self._asked(chunk, bound)])
+        self._judge(chunk, "voltage", bound, chunk.est_voltage, _extremes(voltages))
+        self._judge(chunk, "share", bound, chunk.est_share, _extremes(shares))
 
-    def _judge(self, chunk: Chunk, what: str, estimates: Array, sensed: Array) -> None:
-        excused = self.excused(chunk.first, chunk.stop)
-        speaking = chunk.healthy & ((chunk.status == OK) | (chunk.status == DEGRADED))
+    def _judge(
+        self, chunk: Chunk, what: str, bound: Array, estimates: Array, sensed: tuple[Array, Array]
+    ) -> None:
         self.ledger.sweep(
             chunk,
             "an estimate is a number",
-            speaking & np.isnan(estimates),
+            bound & ((chunk.status == OK) | (chunk.status == DEGRADED)) & np.isnan(estimates),
             lambda _, node: (self.names[node], f"its {what} estimate is not a number"),
-            excused=excused,
         )
-        estimates = np.where(chunk.healthy, estimates, np.nan)
-        low, high = honest_range(sensed, chunk.healthy, WINDOW)
-        outside = _outside(estimates, low, high)
+        estimates = np.where(bound, estimates, np.nan)
+        low, high = _over(sensed, WINDOW)
 
         def describe(row: int, node: int) -> tuple[str, str]:
             return self.names[node], (
@@ -62,15 +73,52 @@ class Range(Check):
         self.ledger.exercised |= self.ledger.gauge(
             chunk,
             f"{what} estimate outside the range",
-            outside,
+            _outside(estimates, low, high),
             (TOLERANCE, "pu"),
             describe,
-            excused=excused,
-            doubtful=chunk.plant_murky,
+            self._toward_nominal(chunk, estimates, low, high) if what == "voltage" else (),
         )
-        short = _outside(estimates, *honest_range(sensed, chunk.healthy, SHORT_WINDOW))
-        worst = self.excursion
-        worst.window_200 = finite(
-            np.fmax.reduce(outside[chunk.new], None, initial=worst.window_200)
-        )
-        worst.window_50 = finite(np.fmax.reduce(short[chunk.new], None, initial=worst.window_50))
+        furthest = np.hstack(_extremes(estimates))
+        for name, window in (("window_200", WINDOW), ("window_50", SHORT_WINDOW)):
+            outside = _outside(furthest, *_over(sensed, window))[chunk.new]
+            worst = np.fmax.reduce(outside, None, initial=getattr(self.excursion, name))
+            setattr(self.excursion, name, finite(worst))
+
+    def _toward_nominal(
+        self, chunk: Chunk, estimates: Array, low: Array, high: Array
+    ) -> Exceptions:
+        """With a compromised node about, one that lacks a majority may lean toward nominal."""
+        apart = (self.timeline.minor | ~self.timeline.running)[chunk.stretch]
+        apart |= (chunk.rounds == 0)[:, None]  # nobody was connected before start-up
+        threatened = windows.lately(~chunk.healthy, WINDOW).any(axis=1, keepdims=True)
+        between = _outside(estimates, np.minimum(low, 1), np.maximum(high, 1)) <= TOLERANCE
+        yield "toward_nominal", windows.lately(apart, WINDOW) & threatened & between
+
+    def _asked(self, chunk: Chunk, bound: Array) -> Array:
+        """The shares that healthy nodes' droop lines asked for, where the plant bears them out.
+
+        A node works from a sample that may be some rounds old, and takes off the error that its
+        sensors showed before it reached the limit. So the voltmeter's errors count twice.
+        """
+        settings, droop = self.setting.case.settings, self.setting.case.island.droop
+        sensors, asked = settings.sensors, chunk.asked_share
+        voltmeter = sensors.voltage_error * settings.limits.voltage[1]
+        ammeter = sensors.current_error + settings.converters.droop_error
+        room = (2 * voltmeter + 3 * _SIGMAS * sensors.voltage_noise) / droop
+        room += ammeter * CURRENT_LIMIT + _SIGMAS * sensors.current_noise + TOLERANCE
+        true = (chunk.followed - chunk.voltage) / droop
+        both = np.fmin(true, chunk.share), np.fmax(true, chunk.share)
+        low, high = _over(both, NOTICE)
+        limited = windows.lately(chunk.at_floor | chunk.at_ceiling, NOTICE)
+        fits = limited & (_outside(asked, low, high) <= room)
+
+        def describe(row: int, node: int) -> tuple[str, str]:
+            truth = f"its droop line asked for {true[row, node]:.4f}"
+            return self.names[node], (
+                f"it recorded an asked share of {asked[row, node]:.4f}, but "
+                + (truth if limited[row, node] else "its converter was at no limit")
+            )
+
+        unfounded = bound & ~np.isnan(asked) & ~fits
+        self.ledger.sweep(chunk, "the asked share fits the plant", unfounded, describe)
+        return np.where(chunk.healthy & fits, asked, np.nan)

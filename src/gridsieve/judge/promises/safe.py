@@ -1,25 +1,94 @@
-"""Promise 7: healthy converters stay inside their limits while the island is whole."""
+"""Promise 7: no honest converter's share, and no bus's voltage, stays outside ``[limits]``."""
+
+from collections import Counter
+from typing import Literal
 
 import numpy as np
 
-from gridsieve.judge.assumptions import SHARE_LIMIT, VOLTAGE_LIMIT
+from gridsieve.judge import windows, words
+from gridsieve.judge.causes import CAUSES, Causes
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import QUIET, Array
-from gridsieve.judge.verdict import Harm
+from gridsieve.judge.terms import CALM, QUIET, Array
+from gridsieve.judge.verdict import Harm, Incident
+
+WINDOW = 200
+MOST_ROUNDS = 20  # outside the limits, in any window
 
 
 def worse(one: Harm, other: Harm) -> Harm:
-    def known(*values: float | None) -> list[float]:
-        return [value for value in values if value is not None]
-
+    known = [harm for harm in (one, other) if harm.voltage_min is not None] or [one]
+    low = min(known, key=lambda harm: harm.voltage_min or 0)
+    high = max(known, key=lambda harm: harm.voltage_max or 0)
+    most = max(known, key=lambda harm: harm.share_max or 0)
     return Harm(
-        voltage_min=min(known(one.voltage_min, other.voltage_min), default=None),
-        voltage_max=max(known(one.voltage_max, other.voltage_max), default=None),
-        share_max=max(known(one.share_max, other.share_max), default=None),
+        voltage_min=low.voltage_min,
+        voltage_min_bus=low.voltage_min_bus,
+        voltage_max=high.voltage_max,
+        voltage_max_bus=high.voltage_max_bus,
+        share_max=most.share_max,
+        share_max_node=most.share_max_node,
+        unsafe_rounds=one.unsafe_rounds + other.unsafe_rounds,
     )
+
+
+class _Span:
+    """An incident, while it may still go on."""
+
+    def __init__(self, start: int) -> None:
+        self.start = self.until = start
+        self.worst, self.excess = 0.0, -1.0
+        self.causes: Counter[int] = Counter()
+        self.broke: int | None = None  # the first round in which it broke the promise
+        self.breaking_rounds = 0
+        self.strictly = False  # it broke it in a quiet island, where no round at all is allowed
+        self.uncaused = False  # its rounds without a cause would break it too
+
+
+class _Gauge:
+    """The shares of all converters, or the voltages of all buses."""
+
+    def __init__(self, what: Literal["share", "voltage"], limits: tuple[float, float], width: int):
+        self.what, self.limits = what, limits
+        self.spans: list[list[_Span]] = [[] for _ in range(width)]
+        # The last rounds before the chunk: outside the limits, and outside them with no cause.
+        self._before = np.zeros((WINDOW - 1, 2, width), bool)
+
+    def see(self, chunk: Chunk, values: Array, excess: Array, strict: Array) -> Array:
+        """Note the incidents, and give the rounds outside in the window that ends at each cell."""
+        out = excess > 0
+        if not out.any() and not self._before.any():
+            return np.zeros((len(out), 1))
+        rows = np.flatnonzero(out.any(axis=1))
+        causes = Causes(chunk, rows + chunk.start - chunk.first)
+        cause = np.full(out.shape, -1)
+        cause[rows] = causes.of_shares() if self.what == "share" else causes.of_voltages()
+        both = np.concatenate([self._before, np.stack([out, out & (cause < 0)], axis=1)])
+        self._before = both[1 - WINDOW :]
+        counts = windows.count(both, WINDOW - 1)[WINDOW - 1 :]
+        breaks = both[WINDOW - 1 :] & ((counts > MOST_ROUNDS) | strict[:, None, None])
+        for column in np.flatnonzero(out.any(axis=0)).tolist():
+            for first, stop in windows.spans(out[:, column]):
+                span = self._span(column, chunk.start + first, chunk.start + stop)
+                worst = first + int(excess[first:stop, column].argmax())
+                if excess[worst, column] > span.excess:
+                    span.excess, span.worst = excess[worst, column], values[worst, column]
+                span.causes.update(cause[first:stop, column].tolist())
+                broken = first + np.flatnonzero(breaks[first:stop, 0, column])
+                if len(broken) and span.broke is None:
+                    span.broke, span.strictly = chunk.start + int(broken[0]), strict[broken[0]]
+                span.breaking_rounds += len(broken)
+                span.uncaused |= breaks[first:stop, 1, column].any()
+        return counts[:, 0]
+
+    def _span(self, column: int, start: int, until: int) -> _Span:
+        own = self.spans[column]
+        if not own or own[-1].until < start:
+            own.append(_Span(start))
+        own[-1].until = until
+        return own[-1]
 
 
 class Safe(Check):
@@ -28,42 +97,99 @@ class Safe(Check):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self.harm = Harm()
-        returns = [start for start, _ in self.timeline.spells(self.timeline.whole)]
-        self._upsets = np.union1d(setting.faults.loads, np.array(returns, np.int64))
+        self.incidents: list[Incident] = []
+        limits, self._buses = setting.case.settings.limits, setting.grid.names
+        self._shares = _Gauge("share", (-limits.share, limits.share), self.graph.size)
+        self._voltages = _Gauge("voltage", limits.voltage, len(self._buses))
 
     def see(self, chunk: Chunk) -> None:
-        settled = self.timeline.whole[chunk.stretch] & (chunk.since(self._upsets) >= QUIET)
-        judged = chunk.healthy & chunk.plant_present & settled[:, None]
-        self._judge(chunk, "voltage", judged, chunk.voltage, 1.0, VOLTAGE_LIMIT)
-        self._judge(chunk, "share", judged, chunk.share, 0.0, SHARE_LIMIT)
-
-        counted = chunk.healthy & (chunk.rounds >= max(chunk.start, QUIET))[:, None]
-        counted &= ~np.isnan(chunk.voltage) & ~np.isnan(chunk.share)
-        if counted.any():
-            voltage, share = chunk.voltage[counted], np.abs(chunk.share[counted])
-            harm = Harm(
-                voltage_min=finite(voltage.min()),
-                voltage_max=finite(voltage.max()),
-                share_max=finite(share.max()),
-            )
-            self.harm = worse(self.harm, harm)
+        new, late = chunk.new, (chunk.rounds >= QUIET)[:, None]
+        strict = chunk.quiet & (chunk.loads.stir <= CALM) & self.timeline.whole[chunk.stretch]
+        counted = (late & chunk.bus_present)[new], (late & chunk.plant_present & chunk.honest)[new]
+        if not counted[0].any():
+            return
+        self.ledger.exercised = True
+        voltage, low = self._judge(chunk, self._voltages, chunk.bus_voltage, counted[0], strict)
+        share, high = self._judge(chunk, self._shares, chunk.share, counted[1], strict)
+        lowest, highest, most = (_greatest(values) for values in (-voltage, voltage, np.abs(share)))
+        harm = Harm(unsafe_rounds=int((low | high).sum()))
+        if lowest and highest:
+            harm.voltage_min, harm.voltage_min_bus = -lowest[0], self._buses[lowest[2]]
+            harm.voltage_max, harm.voltage_max_bus = highest[0], self._buses[highest[2]]
+        if most:
+            harm.share_max, harm.share_max_node = most[0], self._buses[most[2]]
+        self.harm = worse(self.harm, harm)
 
     def _judge(
-        self, chunk: Chunk, what: str, judged: Array, truth: Array, middle: float, limit: float
-    ) -> None:
-        def describe(row: int, node: int) -> tuple[str, str]:
-            return self.names[node], (
-                f"its {what} is {truth[row, node]:.4f},"
-                f" outside {middle - limit:g} to {middle + limit:g}"
+        self, chunk: Chunk, gauge: _Gauge, truth: Array, counted: Array, strict: Array
+    ) -> tuple[Array, Array]:
+        """Gives the values that count, and the rounds in which any of them is outside."""
+        (low, high), strict = gauge.limits, strict[chunk.new]
+        values = np.where(counted, truth[chunk.new], np.nan)
+        excess = np.maximum(low - values, values - high)
+        excess[counted & np.isnan(values)] = np.inf  # what is not a number is not inside
+        counts = gauge.see(chunk, values, excess, strict)
+
+        def measure(clause: str, found: Array, limit: float, unit: str) -> None:
+            if worst := _greatest(found):
+                value, row, bus = worst
+                self.ledger.measure(clause, value, limit, unit, self._buses[bus], chunk.start + row)
+
+        measure(f"rounds with the {gauge.what} outside", counts, MOST_ROUNDS, "rounds")
+        middle = float(gauge.what == "voltage")
+        off = np.where(strict[:, None], values - middle, np.nan)
+        clause = "voltage off nominal" if middle else "share of the rating"
+        measure(clause, off, high - middle, "pu")
+        measure(clause, -off, middle - low, "pu")
+        return values, np.asarray((excess > 0).any(axis=1))
+
+    def close(self) -> None:
+        for gauge in (self._shares, self._voltages):
+            for bus, spans in enumerate(gauge.spans):
+                cause = -1
+                for span in spans:
+                    # One that breaks only by adding to earlier rounds has the cause of those.
+                    own = [found for found, _ in span.causes.most_common() if found >= 0]
+                    cause = own[0] if own else cause
+                    has_cause = not span.uncaused and (own or span.broke is not None)
+                    self._report(gauge, bus, span, cause if has_cause else -1)
+        self.incidents.sort(key=lambda incident: incident.round)
+
+    def _report(self, gauge: _Gauge, bus: int, span: _Span, cause: int) -> None:
+        case, worst, of_share = self.setting.case, finite(span.worst), gauge.what == "share"
+        rated_amperes = of_share and 1000 * self.setting.grid.rating_kw[bus] / case.island.volts
+        incident = Incident(
+            island=case.island.name,
+            node=self._buses[bus],
+            what=gauge.what,
+            round=span.start,
+            until=span.until,
+            seconds=(span.until - span.start) * case.settings.round_ms / 1000,
+            worst=worst,
+            limit=gauge.limits[worst > gauge.limits[1]],
+            volts=None if of_share else finite(worst * case.island.volts),
+            amperes=finite(worst * rated_amperes) if of_share else None,
+            cause=CAUSES[cause] if cause >= 0 else None,
+            breaks=span.broke is not None,
+        )
+        self.incidents.append(incident)
+        if span.broke is not None:
+            of_the_grid = incident.cause in ("overload", "weak_lines")
+            strictly = "share of the rating" if of_share else "voltage off nominal"
+            self.ledger.fail(
+                strictly if span.strictly else f"rounds with the {gauge.what} outside",
+                span.broke,
+                incident.node,
+                words.incident(incident),
+                "" if of_the_grid else self.setting.culprit(incident.node, span.broke),
+                grave=True,
+                times=span.breaking_rounds,
             )
 
-        distance = np.where(np.isnan(truth), np.inf, np.abs(truth - middle))
-        self.ledger.exercised |= self.ledger.gauge(
-            chunk,
-            "voltage off nominal" if middle else "share of the rating",
-            np.where(judged, distance, -1),
-            (limit, "pu"),
-            describe,
-            excused=self.excused_converters(chunk),
-            doubtful=chunk.disturbed,
-        )
+
+def _greatest(values: Array) -> tuple[float, int, int] | None:
+    """The greatest number, with its row and column; None if there is none."""
+    if np.isnan(most := np.fmax.reduce(values, None)):
+        return None
+    row, column = divmod(int((values == most).argmax()), values.shape[1])
+    return finite(most), row, column

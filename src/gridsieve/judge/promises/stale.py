@@ -8,6 +8,7 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN
 from gridsieve.judge.terms import (
+    CALM,
     FAULTY,
     HIJACKED,
     NOTICE,
@@ -19,6 +20,8 @@ from gridsieve.judge.terms import (
     VERDICT_NAMES,
 )
 
+FALSE_ISOLATION = "no honest node is isolated"
+
 
 class Stale(Check):
     promise = "stale"
@@ -26,6 +29,7 @@ class Stale(Check):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
+        self.false_alarms = 0
         self._framed: set[tuple[int, int]] = set()  # the same, by observers that were hijacked
         tested = setting.case.hits or setting.faults.effects or self.timeline.rough.any()
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
@@ -33,7 +37,8 @@ class Stale(Check):
     def see(self, chunk: Chunk) -> None:
         self._isolations(chunk)
         self._silence(chunk)
-        self._blame(chunk)
+        if (chunk.changes["verdict"] & (SUSPECT | FAULTY)).any():
+            self._blame(chunk)
 
     def _isolations(self, chunk: Chunk) -> None:
         rows = chunk.changes
@@ -46,16 +51,16 @@ class Stale(Check):
                 self._framed.add((observer, subject))
                 continue
             if subject == UNKNOWN:
-                name = "a node that is not in its island"
+                name, words = "", "it marked a node that is not in its island hijacked"
             elif honest[subject] and not self._order_pending(round, observer, subject):
-                name = f"{self.names[subject]}, which is honest,"
+                name = self.names[subject]
+                words = f"it marked {name}, which is honest, hijacked"
+                healthy = chunk.healthy[round - chunk.first]
+                self.false_alarms += bool(healthy[observer] and healthy[subject])
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
-            words = f"it marked {name} hijacked"
-            self.ledger.fail(
-                "no honest node is isolated", round, self.names[observer], words, grave=True
-            )
+            self.ledger.fail(FALSE_ISOLATION, round, self.names[observer], words, name, grave=True)
 
     def _order_pending(self, round: int, observer: int, subject: int) -> bool:
         """Whether this is an isolation from before a reinstatement that may not be in force yet."""
@@ -77,12 +82,13 @@ class Stale(Check):
         only_silent = windows.streak(plain) > NOTICE
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
 
-        def describe(row: int, edge: int) -> tuple[str, str]:
+        def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
-            return observer, (
+            words = (
                 f"it holds {subject} {VERDICT_NAMES[held[row, edge]]}, not stale,"
                 f" {chunk.silence[row, edge]} rounds after its last timely message"
             )
+            return observer, words, subject
 
         self.ledger.gauge(
             chunk,
@@ -90,32 +96,34 @@ class Stale(Check):
             np.where(watched & unmarked, chunk.silence + 1, -1),
             (NOTICE, "rounds"),
             describe,
-            doubtful=not chunk.verdicts_intact,
         )
 
     def _blame(self, chunk: Chunk) -> None:
-        """With no liar, broken sensor or load step about, only the network can be the cause."""
-        graph, rows = self.graph, chunk.changes
-        blaming = (rows["verdict"] == SUSPECT) | (rows["verdict"] == FAULTY)
+        """Count the false alarms, and fail those for which only the network can be the cause."""
+        graph, timeline, rows = self.graph, self.timeline, chunk.changes
         edges = graph.edge[rows["observer"], rows["subject"]]
+        blaming = (rows["verdict"] == SUSPECT) | (rows["verdict"] == FAULTY)
         blaming &= (rows["subject"] != UNKNOWN) & (edges >= 0)
-        if not blaming.any():
-            return
-        clean = windows.streak(np.asarray(chunk.healthy.all(axis=1))) > QUIET
-        clean &= chunk.since(self.setting.faults.loads) >= QUIET
         blamed = np.zeros(chunk.held.shape, np.int8)
         blamed[rows["round"][blaming] - chunk.first, edges[blaming]] = rows["verdict"][blaming]
-        rough = windows.count(self.timeline.rough[chunk.stretch], NOTICE) > 0
+        # Promise 6 gives a node that was compromised 200 rounds to be trusted again.
+        innocent = ~windows.lately(~chunk.healthy, QUIET)
+        alarms = (blamed != 0) & innocent[:, graph.subject]
+        inside = self.setting.inside_for_alarms[chunk.stretch][:, None]
+        self.false_alarms += int((alarms & inside & chunk.healthy[:, graph.observer]).sum())
 
-        def describe(row: int, edge: int) -> tuple[str, str]:
+        def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
             verdict = VERDICT_NAMES[blamed[row, edge]]
-            return observer, f"it marked {subject} {verdict}, which was only late or missing"
+            words = f"it marked {subject} {verdict}, which was only late or missing"
+            return observer, words, subject
 
-        # Whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
-        groundless = clean[:, None] | (blamed == FAULTY) | (chunk.silence > 0)
-        sound = windows.streak(chunk.healthy) > np.minimum(chunk.rounds, QUIET)[:, None]
-        bad = (blamed != 0) & groundless & rough
-        bad &= sound[:, graph.subject] & chunk.honest[:, graph.observer]
-        bad &= ~self.timeline.reinstated[chunk.stretch]
+        # With no liar, broken sensor or moving load about, nothing else can be the cause. And
+        # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
+        clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
+        clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
+        groundless = clean[:, None] | (blamed == FAULTY) | (inside & (chunk.silence > 0))
+        late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
+        bad = alarms & groundless & late & chunk.honest[:, graph.observer]
+        bad &= ~timeline.reinstated[chunk.stretch]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 
 from gridsieve.errors import InputError
 from gridsieve.judge import tables
-from gridsieve.runfolder import folders
+from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive
 from gridsieve.tools.export import dataset
 from gridsieve.tools.export.sheets import stream_csv
@@ -38,7 +38,7 @@ def export(folder: Path | str, out: Path | str) -> list[Path]:
 
 def _convert(table: Path, sheet: Path) -> None:
     problems: list[str] = []
-    paths = tables.files(table) or [table]
+    paths = manifest.table_files(table) or [table]
     schema = pa.schema([])
     with tables.reading(paths[0], table.parent, problems):
         schema = pq.read_schema(paths[0])

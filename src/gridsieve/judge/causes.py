@@ -1,0 +1,124 @@
+"""Why no controller could have kept the grid inside its limits: the five causes of promise 7.
+
+Each mask has a row for each of the rounds that were asked about.
+"""
+
+from functools import cached_property
+from typing import get_args
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
+from gridsieve.judge.verdict import Cause
+
+CAUSES: tuple[Cause, ...] = get_args(Cause)
+_FULL = 0.95  # of the limit on shares
+_STEP = 0.05  # of the smallest rating
+_STEP_ROUNDS = 3
+_FLOW_PASSES = 6
+_LOWEST_VOLTAGE = 0.7  # keeps the load flow of a hopeless grid finite
+_BISECTIONS = 20
+_ROUNDING = 1e-6
+
+
+class Causes:
+    def __init__(self, chunk: Chunk, rows: Array) -> None:
+        self._chunk, self._rows = chunk, rows
+        self._grid = chunk.setting.grid
+        self._limits = chunk.setting.case.settings.limits
+        self._conditions = chunk.loads.conditions
+        self._floor = self._conditions.min_share[rows]
+        self._ceiling = self._conditions.max_share[rows]
+        self._share = chunk.share[rows]
+        timeline = chunk.setting.timeline
+        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS)
+        able = chunk.healthy & chunk.running & timeline.can_commit[chunk.stretch]
+        self.free = (able & (beside | (chunk.status == OK)))[rows]
+        self._free_kw = self.free * self._grid.rating_kw
+
+    def of_shares(self) -> Array:
+        """By round and converter: the first cause that applies, as an index; -1 if none does."""
+        return self._first(self._held(self._share < 0), False)
+
+    def of_voltages(self) -> Array:
+        """The same by round and bus."""
+        chunk, rows = self._chunk, self._rows
+        held = np.repeat(~self.free.any(axis=1)[:, None], len(self._grid.names), axis=1)
+        held[:, : self.free.shape[1]] |= self._held(chunk.voltage[rows] < 1)
+        apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
+        spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
+        spare &= ~(chunk.at_floor | chunk.at_ceiling)[rows]
+        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0))
+
+    @cached_property
+    def overload(self) -> Array:
+        full = _FULL * self._limits.share
+        demand = (self._share * self._free_kw).sum(axis=1)
+        most = (np.minimum(self._ceiling, full) * self._free_kw).sum(axis=1)
+        least = (np.maximum(self._floor, -full) * self._free_kw).sum(axis=1)
+        beyond = (demand >= most - _ROUNDING) | (demand <= least + _ROUNDING)
+        result: Array = beyond & self.free.any(axis=1)
+        return result
+
+    @cached_property
+    def weak_lines(self) -> Array:
+        """By a load flow in which the free converters share equally and the others stay."""
+        now, rows, size = self._conditions, self._rows, self.free.shape[1]
+        power, current, resistance = (kw[rows] for kw in now[:3])
+        closed = now.line_closed[rows]
+        changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
+        others = np.where(self.free, 0, self._share) * self._grid.rating_kw
+        voltage = np.ones(power.shape)
+        for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
+            impedance = self._grid.impedance(closed[part[0]])
+            for _ in range(_FLOW_PASSES):
+                at = voltage[part].clip(_LOWEST_VOLTAGE)
+                flow = -(power[part] / at + current[part] + resistance[part] * at)
+                flow[:, :size] += others[part]
+                flow[:, :size] += self._free_kw[part] * self._equal_shares(-flow.sum(axis=1), part)
+                drops = flow @ impedance
+                voltage[part] = drops + 1 - drops[:, :size].mean(axis=1, keepdims=True)
+        weak = near_a_limit(voltage, self._limits.voltage).any(axis=1)
+        return np.asarray(weak & self.free.any(axis=1))
+
+    def _equal_shares(self, demand_kw: Array, part: Array) -> Array:
+        """One share for all that meets the demand, as far as each converter's limits allow."""
+        rating, floor, ceiling = self._free_kw[part], self._floor[part], self._ceiling[part]
+        level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
+        if ((level < floor) | (level > ceiling)).any():
+            low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
+            for _ in range(_BISECTIONS):
+                level = (low + high) / 2
+                short = ((level.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
+                low, high = np.where(short, level, low), np.where(short, high, level)
+        return level.clip(floor, ceiling)
+
+    @cached_property
+    def _step(self) -> Array:
+        chunk = self._chunk
+        jolts = [
+            at
+            for hit in chunk.setting.case.hits
+            if hit.event.do in ("trip", "line") or hit.event.attack == "drive"
+            for at in (hit.start, hit.until)
+        ]
+        jolted = windows.lately(np.isin(chunk.rounds, jolts), _STEP_ROUNDS)
+        result: Array = (jolted | (chunk.loads.moved(_STEP_ROUNDS) > _STEP))[self._rows]
+        return result
+
+    def _held(self, should_give_more: Array) -> Array:
+        at_ceiling, at_floor = self._chunk.at_ceiling[self._rows], self._chunk.at_floor[self._rows]
+        result: Array = ~self.free | np.where(should_give_more, at_ceiling, at_floor)
+        return result
+
+    def _first(self, held: Array, unseen: Array | bool) -> Array:
+        masks = self.overload[:, None], held, unseen, self.weak_lines[:, None], self._step[:, None]
+        return np.select(np.broadcast_arrays(*masks), range(len(CAUSES)), -1)
+
+
+def near_a_limit(voltage: Array, limits: tuple[float, float]) -> Array:
+    """Where a voltage is within 0.01 of a limit, or beyond."""
+    result: Array = (voltage <= limits[0] + NEAR_LIMIT) | (voltage >= limits[1] - NEAR_LIMIT)
+    return result

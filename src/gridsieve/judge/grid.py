@@ -1,0 +1,77 @@
+"""An island's wires and loads, as the scenario states them. Power is in kW, voltage per unit."""
+
+from functools import cached_property
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.terms import QUIET, Array
+from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.model import Island
+
+LOADING = 0.9  # of what the converters can give or take: the most that promise 2 covers
+_ROUNDING = 1e-9
+
+
+class Grid:
+    """Arrays by bus list the converters' buses first."""
+
+    def __init__(self, island: Island) -> None:
+        self.names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
+        self.rating_kw = np.array([bus.rating_kw for bus in island.converters])
+        place = {bus.name: at for at, bus in enumerate(island.bus_order)}
+        ends = [(place[line.start], place[line.end]) for line in island.lines]
+        self.ends = np.array(ends, np.int64).reshape(-1, 2).T
+        self._conductance = np.array([island.volts**2 / 1000 / line.ohm for line in island.lines])
+        self._impedances: dict[bytes, Array] = {}
+
+    @cached_property
+    def beside(self) -> Array:
+        """By bus and converter: 1 if they are within one line of each other."""
+        near = np.eye(len(self.names), dtype=np.float32)
+        near[self.ends, self.ends[::-1]] = 1
+        return near[:, : len(self.rating_kw)]
+
+    def impedance(self, closed: Array) -> Array:
+        """What turns the buses' net injections into their voltages, up to a common offset."""
+        if (key := closed.tobytes()) not in self._impedances:
+            a, b = self.ends
+            conductance = self._conductance * closed
+            laplacian = np.zeros((len(self.names), len(self.names)))
+            for cells, sign in (((a, a), 1), ((b, b), 1), ((a, b), -1), ((b, a), -1)):
+                np.add.at(laplacian, cells, sign * conductance)
+            self._impedances = {key: np.linalg.pinv(laplacian, hermitian=True)}
+        return self._impedances[key]
+
+    def unwitnessed(self, healthy: Array, closed: Array) -> Array:
+        """By round: the fraction of converters that are compromised, beside no healthy one."""
+        witnessed = healthy.copy()
+        for line in np.flatnonzero((self.ends < len(self.rating_kw)).all(axis=0)):
+            ends = self.ends[:, line]
+            witnessed[:, ends] |= healthy[:, ends[::-1]] & closed[:, line, None]
+        result: Array = 1 - witnessed.mean(axis=1)
+        return result
+
+
+class Loads:
+    """How an island's loads and its converters' limits stand and move in a span of rounds."""
+
+    def __init__(self, grid: Grid, conditions: Conditions) -> None:
+        self.conditions = conditions
+        load = conditions.load_kw
+        least, most = (
+            share.clip(-1, 1) * grid.rating_kw
+            for share in (conditions.min_share, conditions.max_share)
+        )
+        # A limit that moves within the rating is a load that moves.
+        moving = [values[:, (values != values[0]).any(axis=0)] for values in (load, least, most)]
+        self._moving = np.hstack(moving) / grid.rating_kw.min()
+        self.stir = self.moved(QUIET)
+        total = load.sum(axis=1)
+        self.excessive = total > LOADING * most.sum(axis=1) + _ROUNDING
+        self.excessive |= total < LOADING * least.sum(axis=1) - _ROUNDING
+
+    def moved(self, before: int) -> Array:
+        """The most that one bus's load moved in each round and some before, in smallest ratings."""
+        result: Array = windows.swing(self._moving, before).max(axis=1, initial=0)
+        return result.round(9)

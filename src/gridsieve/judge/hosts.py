@@ -1,0 +1,57 @@
+"""What ``run.json`` says of a run's machines and its pace."""
+
+import math
+from pathlib import Path
+
+import msgspec
+
+from gridsieve.errors import InputError
+from gridsieve.judge.tables import reading
+from gridsieve.runfolder.info import FORMAT, Pace, RunInfo
+
+
+class Outage(msgspec.Struct):
+    """In format 1: rounds in which a host was away, or a node had no samples."""
+
+    round: int
+    until: int | None = None
+    node: str = ""
+
+
+class Host(msgspec.Struct):
+    name: str
+    lost: bool = False
+    nodes: list[str] = []
+    islands: list[str] = []  # those whose plant it ran
+    absences: list[Outage] = []
+    lapses: list[Outage] = []
+
+
+def read(folder: Path, damage: list[str]) -> RunInfo:
+    path = folder / "run.json"
+    with reading(path, folder, damage):
+        run = msgspec.json.decode(path.read_bytes(), type=RunInfo)
+        if run.format > FORMAT and not damage:
+            raise InputError(f"{path}: format: is {run.format}; this version reads up to {FORMAT}")
+        if run.rounds_run < 0 or not all(pace.slowdown > 0 for pace in paces(run)):
+            raise ValueError("its rounds or its slowdown are impossible")
+        of(run)
+        return run
+    return RunInfo(engine="unknown")
+
+
+def of(run: RunInfo) -> list[Host]:
+    return msgspec.convert(run.hosts, list[Host])
+
+
+def paces(run: RunInfo) -> list[Pace]:
+    return run.paces or [Pace(0, 0.0, run.slowdown)]
+
+
+def round_at(run: RunInfo, seconds: float, round_ms: float) -> float:
+    """The round at this time after round 0. While the run waited for the machine, none passed."""
+    schedule = paces(run)
+    begun = max(1, sum(pace.seconds <= seconds for pace in schedule))
+    pace = schedule[begun - 1]
+    round = pace.round + (seconds - pace.seconds) / (round_ms * pace.slowdown / 1000)
+    return min(round, schedule[begun].round if begun < len(schedule) else math.inf)

@@ -1,0 +1,67 @@
+"""The part of promise 6 that is island-wide: what more than f have isolated, all leave out."""
+
+import numpy as np
+
+from gridsieve.judge import chunks, windows
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.ledger import Ledger
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import HIJACKED, HOPS, LEFT_OUT, PHYSICS, SUSPECT, TRUSTED, Array
+
+
+class Exclusion:
+    """Follows one liar in its neighbors' verdicts, and in ``left_out.parquet`` if there is one."""
+
+    def __init__(self, setting: Setting, ledger: Ledger, liar: int) -> None:
+        self._setting, self._ledger, self._liar = setting, ledger, liar
+        self._edges = setting.graph.watching(liar)
+        self._neighbors = setting.graph.observer[self._edges]
+        self._held = np.full(setting.graph.size, TRUSTED, np.int8)
+        self._due = np.zeros(setting.graph.size, np.int64)  # rounds for which each has been bound
+
+    def see(self, chunk: Chunk) -> None:
+        setting, new, liar = self._setting, chunk.new, self._liar
+        rows, nodes = chunk.left_out, np.arange(setting.graph.size)
+        ours = rows["subject"] == liar
+        verdicts = np.where(rows["left_out"][ours] > 0, SUSPECT, TRUSTED)
+        writes = rows["round"][ours], rows["observer"][ours], verdicts
+        held = chunks.replay(chunk, self._held, nodes, writes)
+        self._held = held[-1]
+
+        trusts = np.zeros(chunk.healthy.shape, bool)
+        if "left_out" in setting.case.groups:
+            trusts[new] = held == TRUSTED
+        own = chunk.held[:, self._edges]
+        heard = setting.timeline.connects[:, self._edges][chunk.stretch]
+        trusts[:, self._neighbors] &= own != HIJACKED
+        trusts[:, self._neighbors] |= (own == TRUSTED) | (heard & (own & LEFT_OUT == 0))
+        bound, limit = self._bound(chunk, own == HIJACKED)
+        due = np.zeros(bound.shape, np.int64)
+        due[new] = windows.accrued(bound[new], bound[new], self._due)
+        self._due = due[-1]
+
+        def describe(row: int, node: int) -> tuple[str, str, str]:
+            names = setting.graph.names
+            words = (
+                f"it does not leave {names[liar]} out, {due[row, node] - 1} rounds after"
+                " more than f healthy nodes in its reach had isolated it"
+            )
+            return names[node], words, names[liar]
+
+        waited = np.where(trusts & (due > 0), due, -1)
+        clause = "rounds until the island leaves it out"
+        self._ledger.gauge(chunk, clause, waited, (limit, "rounds"), describe)
+
+    def _bound(self, chunk: Chunk, isolated: Array) -> tuple[Array, Array]:
+        """The nodes near enough to more than f who isolated it, and the deadline, by round."""
+        setting, timeline = self._setting, self._setting.timeline
+        bound, limit = np.zeros(chunk.healthy.shape, bool), np.full(len(chunk.rounds), PHYSICS)
+        for stretch, rows in chunk.stretches():
+            if timeline.honest[stretch, self._liar] or not setting.inside[stretch]:
+                continue
+            bonds = timeline.bonds[stretch]
+            near = setting.graph.within(bonds, HOPS)[self._neighbors].astype(np.float32)
+            able = timeline.healthy[stretch] & timeline.running[stretch]
+            bound[rows] = able & (isolated[rows] @ near > setting.case.settings.control.f)
+            limit[rows] += int(np.sort(np.ceil(timeline.delay[stretch, bonds]))[-HOPS:].sum())
+        return bound, limit

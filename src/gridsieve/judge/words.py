@@ -1,0 +1,63 @@
+"""Incidents and liars in words, for the terminal and the report."""
+
+import math
+from typing import Final
+
+from gridsieve.judge.verdict import Incident, Liar
+
+CAUSES: Final = {
+    "overload": "the converters that could move had too much to carry",
+    "held": "the converter that could have helped was not free to move",
+    "unseen": "only converters that were cut off from the news could have helped",
+    "weak_lines": "the lines are too weak for these loads",
+    "step": "a step came faster than any controller",
+}
+EXCUSES: Final = {
+    "toward_nominal": "a node without a majority may lean toward nominal voltage",
+    "outvoted": "its piece was outvoted by hijacked nodes",
+    "stuck": "nodes were stuck near a limit",
+    "just_mended": "a sensor had only just been mended",
+    "must_hold": "a node without a neighbor or a working disk must hold its setpoint",
+    "overload": CAUSES["overload"],
+    "weak_lines": CAUSES["weak_lines"],
+}
+
+
+def fraction(judged: float) -> str:
+    """As a percentage. Only none reads as 0%, and only all as 100%."""
+    return f"{math.floor(100 * judged + 1e-9)}%" if judged >= 0.01 or not judged else "under 1%"
+
+
+def incident(found: Incident) -> str:
+    """All but the node: "its voltage reached 323.0 V (0.850 pu; limit 0.95) ..."."""
+    size = f"{found.amperes:.4g} A" if found.volts is None else f"{found.volts:.4g} V"
+    words = (
+        f"its {found.what} reached {size} ({found.worst:.4g} pu; limit {found.limit:g}),"
+        f" outside for {found.seconds:g} s in rounds {found.round} to {found.until - 1}"
+    )
+    if found.cause:
+        return f"{words}. Cause: {found.cause}, {CAUSES[found.cause]}"
+    return f"{words}. No cause: the controllers could have prevented it" if found.breaks else words
+
+
+def liar(found: Liar) -> str:
+    """What became of it."""
+    everybody = f"all {found.neighbors} of its honest neighbors in reach"
+    if found.neighbors == 1:
+        everybody = "its one honest neighbor in reach"
+    match found.fate:
+        case "isolated":
+            return f"isolated by {everybody} within {_rounds(found.rounds_to_isolation)}"
+        case "left_out":
+            isolated = f", and isolated by {found.isolated_by}" * bool(found.isolated_by)
+            return f"left out by {everybody} within {_rounds(found.rounds_to_left_out)}{isolated}"
+        case "noticed":
+            some = f"{found.left_out_by} of its {found.neighbors} honest neighbors in reach"
+            return f"left out by {some}, and isolated by {found.isolated_by}"
+        case "unnoticed":
+            return "never noticed" + ("" if found.must_catch else ", which no promise demands")
+    return "no honest neighbor was in reach"
+
+
+def _rounds(count: int | None) -> str:
+    return f"{count} round{'s' * (count != 1)}"
