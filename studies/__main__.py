@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from studies import confusion, ladder, settling, soak, stealth, tarnvale
+from studies import confusion, ladder, search, settling, soak, stealth, tarnvale
 from studies.trials import Plan
 
 STUDIES = {
@@ -15,6 +15,8 @@ STUDIES = {
     "settling": settling.study,
     "soak": soak.study,
     "stealth": stealth.study,
+    "unnamed": stealth.unnamed,
+    "search": search.study,
     "probe": stealth.comparison,
     "confusion": confusion.study,
     "smallest": confusion.smallest,

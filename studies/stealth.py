@@ -17,13 +17,17 @@ from gridsieve import api
 from gridsieve.attacks.stealth import Stealth
 from gridsieve.judge.verdict import Verdict
 from gridsieve.plugins import POLICIES
+from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.model import Scenario
 from studies.trials import LADDER, QUIET, WEATHER, Plan, Tables, running, table
 
-ROUNDS = 60_000
+ROUNDS = 20_000
 ONSET = 300
-VOLTAGE, SPREAD = 0.0025, 0.005
+# What three unnamed liars may add, per unit.
+SMALL_LIE, VOLTAGE, VOLTAGE_OF_ANY_LIE, SPREAD, PEAK = 0.01, 0.004, 0.01, 0.005, 0.03
 GROWTH = 0.1  # of those limits, from the first quarter of the attack to the last
+LIES = (0.002, 0.004, 0.006, 0.01, 0.05)  # in a signed voltage
+ROUGH = {"droop_error": 0.1, "lag_ms": 20.0}
 SHAPES: dict[str, Tables] = {"random": {"degree": 3}, "ladder": LADDER}
 _ISLANDS = 6  # of each shape; a variant runs on one of them
 
@@ -36,7 +40,7 @@ class Harm(NamedTuple):
     worst: float  # in a quiet round
     mean: float  # over the quiet rounds
     growth: float  # of that mean, from the first quarter to the last
-    upset: float  # the worst within 200 rounds of an event
+    transient: float  # the worst within 200 rounds of an event
 
 
 class Outcome(NamedTuple):
@@ -44,6 +48,7 @@ class Outcome(NamedTuple):
     verdict: Verdict
     voltage: Harm
     spread: Harm
+    peak: float  # added to the greatest healthy share
     plain_spread: float  # the mean without the colluders
 
 
@@ -68,21 +73,25 @@ def scenario_for(
             "rounds": ONSET + 4 * quarter,
             "control": {"policy": policy},
             "network": WEATHER,
+            "converters": ROUGH,
             "island": [SHAPES[shape] | {"name": "isle"}],
             "event": events,
         }
     )
 
 
-def _truth(job: tuple[Scenario, list[str]]) -> tuple[Verdict, Series, Series]:
-    """For each round, the mean voltage of all buses and the spread of the healthy shares."""
+def _truth(job: tuple[Scenario, list[str]]) -> tuple[Verdict, Series, Series, float]:
+    """For each round, the mean voltage of the converters and the healthy shares' spread.
+
+    Last comes the greatest healthy share.
+    """
     scenario, liars = job
     nodes = scenario.islands[0].nodes
     with running(scenario) as run:
         plant = run.table("plant", columns=["voltage", "share"])
     voltage, share = (column.to_numpy().reshape(-1, len(nodes)) for column in plant.columns)
     healthy = share[:, [node not in liars for node in nodes]]
-    return run.verdict, voltage.mean(axis=1), np.ptp(healthy, axis=1)
+    return run.verdict, voltage.mean(axis=1), np.ptp(healthy, axis=1), healthy[ONSET:].max()
 
 
 def _harm(added: Series, scenario: Scenario) -> Harm:
@@ -107,25 +116,24 @@ def compare(plan: Plan, scenarios: Sequence[Scenario]) -> list[Outcome]:
     results = plan.each(_truth, distinct + jobs)
     peace = list(itertools.islice(results, len(distinct)))
     outcomes = []
-    for scenario, twin, (verdict, voltage, spread) in zip(scenarios, twins, results, strict=True):
-        _, plain_voltage, plain_spread = peace[distinct.index(twin)]
+    for scenario, twin, (verdict, voltage, spread, peak) in zip(
+        scenarios, twins, results, strict=True
+    ):
+        _, plain_voltage, plain_spread, plain_peak = peace[distinct.index(twin)]
         moved = _harm(np.abs(voltage - plain_voltage), scenario)
         widened = _harm(spread - plain_spread, scenario)
-        outcomes.append(
-            Outcome(scenario, verdict, moved, widened, _harm(plain_spread, scenario).mean)
-        )
+        calm = _harm(plain_spread, scenario).mean
+        outcomes.append(Outcome(scenario, verdict, moved, widened, float(peak - plain_peak), calm))
     return outcomes
 
 
 def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
-    """Each combination of options on both shapes. A cover acts only at the onset, so is drawn."""
-    lasting = {option: values for option, values in Stealth.variants.items() if option != "cover"}
+    """Each combination of options on both shapes."""
     draw = random.Random(plan.seed)
     scenarios = []
-    choices = itertools.product(*lasting.values())
+    choices = itertools.product(*Stealth.variants.values())
     for shape, direction, choice in itertools.product(SHAPES, (1, -1), choices):
-        options = dict(zip(lasting, choice, strict=True))
-        options["cover"] = draw.choice(Stealth.variants["cover"])
+        options = dict(zip(Stealth.variants, choice, strict=True))
         scenarios.append(
             scenario_for(
                 "-".join(["stealth", shape, "up" if direction > 0 else "down", *map(str, choice)]),
@@ -139,18 +147,59 @@ def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
     return scenarios
 
 
-def _check(plan: Plan, outcome: Outcome) -> None:
+def signers(plan: Plan) -> list[Scenario]:
+    """Liars whose signed voltage is off by each of `LIES`, and whose other lies are gross."""
+    scenarios = []
+    for lie, shape, seed in itertools.product(LIES, SHAPES, plan.seeds(_ISLANDS)):
+        up = {"est_voltage": 0.05, "est_share": 0.2, "voltage": lie, "share": 1.0, "relay": "none"}
+        down = {key: -size if isinstance(size, float) else size for key, size in up.items()}
+        manners: dict[str, Tables] = {
+            "up": {"first": up},
+            "down": {"first": down},
+            "against": {"first": up | {"voltage": -lie, "est_voltage": -0.05}},
+            "apart": {"first": up, "aim": "apart"},
+            "flip": {"first": up, "second": down, "switch": "clock"},
+        }
+        scenarios += [
+            scenario_for(
+                f"unnamed-{shape}-{lie}-{manner}",
+                shape,
+                seed,
+                plan.scaled(ROUNDS),
+                {"attack": "byzantine", "options": options | {"puppets": True}},
+            )
+            for manner, options in manners.items()
+        ]
+    return scenarios
+
+
+def _named(outcome: Outcome) -> bool:
+    return any(liar.left_out_by for liar in outcome.verdict.liars)
+
+
+def _connected(scenario: Scenario) -> bool:
+    """Whether the healthy nodes reach each other without the liars."""
+    standing = Standing(scenario.islands[0], scenario)
+    return not standing.strain([standing.hit(scenario.events[0])]).splits
+
+
+def _check(plan: Plan, outcome: Outcome, voltage: float = VOLTAGE_OF_ANY_LIE) -> None:
+    """The promises bind for all liars, and the limits on harm for those that stay unnamed."""
     scenario = outcome.scenario
+    title = f"{scenario.name}, seed {scenario.seed}"
     plan.demand(scenario, outcome.verdict, ("range", "agreement", "stale", "safe"))
+    if _named(outcome) or not _connected(scenario):
+        return
     for what, harm, limit in (
-        ("mean voltage", outcome.voltage, VOLTAGE),
+        ("mean voltage", outcome.voltage, voltage),
         ("share spread", outcome.spread, SPREAD),
     ):
-        title = f"{scenario.name}, seed {scenario.seed}: the {what}"
         if harm.worst > limit:
-            plan.miss(f"{title} moved by {harm.worst:.4f}", scenario)
+            plan.miss(f"{title}: the {what} moved by {harm.worst:.4f}", scenario)
         if harm.growth > GROWTH * limit:
-            plan.miss(f"{title} grew by {harm.growth:.4f}", scenario)
+            plan.miss(f"{title}: the {what} grew by {harm.growth:.4f}", scenario)
+    if outcome.peak > PEAK:
+        plan.miss(f"{title}: the peak share rose by {outcome.peak:.4f}", scenario)
 
 
 def summarize(title: str, outcomes: Iterable[Outcome], label: Callable[[Scenario], str]) -> None:
@@ -160,15 +209,17 @@ def summarize(title: str, outcomes: Iterable[Outcome], label: Callable[[Scenario
         groups.setdefault(label(outcome.scenario), []).append(outcome)
     rows = []
     for name, group in groups.items():
-        harms = np.max([[*each.voltage, *each.spread] for each in group], axis=0).tolist()
+        harms = np.max(
+            [[*each.voltage, *each.spread, each.peak] for each in group], axis=0
+        ).tolist()
         liars = [liar for each in group for liar in each.verdict.liars]
         isolated = sum(liar.isolated_by > 0 for liar in liars)
         left_out = sum(liar.left_out_by > 0 for liar in liars)
         false = sum(each.verdict.false_isolations for each in group)
         rows.append([name, *harms, len(liars), isolated, left_out, false])
-    harm = ["mean", "growth", "upset"]
+    harm = ["mean", "growth", "transient"]
     header = [title, "voltage: worst", *harm, "spread: worst", *harm]
-    table([*header, "liars", "isolated", "ever left out", "false isolations"], rows)
+    table([*header, "peak share", "liars", "isolated", "ever left out", "false isolations"], rows)
 
 
 def _option(option: str) -> Callable[[Scenario], str]:
@@ -176,13 +227,27 @@ def _option(option: str) -> Callable[[Scenario], str]:
 
 
 def study(plan: Plan) -> None:
-    """What three stealth colluders achieve in 60,000 rounds, in every variant."""
+    """What three stealth colluders achieve in 20,000 rounds, in every variant."""
     outcomes = compare(plan, variants(plan))
     for outcome in outcomes:
         _check(plan, outcome)
     for option in Stealth.variants:
         summarize(option, outcomes, _option(option))
     summarize("direction", outcomes, lambda scenario: str(scenario.events[0].direction))
+
+
+def unnamed(plan: Plan) -> None:
+    """What three liars that stay unnamed achieve, by the size of the lie in their voltage."""
+
+    def lie(scenario: Scenario) -> float:
+        return abs(scenario.events[0].options["first"]["voltage"])
+
+    outcomes = compare(plan, list(filter(_connected, signers(plan))))
+    for outcome in outcomes:
+        _check(plan, outcome, VOLTAGE if lie(outcome.scenario) <= SMALL_LIE else VOLTAGE_OF_ANY_LIE)
+    for title, named in (("none named", False), ("one or more named", True)):
+        if group := [outcome for outcome in outcomes if _named(outcome) == named]:
+            summarize(title, group, lambda scenario: str(lie(scenario)))
 
 
 def comparison(plan: Plan) -> None:

@@ -10,7 +10,7 @@ from studies.trials import Plan, judged, percentiles, table
 
 SCENARIO, GAUNTLET = "tarnvale", "gauntlet"
 SEEDS = 20
-MEDIAN, P99 = 3, 10  # rounds from a plain lie until the last honest neighbor has isolated it
+MEDIAN, P99 = 1, 5  # rounds from a plain lie until the last honest neighbor has isolated it
 
 
 def fleets(plan: Plan, source: str) -> list[Scenario]:

@@ -11,7 +11,6 @@ from typing import Any, TypeVar
 import numpy as np
 
 from gridsieve import api, workers
-from gridsieve import scenario as scenarios
 from gridsieve.judge.verdict import Step, Verdict
 from gridsieve.scenario.model import Scenario
 
@@ -51,12 +50,17 @@ class Plan:
         return workers.each(trial, items, self.workers)
 
     def miss(self, words: str, scenario: Scenario | None = None) -> None:
-        if scenario is not None and self.keep is not None:
-            self.keep.mkdir(parents=True, exist_ok=True)
-            path = self.keep / f"{scenario.name}-{scenario.seed}.toml"
-            path.write_text(scenarios.dumps(scenario))
-            words += f" ({path})"
-        self.misses.append(words)
+        path = None if scenario is None else self.note(scenario)
+        self.misses.append(f"{words} ({path})" if path else words)
+
+    def note(self, scenario: Scenario) -> Path | None:
+        """Keep a scenario that is worth a look, if there is a folder for such."""
+        if self.keep is None:
+            return None
+        path = self.keep / f"{scenario.name}-{scenario.seed}.toml"
+        path.unlink(missing_ok=True)
+        api.save(scenario, path)
+        return path
 
     def demand(self, scenario: Scenario, verdict: Verdict, promises: Iterable[str]) -> None:
         """A miss for each of these promises that did not hold."""

@@ -1,6 +1,6 @@
 """One island in memory, with perfect links and disks, and every datagram in view."""
 
-from gridsieve import commission, plugins, scenario
+from gridsieve import commission, keying, plugins, scenario
 from gridsieve.attacks import Malware
 from gridsieve.control.controller import Controller
 from gridsieve.control.packet import decode_packet
@@ -10,13 +10,13 @@ from gridsieve.plant import Plant
 LIAR = 0
 
 
-def island_with(*events, controllers=6, degree=3, policy="screened", seed=1):
+def island_with(*events, controllers=6, degree=3, policy="screened", seed=1, f=1):
     """A scenario whose events, unless they say otherwise, hijack node 0 in round 60."""
     hijack = {"at": 60, "do": "hijack", "nodes": [f"isle/{LIAR}"]}
     return scenario.from_dict(
         {
             "seed": seed,
-            "control": {"policy": policy},
+            "control": {"policy": policy, "f": f},
             "island": [{"name": "isle", "controllers": controllers, "degree": degree}],
             "event": [hijack | event for event in events],
         }
@@ -31,7 +31,7 @@ class Bench:
         self.controllers = [
             Controller(site, keys, policy(site, {}), 100 + site.index, None, [])
             for site, keys in zip(
-                commission.sites(setting, island), commission.keys(b"bench", island), strict=True
+                commission.sites(setting, island), keying.keys(b"bench", island), strict=True
             )
         ]
         self.malware = [Malware(setting, island, each) for each in self.controllers]
@@ -47,16 +47,18 @@ class Bench:
         self.inboxes = [[] for _ in inboxes]
         self.plant.step(round)
         for index, controller in enumerate(self.controllers):
-            outgoing = controller.step(round, self.plant.sample(index), inboxes[index])
-            sent = self.malware[index].intercept(round, inboxes[index], outgoing)
+            sample, malware = self.plant.sample(index), self.malware[index]
+            output = controller.step(round, sample, malware.hear(round, inboxes[index]))
+            sent, setpoint = malware.intercept(round, sample, inboxes[index], output)
             for slot, datagram, _ in sent:
                 self.inboxes[controller.site.neighbors[slot]].append(datagram)
             if index == LIAR:
-                self.true, self.sent = outgoing, sent
-            self.plant.setpoints[index] = controller.setpoint
-            while controller.take_write() is not None:
-                controller.confirm(round, True)
-            for change in controller.take_changes():
+                self.true, self.sent = output.datagrams, sent
+            self.plant.setpoints[index] = setpoint
+            changes = list(output.changes)
+            while output.commit is not None:
+                changes += controller.confirm(round, True).changes
+            for change in changes:
                 self.verdicts.setdefault((index, change.subject, change.verdict), round)
         self.round += 1
 
@@ -74,7 +76,7 @@ class Bench:
 
     def read(self, slot, datagram):
         """A datagram of the liar's, decoded."""
-        return decode_packet(unseal(self.liar.keys.links[slot], datagram), self.liar.site.grid)
+        return decode_packet(unseal(self.liar.keyring.links[slot], datagram), self.liar.site.grid)
 
     def pairs(self):
         """The true message and the sent one, for each datagram of the latest round."""
@@ -82,6 +84,14 @@ class Bench:
             (self.read(slot, self.true[slot]).message, self.read(slot, datagram).message)
             for slot, datagram, _ in self.sent
         ]
+
+    def packets(self):
+        """What the liar sent in the latest round, decoded."""
+        return [self.read(slot, datagram) for slot, datagram, _ in self.sent]
+
+    def board(self, observer, origin=LIAR):
+        """What one node's board has for another."""
+        return self.controllers[observer].own.board.entries[origin]
 
     def holders(self, subject, *verdicts):
         """The nodes, but for the liar, that ever held one of these verdicts on ``subject``."""

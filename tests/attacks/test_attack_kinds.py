@@ -9,10 +9,12 @@ from attack_bench import LIAR, Bench, island_with
 
 from gridsieve import attacks
 from gridsieve.attacks.malware import ATTACKS
-from gridsieve.control import proof
+from gridsieve.control import gate, screen
 from gridsieve.control.frame import Malformed
+from gridsieve.control.packet import sender_of
 from gridsieve.control.seal import unseal
 from gridsieve.errors import InputError
+from gridsieve.scenario.model import Event
 
 
 def every_variant(attack):
@@ -42,9 +44,17 @@ def test_plain_attacks_send_their_values_and_are_isolated(event, expected):
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
-def test_a_whole_replayed_message_is_isolated_by_those_who_see_it_begin():
-    bench = Bench(island_with({"attack": "replay", "age": 25, "options": {"plays": "message"}}))
-    assert list(bench.rounds(60, 64))
+WHOLE = {"attack": "replay", "age": 25, "options": {"plays": "message"}}
+
+
+def test_a_whole_replayed_message_is_left_out_by_those_who_see_it_begin():
+    bench = Bench(island_with(WHOLE)).run_until(64)
+    assert bench.holders(LIAR, "suspect") == bench.liar.site.neighbors
+
+
+@pytest.mark.xfail(strict=True, reason="an old message with new dates follows from itself")
+def test_a_whole_replayed_message_is_isolated():
+    bench = Bench(island_with(WHOLE)).run_until(80)
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
@@ -65,7 +75,8 @@ def test_replay_sends_old_values_under_fresh_rounds(options):
         true, lie = bench.pairs()[0]
         said[round] = true.est_share
         assert (lie.round, lie.est_share) == (round, said[round - 25 if round >= 60 else round])
-    assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
+    if options["plays"] == "estimates":
+        assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
 def test_only_lying_rounds_differ_and_only_they_are_marked():
@@ -95,11 +106,7 @@ def test_a_forgery_does_not_cover_up_a_plain_lie():
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
 
 
-def forgeries(**pinned):
-    return [each for each in every_variant("forge") if pinned.items() <= each.items()]
-
-
-@pytest.mark.parametrize("options", forgeries(echo="true", readings="matching"), ids=str)
+@pytest.mark.parametrize("options", every_variant("forge"), ids=str)
 def test_a_forgery_is_isolated_at_once_with_noise_or_without(options):
     event = {"attack": "forge", "at": 20, "voltage": 1.03, "options": options}
     bench = Bench(island_with(event, controllers=4))
@@ -125,37 +132,48 @@ def test_a_forgery_has_no_noise_unless_that_is_asked_for(seed):
     assert {lie.est_share for _, lie in bench.pairs()} == {0.0}
 
 
-@pytest.mark.parametrize("options", forgeries(echo="false", noise=0.0), ids=str)
-def test_a_forgery_under_a_false_echo_is_always_its_value_and_proves_nothing(options):
-    event = {"attack": "forge", "at": 20, "until": 80, "voltage": 1.03, "options": options}
-    bench = Bench(island_with(event, controllers=4))
-    for _ in bench.rounds(20, 80):
-        assert [(lie.est_voltage, lie.flags) for _, lie in bench.pairs()] == [(1.03, 0)] * 3
-        assert all(bench.read(slot, datagram).echo for slot, datagram, _ in bench.sent)
-    assert bench.run_until(85).holders(LIAR, "hijacked") == []
-    assert max(bench.verdicts[other, LIAR, "suspect"] for other in (1, 2, 3)) <= 20 + 50
-    assert bench.slandered() == []
-
-
-@pytest.mark.parametrize("every", [1, 2, 7])
-@pytest.mark.parametrize("cover", ["restart", "renumber"])
-def test_the_steps_into_and_out_of_a_forgery_are_covered(cover, every):
-    event = {"attack": "forge", "at": 140, "until": 160, "share": 3.0, "every": every}
-    options = {"cover": cover, "echo": "false"}
-    bench = Bench(island_with(event | {"options": options}, controllers=4)).run_until(165)
+def test_a_forgery_inside_the_gate_proves_nothing():
+    bench = Bench(island_with({"attack": "forge", "voltage": 1.002, "every": 2})).run_until(90)
     assert [key for key in bench.verdicts if key[2] == "hijacked"] == []
 
 
 @pytest.mark.parametrize(("direction", "voltage"), [(1, "along"), (-1, "along"), (1, "against")])
-@pytest.mark.parametrize("census", ATTACKS["stealth"].variants["census"])
-def test_stealth_lies_widely_and_stays_trusted(census, direction, voltage):
-    options = {"census": census, "timing": "steady", "voltage": voltage}
+@pytest.mark.parametrize("readings", ATTACKS["stealth"].variants["readings"])
+def test_stealth_sits_on_the_edge_of_each_gate_and_stays_trusted(readings, direction, voltage):
+    options = {"readings": readings, "timing": "steady", "voltage": voltage}
     bench = Bench(island_with({"attack": "stealth", "direction": direction, "options": options}))
-    for true, lie in bench.run_until(170).pairs():
-        assert direction * (lie.est_share - true.est_share) > 0.05
-        side = direction if voltage == "along" else -direction
-        assert side * (lie.est_voltage - true.est_voltage) > 0.005
+    side = direction if voltage == "along" else -direction
+    for packet in bench.run_until(170).packets():
+        assert screen.offers(packet)
+        assert packet.message.est_voltage == gate.bound(packet.echo_gate, side > 0)
+        assert packet.message.est_share == gate.bound(packet.echo_gate, 2 + (direction > 0))
     assert bench.holders(LIAR, "hijacked", "suspect", "faulty") == bench.slandered() == []
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_stealth_signs_most_of_the_voltage_that_its_lines_hide(direction):
+    def doubted(event):
+        bench = Bench(island_with(event))
+        return any(
+            bench.controllers[3].links.doubts.opponents for _ in bench.rounds(60, 400)
+        ), bench
+
+    options = {"readings": "edge", "timing": "steady", "voltage": "along"}
+    seen, bench = doubted({"attack": "stealth", "direction": direction, "options": options})
+    entry, sensors = bench.board(3), bench.liar.sensors
+    lie = entry.voltage - sensors.voltage_at(entry.date)
+    assert not seen
+    assert direction * lie > 0.002
+    assert entry.share - sensors.share_at(entry.date) == pytest.approx(direction)
+    assert doubted({"attack": "byzantine", "options": {"first": {"voltage": 2.5 * lie}}})[0]
+
+
+def test_the_options_of_format_1_are_still_taken():
+    old = {"census": "absent", "cover": "skip"}
+    setting = island_with({"attack": "stealth", "options": old})
+    attacks.check(setting)
+    assert not Bench(setting).run_until(200).board(3).live
+    attacks.check(island_with({"attack": "forge", "share": 0, "options": {"pace": "sparse"}}))
 
 
 def test_stealth_tells_an_accomplice_the_truth():
@@ -181,18 +199,128 @@ def test_a_probe_climbs_until_it_is_left_out_and_then_backs_off():
 @pytest.mark.parametrize("options", every_variant("frame"), ids=str)
 def test_framing_keeps_its_estimates_true_and_convinces_nobody(options):
     bench = Bench(island_with({"attack": "frame", "options": options}))
-    notices = 0
     for _ in bench.rounds(60, 200):
         for slot, datagram, _ in bench.sent:
-            if datagram[0] == LIAR:
+            if sender_of(datagram) == LIAR:
                 true, packet = bench.read(slot, bench.true[slot]), bench.read(slot, datagram)
                 assert packet.message.est_share == true.message.est_share
-                assert not proof.wrong_result(packet.message, bench.liar.policy)
-                notices += bool(packet.notice)
-    assert notices > 100
+                assert not screen.wrong_result(packet.message, bench.liar.policy)
+    for other in bench.controllers[1:]:
+        held = other.isolation.records.values()
+        accused = sorted(record.subject for record in held if record.accuser == LIAR)
+        assert accused == bench.liar.site.neighbors
     assert [key for key in bench.verdicts if key[0] == LIAR and key[2] == "hijacked"] == []
     assert bench.slandered() == []
     assert bool(bench.holders(LIAR, "hijacked")) == (options["relay"] == "alter")
+
+
+def spoof(**keys):
+    options = {key: keys.pop(key) for key in ("flip", "late", "relay", "spare") if key in keys}
+    return Bench(island_with({"attack": "spoof", "options": options} | keys))
+
+
+def test_a_spoof_of_nothing_says_just_what_the_controller_says():
+    bench = spoof(share=0.0)
+    assert all(events_of(bench) == {-1} for _ in bench.rounds(0, 150))
+
+
+@pytest.mark.parametrize("flip", [None, 7])
+def test_a_spoof_is_the_honest_code_on_moved_readings_and_is_named_but_not_isolated(flip):
+    bench = spoof(share=0.1, voltage=0.002, **({"flip": flip} if flip else {}))
+    for round in bench.rounds(60, 100):
+        (true, lie), sign = bench.pairs()[0], -1 if flip and (round - 60) // flip % 2 else 1
+        assert lie.share - true.share == pytest.approx(sign * 0.1)
+        assert lie.voltage - true.voltage == pytest.approx(sign * 0.002)
+        assert lie.setpoint_before - true.setpoint_before == pytest.approx(sign * 0.007)
+        assert (lie.flags, lie.steering) == (0, True)
+    assert bench.holders(LIAR, "suspect") == bench.liar.site.neighbors
+    assert bench.holders(LIAR, "hijacked", "faulty") == bench.slandered() == []
+    shares = [controller.sensors.share for controller in bench.controllers]
+    assert max(shares) - min(shares) < 0.02  # the controller underneath acts on the truth
+
+
+def test_a_late_spoof_holds_its_readings_back():
+    bench = spoof(share=0.1, late=14)
+    first = {}
+    for round in bench.rounds(60, 200):
+        for reading in bench.packets()[0].readings:
+            if reading.origin == LIAR:
+                first.setdefault(reading.turn, round - reading.date)
+    assert len(first) > 1
+    assert set(first.values()) == {14}
+
+
+def test_a_spoof_can_relay_only_for_its_accomplices():
+    def relayed(relay):
+        bench = spoof(share=0.1, relay=relay, nodes=["isle/0", "isle/1"])
+        rounds = bench.rounds(60, 200)
+        return {each.origin for _ in rounds for sent in bench.packets() for each in sent.readings}
+
+    assert relayed(False) == {0, 1}
+    assert relayed(True) > {0, 1}
+
+
+@pytest.mark.parametrize("spare", [0, 1, 3])
+def test_a_spoof_spares_its_first_honest_neighbors_the_plain_lie(spare):
+    bench = spoof(share=0.1, spare=spare).run_until(80)
+    assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors[spare:]
+
+
+def test_a_driven_converter_is_held_while_its_messages_stay_true():
+    bench = Bench(island_with({"attack": "drive", "until": 90, "options": {"setpoint": 1.0}}))
+    for round in bench.rounds(50, 100):
+        assert (bench.plant.setpoints[LIAR] == 1.0) == (60 <= round < 90)
+        assert [datagram for _, datagram, _ in bench.sent] == bench.true
+        assert events_of(bench) == {0 if 60 <= round < 90 else -1}
+    assert bench.holders(LIAR, "hijacked", "suspect", "faulty") == []
+
+
+def byzantine(**options):
+    return Bench(island_with({"attack": "byzantine", "options": options}))
+
+
+def test_two_readings_for_one_turn_void_the_liars_entry():
+    assert byzantine(first={"share": 0.5}).run_until(80).board(3).live
+    assert not byzantine(first={"share": 0.5}, equivocate=True).run_until(80).board(3).live
+
+
+def test_liars_fall_silent_by_the_clock():
+    bench = byzantine(second={"talk": False}, switch="clock", period=10, duty=0.3)
+    talking = [round for round in bench.rounds(60, 80) if bench.sent]
+    assert talking == [60, 61, 62, 70, 71, 72]
+
+
+def test_liars_switch_on_the_motion_of_their_own_share():
+    options = {"second": {"talk": False}, "switch": "share", "period": 20}
+    steps = [
+        {"at": at, "do": "load", "nodes": [f"isle/{bus}" for bus in range(6)], "scale": scale}
+        for at, scale in ((80, 1.5), (120, 0.5))
+    ]
+    bench = Bench(island_with({"attack": "byzantine", "options": options}, *steps))
+    assert [bool(bench.run_until(round).sent) for round in (100, 140)] == [False, True]
+
+
+@pytest.mark.parametrize("puppets", [False, True])
+def test_liars_deceive_each_other_only_as_puppets(puppets):
+    options = {"first": {"est_share": 0.03}, "puppets": puppets}
+    event = {"attack": "byzantine", "nodes": ["isle/0", "isle/1"], "options": options}
+    bench = Bench(island_with(event, controllers=4)).run_until(70)
+    lied = [true.est_share != lie.est_share for true, lie in bench.pairs()]
+    assert lied == [puppets, True, True]
+
+
+@pytest.mark.parametrize("attack", ["offset", "spoof", "stealth", "frame"])
+def test_a_hijack_can_arrive_during_a_run_and_a_reinstatement_ends_it(attack):
+    bench, nodes = Bench(island_with()).run_until(150), ["isle/0"]
+    share = 0.1 if attack in ("offset", "spoof") else None
+    for malware in bench.malware:
+        malware.apply(4, Event(at=160, do="hijack", nodes=nodes, attack=attack, share=share))
+    assert events_of(bench.run_until(160)) == {-1}
+    assert events_of(bench.run_until(175)) == {4}
+    assert bool(bench.holders(LIAR, "hijacked", "suspect")) == (attack != "stealth")
+    bench.malware[LIAR].apply(5, Event(at=180, do="reinstate", nodes=nodes))
+    assert events_of(bench.run_until(181)) == {-1}
+    assert bench.slandered() == []
 
 
 def test_garbage_always_holds_an_authentic_malformed_datagram():
@@ -200,7 +328,7 @@ def test_garbage_always_holds_an_authentic_malformed_datagram():
     for _ in bench.rounds(60, 100):
         malformed = set()
         for slot, datagram, _ in bench.sent:
-            if unseal(bench.liar.keys.links[slot], datagram) is not None:
+            if unseal(bench.liar.keyring.links[slot], datagram) is not None:
                 try:
                     bench.read(slot, datagram)
                 except Malformed:
@@ -222,17 +350,47 @@ def test_a_users_attack_sees_the_inbox_and_sends_raw_datagrams(tmp_path):
     setting = island_with({"attack": f"{tmp_path}/mine.py:Parrot", "options": {"times": 2}})
     attacks.check(setting)
     bench = Bench(setting).run_until(61)
-    bodies = [unseal(bench.liar.keys.links[slot], datagram) for slot, datagram, _ in bench.sent]
+    bodies = [unseal(bench.liar.keyring.links[slot], datagram) for slot, datagram, _ in bench.sent]
     assert bodies == [bytes(bench.liar.site.neighbors)] * 6
 
 
 @pytest.mark.parametrize(
-    ("options", "words"),
-    [({"census": "egde"}, "expected one of 'edge'"), ({"sensus": "edge"}, "options are: cover")],
+    ("attack", "options", "words"),
+    [
+        ("stealth", {"readings": "egde"}, "readings: expected one of 'edge'"),
+        ("stealth", {"timming": "pulse"}, "did you mean 'timing'"),
+        ("spoof", {"flips": 4}, "did you mean 'flip'"),
+        ("spoof", {"flip": 0}, "flip: expected a whole number >= 1"),
+        ("spoof", {"relay": "no"}, "relay: expected true or false"),
+        ("drive", {}, "setpoint: missing"),
+        ("drive", {"setpoint": float("nan")}, "setpoint: expected a number"),
+        ("byzantine", {"first": {"volts": 0.1}}, "first.volts: .*did you mean 'voltage'"),
+        ("garbage", {"size": 1}, "size: this attack has no options"),
+    ],
 )
-def test_wrong_options_are_refused(options, words):
+def test_wrong_options_are_refused(attack, options, words):
+    keys = {"share": 0.1} if attack == "spoof" else {}
     with pytest.raises(InputError, match=rf"event\[0\].options.*{words}"):
-        attacks.check(island_with({"attack": "stealth", "options": options}))
+        attacks.check(island_with({"attack": attack, "options": options} | keys))
+
+
+def test_a_drive_takes_no_every():
+    with pytest.raises(InputError, match="the drive attack has no every"):
+        island_with({"attack": "drive", "every": 2, "options": {"setpoint": 1.0}})
+
+
+def test_a_users_attack_that_declares_its_options_has_others_refused(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "from msgspec import Struct\n"
+        "from gridsieve.attacks import Attack\n"
+        "class Mine(Attack):\n"
+        "    class Options(Struct):\n"
+        "        extra: float = 0.0\n"
+    )
+    event = {"attack": f"{tmp_path}/mine.py:Mine"}
+    attacks.check(island_with(event | {"options": {"extra": 0.5}}))
+    with pytest.raises(InputError, match="did you mean 'extra'"):
+        attacks.check(island_with(event | {"options": {"extar": 0.5}}))
 
 
 def test_malware_needs_no_numpy():

@@ -1,6 +1,7 @@
 """No datagram crashes a controller, grows its memory, or keeps honest messages from it."""
 
 import gc
+import struct
 import tracemalloc
 from random import Random
 
@@ -16,6 +17,7 @@ EDITS = st.lists(
     st.tuples(st.integers(0, hostile.KINDS - 1), st.integers(0, 65535), st.binary(max_size=24)),
     max_size=4,
 )
+UNPROVABLE = hostile.add_piece, hostile.set_receipt, hostile.add_record
 
 
 @pytest.fixture(scope="module")
@@ -45,7 +47,10 @@ def test_datagrams_without_the_key_count_against_nobody():
     for _ in bench.rounds(hostile.WARM_UP, 60):
         inbox = bench.inboxes[hostile.VICTIM]
         spoilt = [each[:-1] + bytes([each[-1] ^ 1]) for each in inbox]
-        noise = [bytes([draw.randrange(5)]) + draw.randbytes(size) for size in (0, 8, 200, 9000)]
+        noise = [
+            struct.pack("<d", draw.randrange(5)) + draw.randbytes(size)
+            for size in (0, 8, 200, 9000)
+        ]
         reflected = [each for other in bench.inboxes for each in other if each not in inbox]
         inbox[:0] = [b"", *spoilt, *noise, *reflected]
     hostile.check_unharmed(bench)
@@ -54,7 +59,7 @@ def test_datagrams_without_the_key_count_against_nobody():
 
 @pytest.mark.parametrize(
     "kinds",
-    [range(hostile.KINDS), [hostile.FIELD_EDITS.index(hostile.add_piece), 3, 5]],
+    [range(hostile.KINDS), list(map(hostile.FIELD_EDITS.index, UNPROVABLE))],
     ids=["anything", "nothing provable"],
 )
 def test_memory_stays_flat_under_a_flood(kinds):
