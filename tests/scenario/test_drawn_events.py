@@ -1,3 +1,4 @@
+import sys
 from itertools import combinations
 
 import networkx as nx
@@ -147,6 +148,7 @@ def test_the_fleet_stays_inside_the_assumptions_and_has_every_kind_of_event(name
 def test_gauntlet_is_tarnvale_but_for_the_attacks_that_know_the_screen():
     plain, hard = scenario.load("tarnvale"), scenario.load("gauntlet")
     assert (hard.islands, hard.network, hard.rounds) == (plain.islands, plain.network, plain.rounds)
+    assert hard.series == plain.series
     for event in plain.events + hard.events:
         event.nodes.sort()
     added = [event.attack for event in hard.events if event not in plain.events]
@@ -154,3 +156,31 @@ def test_gauntlet_is_tarnvale_but_for_the_attacks_that_know_the_screen():
     [colluders] = [event for event in plain.events if event not in hard.events]
     assert (colluders.attack, len(colluders.nodes)) == ("offset", 3)
     assert sum(len(event.nodes) for event in plain.events if event.do == "hijack") == 14
+
+
+def lines_run(events):
+    """A measure of the work of reading a scenario that does not depend on the machine's load."""
+    count = 0
+
+    def trace(frame, kind, argument):
+        nonlocal count
+        count += 1
+        return trace
+
+    before = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        scenario.from_dict({"rounds": 10_000, "island": [{"name": "a"}], "event": events})
+    finally:
+        sys.settrace(before)
+    return count
+
+
+@pytest.mark.parametrize(
+    "keys", [{"do": "sensor", "sensor": "voltage", "fault": "dead"}, {"do": "cut"}, {"do": "link"}]
+)
+def test_drawing_takes_work_in_proportion_to_the_events(keys):
+    events = [
+        {"at": 9 * n, "until": 9 * n + 12, "island": "a", "count": 1} | keys for n in range(400)
+    ]
+    assert lines_run(events) < 4.5 * lines_run(events[:100])

@@ -5,6 +5,8 @@ while it is broken. No healthy node may have more than f compromised neighbors, 
 must be a minority of the nodes that can reach each other.
 """
 
+from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -59,15 +61,21 @@ class Standing:
 
     def strain(self, hits: Sequence[Hit]) -> Strain:
         exposed = outnumbered = stranded = splits = 0
-        for round in turning_points(hits):
-            bad = compromised(hits, round)
-            links, running = self.reach(hits, round)
-            exposed += graph.exposed(self.links, bad, self.f).bit_count()
+        calendar = Calendar(hits)
+        states: Counter[tuple[int, tuple[int, ...], int]] = Counter()
+        for round, active, bad in zip(
+            calendar.rounds, calendar.active, calendar.compromised(), strict=True
+        ):
+            links, running = self.reach(active, round)
+            states[bad, tuple(links), running] += 1
+        for (bad, rows, running), times in states.items():
+            links = list(rows)
+            exposed += times * graph.exposed(self.links, bad, self.f).bit_count()
             for piece in graph.pieces(links, running):
                 if 2 * (piece & bad).bit_count() >= piece.bit_count():
-                    outnumbered += (piece & ~bad).bit_count()
-                    stranded += not piece & ~bad
-            splits += max(0, len(graph.pieces(links, running & ~bad)) - 1)
+                    outnumbered += times * (piece & ~bad).bit_count()
+                    stranded += times * (not piece & ~bad)
+            splits += times * max(0, len(graph.pieces(links, running & ~bad)) - 1)
         return Strain(exposed, outnumbered, stranded, splits)
 
     def reach(self, hits: Sequence[Hit], round: int) -> tuple[graph.Graph, int]:
@@ -108,6 +116,42 @@ def compromised(hits: Sequence[Hit], round: int) -> int:
     return nodes
 
 
-def occupied(hits: Sequence[Hit], during: Event) -> int:
-    """The nodes that `hits` hit at some time while another event lasts."""
-    return graph.union(hit.nodes for hit in hits if hit.event.overlaps(during))
+class Calendar:
+    """The hits in force in each stretch between two turning points.
+
+    A question about one event then costs as much as that event is long, however many there are.
+    """
+
+    def __init__(self, hits: Sequence[Hit], coming: Sequence[Event] = ()) -> None:
+        self.rounds = turning_points([*hits, *(Hit(event, 0) for event in coming)])
+        self.active: list[list[Hit]] = [[] for _ in self.rounds]
+        self.lasting: list[Hit] = []  # hijacks and reinstatements, which count after their end
+        for hit in hits:
+            self.add(hit)
+
+    def add(self, hit: Hit) -> None:
+        for stretch in self.span(hit.event):
+            self.active[stretch].append(hit)
+        if hit.event.kind.target in ("malware", "operator"):
+            self.lasting.append(hit)
+
+    def span(self, event: Event) -> range:
+        """The stretches in which an event is in force."""
+        stop = len(self.rounds) if event.until is None else bisect_left(self.rounds, event.until)
+        return range(bisect_left(self.rounds, event.at), stop)
+
+    def during(self, event: Event) -> list[Hit]:
+        """The hits that overlap an event."""
+        found = {id(hit): hit for stretch in self.span(event) for hit in self.active[stretch]}
+        return list(found.values())
+
+    def compromised(self) -> list[int]:
+        """The compromised nodes of each stretch."""
+        turns = {hit.event.at for hit in self.lasting}
+        hijacked, found = 0, []
+        for round, active in zip(self.rounds, self.active, strict=True):
+            if round in turns:
+                hijacked = compromised(self.lasting, round)
+            broken = (hit.nodes for hit in active if hit.event.sensor is not None)
+            found.append(hijacked | graph.union(broken))
+        return found

@@ -14,7 +14,7 @@ from random import Random
 from typing import NamedTuple
 
 from gridsieve.scenario import generate, graph, limits
-from gridsieve.scenario.assumptions import Hit, Standing, occupied
+from gridsieve.scenario.assumptions import Calendar, Hit, Standing
 from gridsieve.scenario.events import Draw
 from gridsieve.scenario.generate import Recipe
 from gridsieve.scenario.islands import Fleet
@@ -134,18 +134,21 @@ def _lottery(
     drawn = _least_strain(standing, fixed, search.draws(), CHOICES_TO_CONNECT)
     if drawn is None:
         return None
+    calendar = Calendar(fixed + drawn, [ticket.event for ticket in tickets])
     for ticket in tickets:
         event = ticket.event
         samples = _samples(ticket, len(standing.links))
         if event.kind.disrupts:
-            around = [
+            around = calendar.during(event)
+            around += [
                 hit
-                for hit in fixed + drawn
-                if hit.event.kind.bears_on_trust
-                and (hit.event.overlaps(event) or hit.event.do == "hijack")
+                for hit in calendar.lasting
+                if hit.event.kind.compromises and not hit.event.overlaps(event)
             ]
             enough = CHOICES_FOR_CUTS if event.kind.target == "network" else CHOICES_TO_CONNECT
-            drawn += _least_strain(standing, around, samples, enough) or []
+            for hit in _least_strain(standing, around, samples, enough) or []:
+                drawn.append(hit)
+                calendar.add(hit)
         elif not event.kind.compromises:
             drawn += next(samples)
     return drawn
@@ -163,9 +166,13 @@ def _least_strain(
     for tried, hits in enumerate(islice(draws, CHOICES), start=1):
         if least is None:
             before = standing.strain(fixed + [Hit(hit.event, 0) for hit in hits])
+            calendar = Calendar(fixed, [hit.event for hit in hits])
+            busy = [graph.union(o.nodes for o in calendar.during(hit.event)) for hit in hits]
         strain = standing.strain(fixed + hits)
-        clashes = sum((hit.nodes & occupied(fixed, hit.event)).bit_count() for hit in hits)
-        clashes += sum(standing.walled_in(hit) for hit in hits if hit.event.do == "hijack")
+        clashes = sum(
+            (hit.nodes & nodes).bit_count() for hit, nodes in zip(hits, busy, strict=True)
+        )
+        clashes += sum(standing.walled_in(hit) for hit in hits if hit.event.attack is not None)
         score = (strain.outnumbered, strain.stranded, clashes, strain.splits)
         if least is None or score < least:
             best, least = hits, score

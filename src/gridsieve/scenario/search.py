@@ -4,18 +4,13 @@ Only healthy nodes are held to at most f compromised neighbors. A choice that ex
 therefore no dead end while a later choice can still take that very node; it is only tried last.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
 from gridsieve.scenario import graph
-from gridsieve.scenario.assumptions import (
-    Hit,
-    Standing,
-    compromised,
-    occupied,
-    turning_points,
-)
+from gridsieve.scenario.assumptions import Calendar, Hit, Standing
 from gridsieve.scenario.model import Event
 
 
@@ -34,12 +29,18 @@ class Search:
         self, standing: Standing, fixed: list[Hit], tickets: list[Ticket], steps: int
     ) -> None:
         self._standing, self._tickets = standing, tickets
-        self._fixed = [hit for hit in fixed if not hit.event.kind.disrupts]
-        self._reinstated = graph.union(hit.nodes for hit in fixed if hit.event.do == "reinstate")
+        self._calendar = Calendar(
+            [hit for hit in fixed if not hit.event.kind.disrupts], [t.event for t in tickets]
+        )
+        self._reinstated = graph.union(h.nodes for h in fixed if h.event.kind.target == "operator")
         self._taken = graph.union(hit.nodes for hit in fixed)
         self._size = len(standing.links)
         self._slots = [number for number, ticket in enumerate(tickets) for _ in range(ticket.size)]
         self._visits_left = steps // self._size + len(self._slots)
+        # By stretch, with the choices made so far: who is compromised, and who is hit.
+        self._bad: list[int] = []
+        self._busy: list[int] = []
+        self._states = Counter[int]()  # how many stretches have each set of compromised nodes
 
     def draws(self) -> Iterator[list[Hit]]:
         """Valid draws, each from a fresh shuffle, until none is left or the steps run out."""
@@ -49,40 +50,58 @@ class Search:
         while all(2 * ticket.size < self._size for ticket in self._tickets):
             hits = [Hit(ticket.event, 0) for ticket in self._tickets]
             orders = [t.random.sample(range(self._size), self._size) for t in self._tickets]
-            if not self._fill(hits, orders, self._slots, 0):
+            self._bad = self._calendar.compromised()
+            self._busy = [graph.union(hit.nodes for hit in now) for now in self._calendar.active]
+            self._states = Counter(self._bad)
+            if not self._fill(hits, orders, 0, 0, self._taken):
                 return
             yield hits
 
     def _fill(
-        self, hits: list[Hit], orders: list[list[int]], slots: list[int], failed: int
+        self, hits: list[Hit], orders: list[list[int]], slot: int, failed: int, used: int
     ) -> bool:
-        """Give each slot's event one more node. `failed`: nodes already tried for the first."""
-        if not slots:
+        """Give one more node to each slot's event from `slot` on. `failed`: tried for the first."""
+        if slot == len(self._slots):
             return True
         if self._visits_left <= 0:
             return False
         self._visits_left -= 1
-        number, rest = slots[0], slots[1:]
-        hit = hits[number]
-        for node in self._candidates(hits, hit, orders[number], failed, spare=len(rest)):
-            hits[number] = hit._replace(nodes=hit.nodes | 1 << node)
-            if self._fill(hits, orders, rest, failed if rest[:1] == [number] else 0):
+        number = self._slots[slot]
+        hit, again = hits[number], self._slots[slot + 1 : slot + 2] == [number]
+        span = self._calendar.span(hit.event)
+        active = slice(span.start, span.stop)
+        harmed = slice(span.start, span.stop if hit.event.attack is None else None)
+        bad, busy = self._bad[harmed], self._busy[active]
+        barred = failed | self._reinstated | graph.union(busy)
+        spare = len(self._slots) - slot - 1
+        for node in self._candidates(Counter(bad), barred, used, orders[number], spare):
+            bit = 1 << node
+            hits[number] = hit._replace(nodes=hit.nodes | bit)
+            self._set(harmed, [nodes | bit for nodes in bad])
+            self._busy[active] = [nodes | bit for nodes in busy]
+            if self._fill(hits, orders, slot + 1, failed if again else 0, used | bit):
                 return True
-            failed |= 1 << node
-        hits[number] = hit
+            failed |= bit
+        hits[number], self._busy[active] = hit, busy
+        self._set(harmed, bad)
         return False
 
+    def _set(self, stretches: slice, bad: list[int]) -> None:
+        self._states -= Counter(self._bad[stretches])
+        self._states.update(bad)
+        self._bad[stretches] = bad
+
     def _candidates(
-        self, hits: list[Hit], hit: Hit, order: list[int], failed: int, spare: int
+        self, during: Counter[int], barred: int, used: int, order: list[int], spare: int
     ) -> list[int]:
-        """The nodes that `hit` can take next, exposing at most `spare` others; the best first."""
+        """The nodes that an event can take next, exposing at most `spare` others; the best first.
+
+        `during` is the part of the states in which its nodes are compromised.
+        """
         links, f = self._standing.links, self._standing.f
-        others = self._fixed + hits
-        barred = failed | self._reinstated | occupied(others, hit.event)
         exposed_meanwhile = exposed_otherwise = full = 0
-        for bad, meanwhile in {
-            (compromised(others, r), hit.compromises(r)) for r in turning_points(others)
-        }:
+        states = [(bad, True) for bad in during] + [(bad, False) for bad in self._states - during]
+        for bad, meanwhile in states:
             room = (self._size - 1) // 2 - bad.bit_count()  # before they are no minority
             if room < 0:
                 return []
@@ -92,7 +111,6 @@ class Search:
             exposed_meanwhile |= graph.exposed(links, bad, f)
             full |= graph.exposed(links, bad, f - 1) if f else ~bad  # one more would expose them
             barred |= 0 if room else ~bad
-        used = self._taken | graph.union(other.nodes for other in hits)
         costs = {}
         for node in order:
             if not barred >> node & 1:
