@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from numpy.lib.stride_tricks import sliding_window_view
 
 import gridsieve
 from gridsieve import api, scenario
@@ -127,7 +128,11 @@ def test_a_doubtful_profile_is_refused_with_the_key_that_settles_it(build, text,
     "text, keys, note",
     [
         ("time,all\n00:00,0.5\n# pump on, lights off\n02:00,2\n", {}, ""),
-        ("Site: h\n\ntime,all\n00:00,0.5\n02:00,2\n\nall: demand\nBy A, 2001-2024\n", {}, "footer"),
+        (
+            "Site: h\n\ntime,all\n00:00,0.5\n02:00,2\n\nall: demand\n\nBy A, 2001-2024\n",
+            {},
+            "footer",
+        ),
         ("time,all\n00:00,0.5\n01:00,NaN\n02:00,2\n", {}, "gaps in 'all'"),
         ("time,all\n00:00,0.5\n01:00,-9999\n02:00,2\n", {"missing": [-9999]}, "gaps in 'all'"),
         ("time;quay\n00:00;0,5\n02:00;2\n03:00;2,000\n", {}, ""),
@@ -302,3 +307,15 @@ def test_any_span_has_the_latest_setting_of_each_round(changes, rows, start):
         limit = max([(-1, 0, 75), *past, *(one for one in begun if round < one[0] + one[3])])[2]
         assert found.load_kw[round - start, QUAY] == 10 * scale
         assert found.max_share[round - start, QUAY] == limit / 50
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_no_load_of_tarnvale_rests_and_most_islands_have_little_stir(seed):
+    built, calm = gridsieve.load("tarnvale", seed=seed), 0
+    for island in built.islands:
+        loads = conditions(built, island, 0, built.rounds).load_kw
+        spans = np.ptp(sliding_window_view(loads, 201, axis=0), axis=2)
+        assert spans.min() > 0
+        stir = spans.max(axis=1) / min(bus.rating_kw for bus in island.converters)
+        calm += np.mean(stir <= 0.01) > 0.75
+    assert calm == 32

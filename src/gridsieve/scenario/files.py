@@ -104,12 +104,13 @@ def attachments(scenario: Scenario) -> Iterator[tuple[str, bytes]]:
 def dumps(scenario: Scenario) -> str:
     """The scenario as a file, with every island and node written out. See `attachments`."""
     data = to_dict(scenario)
-    data["series"] = series.to_tables(scenario.series)
+    data["series"] = []
     if not scenario.open_ended:
         del data["open_ended"]
     # Empty ones are left out, so that an [[event]] can be appended to the text.
     data["control"] = {key: value for key, value in data["control"].items() if value != {}}
-    return msgspec.toml.encode({key: data[key] for key in data if data[key] != []}).decode()
+    text = msgspec.toml.encode({key: data[key] for key in data if data[key] != []}).decode()
+    return text + series.dumps(scenario.series)
 
 
 def _plain(value: Any) -> Any:

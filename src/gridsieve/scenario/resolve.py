@@ -82,7 +82,10 @@ def resolve(
     if document.profile:
         from gridsieve.scenario import profiles  # it loads NumPy and Arrow
 
-        driven += profiles.read(document.profile, built, document, base, place / "profile", notify)
+        # Like events, rows are checked against the file's own length, and then cut to the run's.
+        whole = structs.replace(document, rounds=max(written_rounds, document.rounds))
+        read = profiles.read(document.profile, built, whole, base, place / "profile", notify)
+        driven += series.read(read, built, document.rounds, base, place / "profile")
     scenario = Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
     _check_writable(scenario, place)
     return scenario

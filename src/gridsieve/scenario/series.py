@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import hashlib
 from array import array
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 from msgspec import Meta, Struct
 
 from gridsieve.scenario import events, limits
@@ -33,28 +34,31 @@ class _Written(Struct, kw_only=True, forbid_unknown_fields=True):
     column: str = "0"
 
 
-def to_tables(all_series: list[Series]) -> list[dict[str, Any]]:
-    """The ``[[series]]`` tables of a scenario's text."""
-    places: dict[int, dict[str, Any]] = {
+def dumps(all_series: list[Series]) -> str:
+    """The ``[[series]]`` tables of a scenario's text, with many numbers to a line."""
+    places = {
         id(series): {"file": name, "column": str(column)}
         for name, group in _groups(all_series).items()
         for column, series in enumerate(group)
     }
-    return [
-        {"drives": series.drives, "nodes": series.nodes}
-        | (
-            places.get(id(series))
-            or {
-                "rounds": array("i", series.rounds).tolist(),
-                "values": array("d", series.values).tolist(),
-            }
-        )
-        for series in all_series
-    ]
+    text = []
+    for series in all_series:
+        keys = {"drives": series.drives, "nodes": series.nodes, **places.get(id(series), {})}
+        text += ["\n[[series]]\n", msgspec.toml.encode(keys).decode()]
+        if id(series) not in places:
+            text.append(_listed("rounds", array("i", series.rounds).tolist()))
+            text.append(_listed("values", array("d", series.values).tolist()))
+    return "".join(text)
+
+
+def _listed(key: str, numbers: Sequence[float]) -> str:
+    rows = (numbers[at : at + 10] for at in range(0, len(numbers), 10))
+    lines = "".join(f"    {', '.join(map(repr, row))},\n" for row in rows)
+    return f"{key} = [\n{lines}]\n"
 
 
 def files(all_series: list[Series]) -> Iterator[tuple[str, bytes]]:
-    """The name and content of each table that `to_tables` refers to."""
+    """The name and content of each table that `dumps` refers to."""
     for name, group in _groups(all_series).items():
         import numpy as np
         import pyarrow as pa
@@ -99,7 +103,9 @@ def read(
     for number, table in enumerate(tables):
         here = place / number
         series = table
-        if not isinstance(series, Series):
+        if isinstance(table, dict) and isinstance(table.get("values"), str | bytes):
+            series = here.convert(table, Series)  # as msgspec writes one
+        elif not isinstance(series, Series):
             written = here.convert(table, _Written)
             at, values = array("i", written.rounds).tobytes(), array("d", written.values).tobytes()
             if written.file is not None:

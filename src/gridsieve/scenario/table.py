@@ -49,7 +49,7 @@ class Table:
     """A file's cells. Rows and columns are counted from 0.
 
     `fit` says how well a row would do as the header: 1 if it will, and less the more it lacks.
-    With `footer`, the text after the last empty line is skipped if it has no number.
+    With `footer`, text without numbers that follows an empty line at the end is skipped.
     """
 
     def __init__(
@@ -239,18 +239,20 @@ class Table:
     def _read_rows(self, reader: Reader, rest: Iterable[list[str]], footer: bool) -> None:
         rows: list[list[str]] = []
         lines: list[int] = []
-        last_block = 0
+        breaks: set[int] = set()  # the rows that follow an empty line
         for raw in rest:
             cells = [cell.strip() for cell in raw]
             if not any(cells):
-                last_block = len(rows)
+                breaks.add(len(rows))
             elif cells != self.headings and not _is_comment(cells):
                 rows.append(cells)
                 lines.append(reader.line_num)
-        tail = rows[last_block:] if footer and last_block else []
-        if tail and not any(_is_number(cell) for row in tail for cell in row):
-            self.note(f"skipped the footer, from line {lines[last_block]} on")
-            del rows[last_block:], lines[last_block:]
+        end = len(rows)
+        while footer and end and not any(map(_is_number, rows[end - 1])):
+            end -= 1
+        if end and (starts := breaks.intersection(range(end, len(rows)))):
+            self.note(f"skipped the footer, from line {lines[min(starts)]} on")
+            del rows[min(starts) :], lines[min(starts) :]
         width = max(number for number, text in enumerate(self.headings, start=1) if text)
         self._lines = lines
         for row, cells in enumerate(rows):
