@@ -7,18 +7,16 @@ from pathlib import Path
 from msgspec import Struct
 
 from gridsieve import plugins
-from gridsieve.census.proof import TWO_READINGS
 from gridsieve.runfolder.archive import Archive, Change, Hit
 from gridsieve.scenario.place import Place
 from gridsieve.tools.explain.audit import Audit, Case, Isolation, Reinstatement
 
 _LIMITS = (
-    "What this shows: each notice bears its observer's signature, so its bytes are as the observer "
+    "What this shows: each record bears its observer's signature, so its bytes are as the observer "
     "stored them. That they came from the accused is the observer's word: it checked the link's "
     "MAC, but it holds that key too, so a MAC convinces no third party."
 )
 _LOAD_STEPS = 5  # more are only counted
-_SELF_SIGNED = "Two readings are the exception, as the accused signed both itself."
 
 
 class Spell(Struct):
@@ -168,8 +166,6 @@ def _limits(case: Case, policy: str) -> Iterator[str]:
     if not any(each.evidence for each in case.isolations):
         return
     yield _LIMITS
-    if any(each.reason == TWO_READINGS for each in case.isolations):
-        yield _SELF_SIGNED
     if policy not in plugins.POLICIES:
         yield (
             f"The policy {policy} is a plug-in, which this command never runs. Signatures, stores "
@@ -191,8 +187,9 @@ def _conclusion(case: Case) -> Iterator[str]:
         for outcome, words in (
             ("proven", "proven again"),
             ("no_proof", "signed but without a proof"),
+            ("observers_word", "on the observer's word"),
             ("needs_plugin", "signed but not redone"),
-            ("lost", "lost in a scheduled crash"),
+            ("lost", "whose record is gone, for the cause given"),
             ("slander", "on a hijacked node's word"),
         )
         if tally[outcome]

@@ -1,40 +1,46 @@
 """Hold one island's stores against its rows in ``verdicts.parquet``.
 
-A reported isolation was synced, so its notice must be in its observer's store. The one excuse is
+A reported isolation was synced, so its record must be in its observer's store. The one excuse is
 a scheduled loss of that disk since the observer last reported it. The neighbors' copies then
 stand in: they bear the same signature.
+
+Whoever holds a key can sign any date. So whether a record is an honest node's word is decided by
+rounds that the simulator wrote: that of its row, or that in which a store first took it.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from msgspec import Struct
 
-from gridsieve.census.fields import Malformed
-from gridsieve.census.notice import Notice, read_order
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
 from gridsieve.runfolder.archive import Change, Dossier, Hit
-from gridsieve.tools.explain.evidence import OUTCOMES, Evidence, Examiner
+from gridsieve.tools.explain.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
+from gridsieve.tools.explain.format1 import Format1
 
 _LOSSY_DISKS = ("old", "empty", "damaged")
-_SLANDER = "This observer had been hijacked and could sign any bytes, so its word does not count."
+_SLANDER = (
+    "Malware had this observer's key and could sign any bytes and date, so this counts for nothing."
+)
 _NAMED = 6  # keepers of copies
-_REPORTED_WITHIN = 100  # rounds from signing a notice, on a sound disk
+_REPORTED_WITHIN = 100  # rounds from signing a record, on a sound disk
+_CROWDED = store.MAX_PAGES // 2  # a store with fewer records has given up none
 
 
 class Isolation(Struct, kw_only=True):
     observer: str
     subject: str
     reason: str
-    found_round: int | None  # when the notice was signed; None if there is no notice
+    found_round: int | None  # when the record says that it was signed; None if there is none
     synced_round: int | None  # None, like `round`, if it was never reported
     round: int | None  # when it took effect
     reloaded_rounds: list[int]
-    kept: Literal["original", "copy", "lost", "missing"]  # lost: with a disk, on schedule
-    copies: list[str]  # other nodes whose stores hold the notice
+    # lost: with a disk, on schedule. retired: void, and given up by a full store.
+    kept: Literal["original", "copy", "lost", "retired", "missing"]
+    copies: list[str]  # other nodes whose stores hold the record
     evidence: Evidence | None
     hijacked_observer: bool  # then its word counts for nothing
     false: bool  # an honest observer isolated an honest subject, by the simulator's schedule
@@ -45,7 +51,7 @@ class Reinstatement(Struct, kw_only=True):
     observer: str
     cleaned: str  # the subject; or the observer, which then drops what it held against others
     order_round: int  # as the operator signed it
-    round: int
+    round: int  # in which the observer's store took it
 
 
 class Case(Struct, kw_only=True):
@@ -70,19 +76,19 @@ class Case(Struct, kw_only=True):
                 yield f"{cleaned} withdrew its word when it was reinstated in round {round}."
 
 
-class _Shelf(NamedTuple):
-    notices: dict[bytes, Notice]
-    problems: list[str]
-
-
 class Audit:
-    def __init__(self, dossier: Dossier) -> None:
+    """For a run that is ``unfinished``, the stores are all there is, and may be half written."""
+
+    def __init__(self, dossier: Dossier, unfinished: bool = False) -> None:
         self._dossier = dossier
+        self._unfinished = unfinished
         self._names = dossier.island.nodes
         self._links = dossier.island.neighbors()
-        self._examiner = Examiner(dossier.settings, dossier.island, dossier.public)
+        self._reader: Reader = Format1(
+            dossier.settings, dossier.island, dossier.public, dossier.operator
+        )
         self._shelf = cache(self._read_shelf)
-        self._notice = cache(self._read_notice)
+        self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each record
 
     def case(self, subject: int, reported: list[Change]) -> Case:
         """``reported`` holds the rows that call this subject ``hijacked``."""
@@ -92,11 +98,12 @@ class Audit:
             rows[row.observer].append(row)
         consulted = set(self._links[subject])
         for observer in self._links[subject]:
-            notices = self._notices(observer, subject)
+            case.reinstatements += self._orders(observer, subject)
+            accusations = self._accusations(observer, subject)
             own_rows = rows.pop(self._names[observer], [])
-            if notices or own_rows:
+            if accusations or own_rows:
                 consulted.update(self._links[observer])
-                self._hear(case, observer, subject, notices, own_rows)
+                self._hear(case, observer, subject, accusations, own_rows)
         case.problems += [
             f"verdicts.parquet has an isolation by {stranger}, which is no neighbor."
             for stranger in rows
@@ -105,169 +112,228 @@ class Audit:
         case.isolations.sort(key=lambda each: each.round or each.found_round or 0)
         return case
 
-    def _notices(self, observer: int, subject: int) -> list[Notice]:
-        found = {
-            signed: notice
-            for holder in (observer, *self._links[observer])
-            for signed, notice in self._shelf(holder).notices.items()
-            if (notice.observer, notice.subject) == (observer, subject)
-        }
-        return sorted(found.values(), key=lambda notice: (notice.round, notice.rank))
-
-    def _hear(
-        self, case: Case, observer: int, subject: int, notices: list[Notice], rows: list[Change]
-    ) -> None:
-        """Match one observer's reports with its notices."""
-        orders = {notice.since: notice for notice in reversed(notices) if not notice.isolated}
-        case.reinstatements += [
+    def _orders(self, observer: int, subject: int) -> list[Reinstatement]:
+        taken: dict[tuple[int, int], int] = {}
+        for order in self._shelf(observer).orders:
+            if order.cleaned in (observer, subject):
+                stored = self._written[observer].get(order.signed, order.round)
+                taken.setdefault((order.round, order.cleaned), stored)
+        return [
             Reinstatement(
                 observer=self._names[observer],
-                cleaned=self._names[read_order(notice.order, self._dossier.operator)[0]],
-                order_round=since,
-                round=notice.round,
+                cleaned=self._names[cleaned],
+                order_round=round,
+                round=stored,
             )
-            for since, notice in sorted(orders.items())
-            if notice.order
+            for (round, cleaned), stored in sorted(taken.items())
         ]
-        own = self._shelf(observer).notices
-        reports: dict[Notice, list[Change]] = {each: [] for each in notices if each.isolated}
+
+    def _accusations(self, observer: int, subject: int) -> list[Accusation]:
+        found = {
+            signed: each
+            for holder in (observer, *self._links[observer])
+            for signed, each in self._shelf(holder).accusations.items()
+            if (each.observer, each.subject) == (observer, subject)
+        }
+        return sorted(found.values(), key=lambda each: (each.since, each.round))
+
+    def _hear(
+        self,
+        case: Case,
+        observer: int,
+        subject: int,
+        accusations: list[Accusation],
+        rows: list[Change],
+    ) -> None:
+        """Match one observer's reports with its records."""
+        orders = self._reinstated(observer) + self._reinstated(subject)
+        own = self._shelf(observer).accusations
+        reports: dict[Accusation, list[Change]] = {each: [] for each in accusations}
+        # No record can be reported before malware, if that made it, gave it to a store.
+        earliest = {each: self._stored(each) if self._tainted(each) else 0 for each in accusations}
         orphans: dict[tuple[int, str], list[Change]] = defaultdict(list)
         for row in rows:
-            cleared = max((at for at, each in orders.items() if each.round < row.round), default=-1)
+            cleared = max((round for round in orders if round < row.round), default=-1)
+            uninformed = self._was_held_up(observer, cleared, row.round)
             fitting = [
-                notice
-                for notice in reports
-                if notice.round <= row.round
-                and notice.since >= cleared
-                and notice.reason == row.reason
+                each
+                for each in accusations
+                if each.reason == row.reason
+                and max(each.round, earliest[each]) <= row.round
+                and (max(each.since, each.round) >= cleared or uninformed)
             ]
             if fitting:
-                reports[max(fitting, key=lambda each: (each.signed in own, each.round))].append(row)
+                best = max(fitting, key=lambda each: (each.since, each.signed in own, each.round))
+                reports[best].append(row)
             else:
                 orphans[cleared, row.reason].append(row)
-        for notice, its_rows in reports.items():
-            overruled = any(0 <= at - notice.round < _REPORTED_WITHIN for at in orders)
-            slander = self._dossier.hijacked(self._names[observer], notice.round)
-            if not (
-                its_rows or overruled or slander or self._was_cut_short(observer, notice.round)
-            ):
+        for accusation, its_rows in reports.items():
+            round = accusation.round
+            overruled = any(accusation.since < at < round + _REPORTED_WITHIN for at in orders)
+            excused = overruled or self._tainted(accusation) or self._was_cut_short(observer, round)
+            if not its_rows and not excused:
                 case.problems.append(
-                    f"{self._names[observer]} signed an isolation in round {notice.round} "
+                    f"{self._names[observer]} signed an isolation in round {round} "
                     "that verdicts.parquet does not have."
                 )
-            self._enter(case, observer, subject, notice, its_rows)
+            self._enter(case, observer, subject, accusation, its_rows)
         for its_rows in orphans.values():
             self._enter(case, observer, subject, None, its_rows)
 
     def _enter(
-        self, case: Case, observer: int, subject: int, notice: Notice | None, rows: list[Change]
+        self,
+        case: Case,
+        observer: int,
+        subject: int,
+        accusation: Accusation | None,
+        rows: list[Change],
     ) -> None:
         name, accused = self._names[observer], self._names[subject]
-        holders = [
-            node
-            for node in (observer, *self._links[observer])
-            if notice is not None and notice.signed in self._shelf(node).notices
-        ]
-        when = rows[0].round if rows else notice.round if notice else 0
+        holders = self._holders(accusation) if accusation else []
+        when = rows[0].round if rows else self._stored(accusation) if accusation else 0
         since = rows[-1].round if rows else when
-        slander = self._dossier.hijacked(name, when)
+        slander = (
+            self._tainted(accusation)
+            if accusation and not rows
+            else self._dossier.hijacked(name, when)
+        )
         loss = self._disk_loss(observer, since)
-        original = observer in holders
+        known = accusation.since if accusation else when
+        unheard = any(known < round <= when for round in self._reinstated(subject))
         isolation = Isolation(
             observer=name,
             subject=accused,
-            reason=notice.reason if notice else rows[0].reason,
-            found_round=notice.round if notice else None,
+            reason=accusation.reason if accusation else rows[0].reason,
+            found_round=accusation.round if accusation else None,
             synced_round=rows[0].synced_round if rows else None,
             round=rows[0].round if rows else None,
             reloaded_rounds=[row.round for row in rows[1:]],
-            kept="original" if original else "copy" if holders else "lost" if loss else "missing",
+            kept="copy" if holders else "lost" if loss else "missing",
             copies=[self._names[node] for node in holders if node != observer],
-            evidence=self._examiner.examine(notice) if notice else None,
+            evidence=self._reader.examine(accusation) if accusation else None,
             hijacked_observer=slander,
-            false=bool(rows) and not slander and not self._dossier.hijacked(accused, when),
+            false=bool(rows) and not (slander or unheard or self._dossier.hijacked(accused, when)),
             words=[],
         )
-        isolation.words = _tell(isolation, loss)
-        case.isolations.append(isolation)
-        if not original and loss is None and (rows or not slander):
+        orders = self._reinstated(observer) + self._reinstated(subject)
+        if observer in holders:
+            isolation.kept = "original"
+        elif len(self._written[observer]) > _CROWDED and max(orders, default=-1) >= when:
+            isolation.kept = "retired"
+        elif loss is None and (rows or not slander):
             case.problems.append(
-                f"The store of {name} has no intact notice of its isolation of round {since}, "
+                f"The store of {name} has no intact record of its isolation of round {since}, "
                 "and no scheduled crash accounts for that."
             )
-        if isolation.evidence and isolation.evidence.outcome == "refuted" and not slander:
-            case.problems.append(f"The evidence that {name} signed does not prove its claim.")
-        case.problems += [
-            f"{name} reported an isolation in round {row.round} that was not synced by then."
-            for row in rows
-            if row.synced_round is None
-            or not (notice.round if notice else 0) <= row.synced_round <= row.round
-        ]
+        isolation.words = _tell(isolation, loss, self._unfinished)
+        case.isolations.append(isolation)
+        case.problems += _flaws(isolation, rows)
+
+    def _holders(self, accusation: Accusation) -> list[int]:
+        near = accusation.observer, *self._links[accusation.observer]
+        return [node for node in near if accusation.signed in self._shelf(node).accusations]
+
+    def _stored(self, accusation: Accusation) -> int:
+        """The first round in which a store took it."""
+        written = (self._written[node].get(accusation.signed) for node in self._holders(accusation))
+        last = self._dossier.settings.rounds
+        return min((round for round in written if round is not None), default=last)
+
+    def _tainted(self, accusation: Accusation) -> bool:
+        """Whether malware had held the key that signed it, by the time that it was stored."""
+        start, end = accusation.key_since, self._stored(accusation)
+        if start is not None:
+            replaced = [at - 1 for at in self._reinstated(accusation.observer) if at > start]
+            end = min([end, *replaced])
+        hijacks = (hit for hit in self._hits(accusation.observer) if hit.do == "hijack")
+        return any((start or 0) <= hit.round <= end for hit in hijacks)
 
     def _hits(self, node: int) -> list[Hit]:
         return self._dossier.hits.get(self._names[node], [])
 
+    def _reinstated(self, node: int) -> list[int]:
+        return [hit.round for hit in self._hits(node) if hit.do == "reinstate"]
+
     def _disk_loss(self, node: int, since: int) -> Hit | None:
-        """The first restart after this round on a disk that may have lost synced notices."""
+        """The first restart after this round on a disk that may have lost synced records."""
         losses = (hit for hit in self._hits(node) if hit.do == "crash" and hit.kind in _LOSSY_DISKS)
         return next((hit for hit in losses if hit.until is not None and hit.until > since), None)
 
-    def _was_cut_short(self, node: int, round: int) -> bool:
-        """Whether a notice of this round can be on the disk although its sync was never seen."""
-        return (
-            self._dossier.cut_short
-            or round + _REPORTED_WITHIN >= self._dossier.settings.rounds
-            or any(
-                hit.do in ("crash", "pause", "disk")
-                and (hit.until is None or hit.until > round)
-                and (hit.do == "disk" or hit.round < round + _REPORTED_WITHIN)
-                for hit in self._hits(node)
-            )
+    def _was_held_up(self, node: int, start: int, stop: int) -> bool:
+        """Whether a fault may have kept something from its disk between these rounds."""
+        return any(
+            hit.do in ("crash", "pause", "disk")
+            and hit.round <= stop
+            and (hit.until is None or hit.until > start)
+            for hit in self._hits(node)
         )
 
-    def _read_shelf(self, node: int) -> _Shelf:
+    def _was_cut_short(self, node: int, round: int) -> bool:
+        """Whether a record of this round can be on the disk although its sync was never seen."""
+        return (
+            self._unfinished
+            or self._dossier.cut_short
+            or round + _REPORTED_WITHIN >= self._dossier.settings.rounds
+            or self._was_held_up(node, round, round + _REPORTED_WITHIN)
+        )
+
+    def _read_shelf(self, node: int) -> Shelf:
         name = self._names[node]
+        path = self._dossier.folder / "state" / name / store.FILE_NAME
+        self._written[node] = {}
         try:
-            contents = store.read(self._dossier.folder / "state" / name)
+            image = path.read_bytes() if path.exists() else b""
+            contents = store.parse(image)
         except (InputError, OSError) as error:
-            return _Shelf({}, [f"The store of {name} cannot be read: {error}."])
-        shelf = _Shelf({}, [])
-        for signed in contents.notices:
-            try:
-                shelf.notices[signed] = self._notice(signed)
-            except Malformed as flaw:
-                shelf.problems.append(f"The store of {name} or keys.json was altered: {flaw}.")
+            return Shelf({}, [], [f"The store of {name} cannot be read: {error}."])
+        self._written[node] = {page.payload: page.round for page in store.records(image)}
+        shelf = self._reader.shelf(node, contents.notices)
+        problems = [
+            f"The store of {name} or keys.json was altered: {flaw}."
+            for flaw in dict.fromkeys(shelf.problems)
+        ]
         scheduled = any(
             (hit.do, hit.kind) in (("crash", "damaged"), ("disk", "full"))
             for hit in self._hits(node)
         )
-        if contents.damaged and not scheduled:
-            shelf.problems.append(
+        if contents.damaged and not scheduled and not self._unfinished:
+            problems.append(
                 f"The store of {name} is damaged or was altered: part of it fails its checksum "
                 "or is gone, and no scheduled fault accounts for that."
             )
-        return shelf
-
-    def _read_notice(self, signed: bytes) -> Notice:
-        return Notice(signed, self._dossier.public, self._dossier.operator)
+        return shelf._replace(problems=problems)
 
 
-def _tell(isolation: Isolation, loss: Hit | None) -> list[str]:
+def _flaws(isolation: Isolation, rows: list[Change]) -> Iterator[str]:
+    name, outcome = isolation.observer, isolation.evidence and isolation.evidence.outcome
+    if outcome == "refuted" and not isolation.hijacked_observer:
+        yield f"The evidence that {name} signed does not prove its claim."
+    if outcome in ("proven", "observers_word") and isolation.false:
+        yield f"The evidence that {name} signed is invented: {isolation.subject} told no lie."
+    for row in rows:
+        synced = row.synced_round
+        if synced is None or not (isolation.found_round or 0) <= synced <= row.round:
+            yield f"{name} reported an isolation in round {row.round} that was not synced by then."
+
+
+def _tell(isolation: Isolation, loss: Hit | None, unfinished: bool) -> list[str]:
     """The sentences that ``explain`` and the report both show."""
-    words = [_SLANDER] if isolation.hijacked_observer else []
-    if isolation.evidence is not None:
+    words = []
+    if isolation.hijacked_observer:
+        words.append(_SLANDER)
+    elif isolation.evidence is not None:
         words += [isolation.evidence.words, OUTCOMES[isolation.evidence.outcome]]
     steps = [
         f"{step} in round {round}"
         for step, round in (
-            ("signed", isolation.found_round),
+            ("dated" if isolation.hijacked_observer else "signed", isolation.found_round),
             ("synced to disk", isolation.synced_round),
             ("in effect", isolation.round),
         )
         if round is not None
     ]
     steps += [f"reloaded in round {round}" for round in isolation.reloaded_rounds]
-    if isolation.round is None:
+    if isolation.round is None and not unfinished:
         steps.append("never reported as in effect")
     words.append(f"{', '.join(steps).capitalize()}.")
 
@@ -276,13 +342,15 @@ def _tell(isolation: Isolation, loss: Hit | None) -> list[str]:
         copies += f" and {len(isolation.copies) - _NAMED} more"
     if isolation.kept == "original":
         also = f" Copies are kept by {copies}." if copies else ""
-        return [*words, f"The notice is in the observer's store, with a good signature.{also}"]
-    fate = "The notice is MISSING from the observer's store."
+        return [*words, f"The record is in the observer's store, with a good signature.{also}"]
+    fate = "The record is MISSING from the observer's store."
     if isolation.hijacked_observer and isolation.round is None:
-        fate = "The notice is not in the observer's own store."
+        fate = "The record is not in the observer's own store."
+    elif isolation.kept == "retired":
+        fate = "An order voided the record, and the observer's store later needed its room."
     elif loss is not None:
         fate = (
-            f"The observer lost the notice in a scheduled crash: in round {loss.until} "
+            f"The observer lost the record in a scheduled crash: in round {loss.until} "
             f"it came back on a disk that was {loss.kind}."
         )
     rest = f"This is the signed copy kept by {copies}." if copies else "No neighbor has a copy."
