@@ -39,6 +39,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
             sensors.current_error,
             sensors.line_error,
         ),
+        names=island.nodes,
         ratings=ratings,
         links=island.neighbors(),
         feeders=feeders,

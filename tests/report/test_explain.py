@@ -4,23 +4,29 @@ import shutil
 import pytest
 from report_rigs import HIJACK, LIAR, copy, edit_table, first_notice, put_record, run, store_of
 
-from gridsieve import api, commission
-from gridsieve.control.message import decode_message
-from gridsieve.control.notice import Notice, sign_notice
+from gridsieve import api, commission, keying
+from gridsieve.control.keys import Keyring
+from gridsieve.control.packet import decode_packet, encode_packet
+from gridsieve.control.records import Record, sign_isolation
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
+from gridsieve.runfolder import folders, manifest
 from gridsieve.tools.explain import explain
 
 OBSERVERS = {"isle/b", "isle/d", "isle/f"}
 
 
+def resealed(folder, node=LIAR):
+    """The account of a folder whose digests were rewritten to fit, as a forger would."""
+    manifest.write(folder, sync=False)
+    return explain(folder, node)
+
+
 def test_it_says_who_when_what_was_claimed_and_what_was_right(attacked):
     found = explain(attacked.folder, LIAR)
     rows = [row for row in attacked.table("verdicts").to_pylist() if row["verdict"] == "hijacked"]
-    truth = {
-        (row["node"], row["round"]): row["est_share"]
-        for row in attacked.table("rounds").to_pylist()
-    }
+    rounds = attacked.table("rounds").to_pylist()
+    truth = {(row["node"], row["round"]): row["est_share"] for row in rounds}
     assert found.intact
     assert {(each.observer, each.round, each.synced_round) for each in found.isolations} == {
         (row["observer"], row["round"], row["synced_round"]) for row in rows
@@ -61,9 +67,9 @@ def test_any_altered_byte_of_a_stored_notice_fails(attacked, tmp_path):
     start = record.page * store.PAGE
     for offset in range(start, start + len(record.encode())):
         path.write_bytes(image[:offset] + bytes([image[offset] ^ 1]) + image[offset + 1 :])
-        assert not explain(folder, LIAR).intact, offset
+        assert not resealed(folder).intact, offset
     path.write_bytes(image)
-    assert explain(folder, LIAR).intact
+    assert resealed(folder).intact
 
 
 @pytest.mark.parametrize("holder", ["isle/b", "isle/c"], ids=["original", "copy"])
@@ -74,24 +80,23 @@ def test_mending_the_checksum_does_not_help(attacked, tmp_path, holder, offset):
     payload = bytearray(record.payload)
     payload[offset] ^= 1
     put_record(store_of(folder, holder), record._replace(payload=bytes(payload)))
-    found = explain(folder, LIAR)
+    found = resealed(folder)
     assert not found.intact
     assert f"The store of {holder} or keys.json was altered" in found.text
 
 
 def test_an_observers_own_key_cannot_make_a_false_proof_hold(attacked, tmp_path):
     folder = copy(attacked, tmp_path)
-    keys = commission.keys(b"virtual run with seed 1", attacked.scenario.islands[1])[1]
+    isle = attacked.scenario.islands[1]
+    site = commission.sites(attacked.scenario, isle)[1]
+    keyring = Keyring(keying.keys(b"virtual run with seed 1", isle)[1], site.neighbors)
     record = first_notice(store_of(folder, "isle/b"))
-    old = Notice(record.payload, keys.public, keys.operator)
-    message = decode_message(old.evidence[0])
-    message.est_share = explain(folder, LIAR).isolations[0].evidence.claims[0].expected
-    new = sign_notice(keys, 1, 0, True, old.round, b"", old.reason, [message.encode()])
-    put_record(store_of(folder, "isle/b"), record._replace(payload=new.signed))
-    assert (
-        "The evidence that isle/b signed does not prove its claim."
-        in explain(folder, LIAR).problems
-    )
+    old = Record(record.payload)
+    packet = decode_packet(old.evidence[0], site.grid)
+    packet.message.est_share = explain(folder, LIAR).isolations[0].evidence.claims[0].expected
+    new = sign_isolation(keyring, 0, old.round, old.reason, [encode_packet(packet)])
+    put_record(store_of(folder, "isle/b"), record._replace(payload=new))
+    assert "The evidence that isle/b signed does not prove its claim." in resealed(folder).problems
 
 
 def _hijacked_rows(edit):
@@ -127,7 +132,7 @@ SPOILERS = {
     "row backdated": _hijacked_rows(lambda rows: [rows[0] | {"round": 20, "synced_round": 20}]),
     "row unsynced": _hijacked_rows(lambda rows: [rows[0] | {"synced_round": None}]),
     "row synced late": _hijacked_rows(lambda rows: [rows[0] | {"synced_round": 99}]),
-    "row reworded": _hijacked_rows(lambda rows: [rows[0] | {"reason": "misquoted this node"}]),
+    "row reworded": _hijacked_rows(lambda rows: [rows[0] | {"reason": "impossible inputs"}]),
     "row of a stranger": _hijacked_rows(lambda rows: [*rows, rows[0] | {"observer": "isle/c"}]),
     "row without a round": _hijacked_rows(lambda rows: [rows[0] | {"round": None}]),
 }
@@ -137,7 +142,7 @@ SPOILERS = {
 def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_path, name):
     folder = copy(attacked, tmp_path)
     SPOILERS[name](folder)
-    found = explain(folder, LIAR)
+    found = resealed(folder)
     assert not found.intact
     assert "The evidence does NOT stand" in found.text
     assert "never isolated" not in found.text
@@ -158,7 +163,7 @@ def test_a_scheduled_crash_is_no_tampering_and_no_licence_for_it(tmp_path, disk)
     (isolation,) = (each for each in found.isolations if each.observer == "isle/b")
     assert found.intact and isolation.kept == "original" and isolation.reloaded_rounds
     store_of(folder, "isle/b").write_bytes(b"")
-    assert not explain(folder, LIAR).intact
+    assert not resealed(folder).intact
 
 
 @pytest.mark.parametrize(("unheard_from", "kept"), [(110, "copy"), (61, "lost")])
@@ -230,3 +235,95 @@ def test_a_plugin_is_never_run_and_its_hunch_is_no_proof(shell):
     assert "FALSE isolation" in victim["text"]
     page = api.open_run(folder).report().read_text()
     assert "&lt;b&gt;a hunch" in page and "<b>a hunch" not in page
+
+
+def test_a_damaged_file_is_named(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    (table, *_) = (folder / "rounds.parquet").iterdir()
+    table.write_bytes(table.read_bytes()[:-1])
+    found = explain(folder, LIAR)
+    assert not found.intact
+    assert f"rounds.parquet/{table.name} is damaged" in found.text
+
+
+def test_a_run_that_is_going_on_is_told_from_its_stores(attacked, shell, monkeypatch):
+    folder = copy(attacked, shell.folder)
+    for path in [*folder.glob("*.parquet"), folder / "run.json", folder / manifest.FILE_NAME]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    monkeypatch.setattr(folders, "is_running", lambda folder: True)
+    found = explain(folder, LIAR)
+    assert found.intact and found.text.startswith("The run is still going on")
+    assert {each.observer for each in found.isolations} == OBSERVERS
+    assert "claimed share 0.125" in found.text and "never" not in found.text
+
+
+def test_a_faulty_node_is_shown_off_its_droop_line(attacked):
+    (doubt,) = explain(attacked.folder, "isle/c").doubts
+    assert (doubt.verdict, doubt.round) == ("faulty", 131)
+    assert "its sensors read voltage 0.0000" in doubt.words[0]
+    assert "where the plant's was" in doubt.words[-1]
+
+
+def test_a_suspect_is_shown_with_its_doubters_and_its_lie(tmp_path):
+    spoof = HIJACK | {"attack": "spoof", "share": 0.05}
+    found = explain(run(tmp_path / "run", spoof).folder, LIAR)
+    doubt = found.doubts[0]
+    assert found.intact and not found.isolations and doubt.verdict == "suspect"
+    assert sum(observer in doubt.reason for observer in OBSERVERS) >= 2
+    assert "claimed to read share" in " ".join(doubt.words)
+
+
+def test_a_node_that_others_isolated_is_shown_with_them(tmp_path):
+    spare = HIJACK | {"attack": "spoof", "share": 0.05, "options": {"spare": 1}}
+    found = explain(run(tmp_path / "run", spare).folder, LIAR)
+    accusers = ", ".join(sorted(each.observer for each in found.isolations))
+    assert len(found.isolations) == 2
+    assert f"With f = 1, the stores hold isolations by {accusers}." in found.text
+
+
+SLANDER = """
+import struct
+from gridsieve.attacks import Attack
+from gridsieve.attacks.attack import copied
+from gridsieve.control.packet import Packet
+from gridsieve.control.records import sign_isolation
+from gridsieve.control.screen import WRONG_RESULT, evidence_of
+
+class Slander(Attack):
+    '''Signs an isolation of an honest neighbor, on a message that it edited, under any date.'''
+
+    def plan(self, truth):
+        if self.round == self.event.at:
+            victim = self.site.neighbors[0]
+            message = copied(self.controller.own.neighbors[0].message, self.site.grid)
+            message.est_share = 0.0
+            evidence = evidence_of(Packet(message))
+            dated = self.options["dated"]
+            self.record = sign_isolation(self.keys, victim, dated, WRONG_RESULT, evidence)
+
+    def tamper(self, slot, packet):
+        number = self.round % 2
+        piece = self.record[384 * number : 384 * (number + 1)]
+        packet.readings = []
+        head = struct.pack("<HHB8sBBH", 1, 0, 0, self.record, number, 2, len(piece))
+        packet.records = head + piece
+"""
+
+
+@pytest.mark.parametrize("dated", [0, 20, 100, 250, 2**32 - 1])
+def test_no_date_makes_slander_an_honest_nodes_word(tmp_path, dated):
+    (tmp_path / "slander.py").write_text(SLANDER)
+    attack = {"attack": f"{tmp_path / 'slander.py'}:Slander", "options": {"dated": dated}}
+    hijack = {"at": 100, "until": 120, "do": "hijack", "nodes": [LIAR], **attack}
+    reinstate = {"at": 150, "do": "reinstate", "nodes": [LIAR]}
+    found = explain(run(tmp_path / "run", hijack, reinstate).folder, "isle/b")
+    (slander,) = found.isolations
+    assert found.intact and slander.hijacked_observer and not slander.false
+    assert "never isolated by an honest neighbor" in found.text
+    assert "holds" not in " ".join(slander.words) and "proven again" not in found.text
+
+
+def test_a_proof_against_a_node_that_told_no_lie_is_invented(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    edit_table(folder / "events.parquet", lambda rows: [r for r in rows if r["do"] != "hijack"])
+    assert "is invented: isle/a told no lie." in resealed(folder).text

@@ -15,12 +15,13 @@ from gridsieve.cli.shell import Answer
 def explain(folder: Path, node: str) -> Answer:
     """Say who isolated a node, when, and on what evidence.
 
-    Checks that evidence again, and exits with status 1 if it does not stand.
+    Checks that evidence again, and exits with status 1 if it does not stand, or 3 if the
+    run has not ended.
     """
     from gridsieve.tools import explain
 
     result = explain.explain(folder, node)
-    return Answer(result, result.text, 0 if result.intact else 1)
+    return Answer(result, result.text, 1 if not result.intact else 3 if result.unfinished else 0)
 
 
 @shell.command

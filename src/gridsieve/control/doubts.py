@@ -149,6 +149,11 @@ class Doubts:
             self.disputed[node] = any(far in others and not self.named[far] for far in wired)
         return True
 
+    def why(self, node: int) -> str:
+        """The reason for which a node is named."""
+        names = [self._grid.names[other] for other in sorted(self.opponents[node])]
+        return f"it cannot be healthy, as it is at odds with {', '.join(names)}"
+
     def _doubt(self, round: i64, node: i64) -> None:
         if node not in self._until:
             if node not in self._grid.witnessed[self._me]:

@@ -17,7 +17,6 @@ from gridsieve.control.neighbor import (
     EXCLUDED,
     FAULTY,
     HIJACKED,
-    NAMED,
     SUSPECT,
     SYNCING,
     Finding,
@@ -210,6 +209,7 @@ class Links:
             )
             if excluded != self._excluded[node]:
                 self._excluded[node] = excluded
+                doubts.note_excluded(node, excluded)
                 word = "left_out" if excluded else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
             neighbor = self._by_index[node]
@@ -221,4 +221,6 @@ class Links:
             elif isolation.pending[node]:
                 on_record = SYNCING
             on_board = BROKEN if doubts.self_doubting[node] else None
-            neighbor.note_standing(on_record, on_board or (NAMED if doubts.named[node] else None))
+            if on_board is None and doubts.named[node]:
+                on_board = Finding(SUSPECT, doubts.why(node))
+            neighbor.note_standing(on_record, on_board)

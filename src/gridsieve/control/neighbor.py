@@ -41,7 +41,6 @@ class Finding:
 UNKNOWN: Final = Finding("", "")
 SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
 EXCLUDED: Final = Finding(SUSPECT, "over f of its neighbors have isolated it")
-NAMED: Final = Finding(SUSPECT, "too many nodes doubt its readings")
 BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
 _TRUSTED: Final = Finding(TRUSTED, "in order")
 _SILENT: Final = Finding(STALE, "late or missing")

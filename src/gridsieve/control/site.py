@@ -77,6 +77,7 @@ class Grid:
         high_voltage: float,
         share_limit: float,
         accuracy: Accuracy,
+        names: list[str],
         ratings: list[float],
         links: list[list[int]],
         feeders: list[list[Feeder]],
@@ -94,6 +95,7 @@ class Grid:
         self.high_voltage = high_voltage
         self.share_limit = share_limit
         self.accuracy = accuracy
+        self.names = names
         self.ratings = ratings  # kW
         self.links = links
         self.feeders = feeders

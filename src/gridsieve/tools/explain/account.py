@@ -1,15 +1,20 @@
 """The whole account of one node, as data and as text."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 from msgspec import Struct
 
 from gridsieve import plugins
-from gridsieve.runfolder.archive import Archive, Change, Hit
+from gridsieve.control.neighbor import SYNCING
+from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder.archive import Archive, Change, Dossier, Hit
+from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.tools.explain.audit import Audit, Case, Isolation, Reinstatement
+from gridsieve.tools.explain.grounds import grounds
 
 _LIMITS = (
     "What this shows: each record bears its observer's signature, so its bytes are as the observer "
@@ -17,6 +22,7 @@ _LIMITS = (
     "MAC, but it holds that key too, so a MAC convinces no third party."
 )
 _LOAD_STEPS = 5  # more are only counted
+_DOUBTS = 4  # reasons to give the grounds for
 
 
 class Spell(Struct):
@@ -26,6 +32,16 @@ class Spell(Struct):
     reason: str
     first_round: int
     times: int = 0
+
+
+class Doubt(Struct):
+    """The first time that any neighbor left the node out for one reason, and what shows why."""
+
+    verdict: str
+    reason: str
+    observer: str
+    round: int
+    words: list[str]
 
 
 class View(Struct):
@@ -51,21 +67,32 @@ class View(Struct):
 class Explanation(Struct, kw_only=True):
     node: str
     intact: bool  # no evidence was altered, and none is missing without a cause
+    unfinished: str | None  # why there are only stores to go by: the run goes on, or was cut short
     problems: list[str]
     isolations: list[Isolation]
     reinstatements: list[Reinstatement]
+    doubts: list[Doubt]
     neighbors: list[View]
     events: list[Hit]  # the simulator's truth, which no controller saw
     text: str
 
 
 def explain(folder: Path | str, node: str) -> Explanation:
-    archive = Archive(Path(folder))
+    """The account of one node. While a run goes on, it is what the stores hold so far."""
+    folder = Path(folder)
+    unfinished = _is_unfinished(folder)  # asked first, as the run may end at any moment
+    archive = Archive(folder)
     islands = enumerate(archive.scenario.islands)
     homes = {name: number for number, island in islands for name in island.nodes}
     if node not in homes:
         raise Place(str(folder)).unknown("node", node, homes)
     dossier = archive.dossier(homes[node])
+    flaws = manifest.problems(folder)
+    if unfinished:
+        dossier = _scheduled(dossier, archive.scenario)
+    else:
+        dossier.problems += flaws
+    note = next(iter(flaws), "the run has only just ended") if unfinished else None
     island = dossier.island
     names = island.nodes
     subject = names.index(node)
@@ -73,36 +100,86 @@ def explain(folder: Path | str, node: str) -> Explanation:
     views = {names[other]: View(names[other]) for other in island.neighbors()[subject]}
     reported: list[Change] = []
     accused: dict[str, int] = {}
+    doubted: list[Change] = []
     for row in dossier.changes(node):
         if row.subject == node and row.observer in views:
             views[row.observer].add(row)
+            if row.verdict in ("suspect", "faulty"):
+                doubted.append(row)
         if row.verdict == "hijacked" and row.subject == node:
             reported.append(row)
         elif row.verdict == "hijacked" and row.observer == node:
             accused.setdefault(row.subject, row.round)
 
-    case = Audit(dossier).case(subject, reported)
+    case = Audit(dossier, unfinished).case(subject, reported)
+    doubts = _doubts(dossier, case, doubted)
     events = dossier.hits.get(node, [])
     sections = (
-        _headline(node, case, len(views)),
+        _so_far(node, case, note) if note else _headline(node, case, len(views)),
         *map(_isolation, case.isolations),
         case.orders(node),
-        _views(list(views.values())),
+        *map(_doubt, doubts),
+        () if unfinished else _views(list(views.values())),
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
-        _truth(events, case),
-        _limits(case, archive.scenario.control.policy),
+        () if unfinished else _truth(events, case),
+        _limits(case, archive.scenario.control_of(island).policy),
         _conclusion(case),
     )
     return Explanation(
         node=node,
         intact=not case.problems,
+        unfinished=note,
         problems=case.problems,
+        doubts=doubts,
         isolations=case.isolations,
         reinstatements=case.reinstatements,
         neighbors=list(views.values()),
         events=events,
         text="\n\n".join(text for lines in sections if (text := "\n".join(lines))),
     )
+
+
+def _is_unfinished(folder: Path) -> bool:
+    sealed = (folder / manifest.FILE_NAME).exists() or manifest.is_format_1(folder)
+    return not sealed and (folders.is_running(folder) or any(folder.glob("records/*.log")))
+
+
+def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
+    """Without tables, the scenario says what hits each node."""
+    hits: dict[str, list[Hit]] = defaultdict(list)
+    for number, event in sorted(enumerate(scenario.events), key=lambda each: each[1].at):
+        kind = event.disk if event.do == "crash" else event.attack or event.fault
+        for node in event.nodes:
+            hits[node].append(Hit(number, event.at, event.until, event.do, kind, None, event.do))
+    return replace(dossier, hits=hits, groups=defaultdict(list), problems=[])
+
+
+def _doubts(dossier: Dossier, case: Case, rows: list[Change]) -> list[Doubt]:
+    first: dict[tuple[str, str], Change] = {}
+    for row in sorted(rows, key=lambda row: row.round):
+        if row.reason != SYNCING.reason and not dossier.hijacked(row.observer, row.round):
+            first.setdefault((row.verdict, row.reason), row)
+    return [
+        Doubt(
+            row.verdict,
+            row.reason,
+            row.observer,
+            row.round,
+            grounds(dossier, case, row.subject, row.reason, row.round),
+        )
+        for row in list(first.values())[:_DOUBTS]
+    ]
+
+
+def _doubt(doubt: Doubt) -> Iterator[str]:
+    yield f"{doubt.observer} held it {doubt.verdict} in round {doubt.round}: {doubt.reason}."
+    yield from (f"  {sentence}" for sentence in doubt.words)
+
+
+def _so_far(node: str, case: Case, note: str) -> Iterator[str]:
+    yield f"{note[:1].upper()}{note[1:]}" if note.startswith("the ") else note
+    observers = {each.observer for each in case.isolations if not each.hijacked_observer}
+    yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
 
 
 def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:

@@ -18,8 +18,10 @@ from msgspec import Struct
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
 from gridsieve.runfolder.archive import Change, Dossier, Hit
+from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.tools.explain.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
 from gridsieve.tools.explain.format1 import Format1
+from gridsieve.tools.explain.format2 import Format2
 
 _LOSSY_DISKS = ("old", "empty", "damaged")
 _SLANDER = (
@@ -84,7 +86,8 @@ class Audit:
         self._unfinished = unfinished
         self._names = dossier.island.nodes
         self._links = dossier.island.neighbors()
-        self._reader: Reader = Format1(
+        reader = Format1 if is_format_1(dossier.folder) else Format2
+        self._reader: Reader = reader(
             dossier.settings, dossier.island, dossier.public, dossier.operator
         )
         self._shelf = cache(self._read_shelf)
@@ -149,8 +152,9 @@ class Audit:
         orders = self._reinstated(observer) + self._reinstated(subject)
         own = self._shelf(observer).accusations
         reports: dict[Accusation, list[Change]] = {each: [] for each in accusations}
-        # No record can be reported before malware, if that made it, gave it to a store.
-        earliest = {each: self._stored(each) if self._tainted(each) else 0 for each in accusations}
+        dates = {
+            each: self._stored(each) if self._tainted(each) else each.round for each in accusations
+        }
         orphans: dict[tuple[int, str], list[Change]] = defaultdict(list)
         for row in rows:
             cleared = max((round for round in orders if round < row.round), default=-1)
@@ -159,8 +163,8 @@ class Audit:
                 each
                 for each in accusations
                 if each.reason == row.reason
-                and max(each.round, earliest[each]) <= row.round
-                and (max(each.since, each.round) >= cleared or uninformed)
+                and dates[each] <= row.round
+                and (max(each.since, dates[each]) >= cleared or uninformed)
             ]
             if fitting:
                 best = max(fitting, key=lambda each: (each.since, each.signed in own, each.round))
@@ -311,8 +315,8 @@ def _flaws(isolation: Isolation, rows: list[Change]) -> Iterator[str]:
     if outcome in ("proven", "observers_word") and isolation.false:
         yield f"The evidence that {name} signed is invented: {isolation.subject} told no lie."
     for row in rows:
-        synced = row.synced_round
-        if synced is None or not (isolation.found_round or 0) <= synced <= row.round:
+        signed = 0 if isolation.hijacked_observer else isolation.found_round or 0
+        if row.synced_round is None or not signed <= row.synced_round <= row.round:
             yield f"{name} reported an isolation in round {row.round} that was not synced by then."
 
 

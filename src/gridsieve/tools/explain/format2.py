@@ -1,0 +1,197 @@
+"""The evidence in stores of format 2, checked with the controller's own proofs."""
+
+from functools import cache, cached_property
+
+from gridsieve import commission, plugins
+from gridsieve.control import gate, screen
+from gridsieve.control.frame import Malformed
+from gridsieve.control.message import JOINING
+from gridsieve.control.packet import Packet, decode_packet, sender_of
+from gridsieve.control.policy import Policy
+from gridsieve.control.reading import decode_reading, in_turn
+from gridsieve.control.records import Record
+from gridsieve.control.seal import verify_signature
+from gridsieve.control.site import Site
+from gridsieve.scenario.model import Island, Scenario
+from gridsieve.tools.explain.evidence import (
+    Accusation,
+    Claim,
+    Estimates,
+    Evidence,
+    Order,
+    Shelf,
+    apart,
+    contrast,
+    estimates,
+    outside_gate,
+)
+
+_NO_FAULT = Evidence("refuted", "The bytes show no fault.")
+
+
+class Format2:
+    def __init__(
+        self, scenario: Scenario, island: Island, public: list[bytes], operator: bytes
+    ) -> None:
+        self._scenario, self._island, self._names = scenario, island, island.nodes
+        self._control = scenario.control_of(island)
+        self._operator = operator
+        self._keys = {(node, 0): key for node, key in enumerate(public)}  # with the generation
+        self._signed_by = cache(verify_signature)
+
+    @cached_property
+    def _site(self) -> Site:
+        return commission.sites(self._scenario, self._island)[0]
+
+    @cached_property
+    def _policy(self) -> Policy | None:
+        built_in = plugins.POLICIES.get(self._control.policy)
+        return None if built_in is None else built_in(self._site, self._control.options)
+
+    def shelf(self, holder: int, stored: list[bytes]) -> Shelf:
+        shelf = Shelf({}, [], [])
+        records = []
+        for signed in stored:
+            try:
+                records.append(Record(signed))
+            except Malformed as flaw:
+                shelf.problems.append(str(flaw))
+        for record in sorted(records, key=lambda record: not record.is_order):
+            if max(record.accuser, record.subject) >= len(self._names):
+                shelf.problems.append("a record is about no node of this island")
+            elif not record.is_order:
+                self._read_isolation(record, shelf)
+            elif self._signed_by(self._operator, record.signed):
+                self._keys[record.subject, record.subject_generation] = record.public
+                shelf.orders.append(Order(record.signed, record.subject, record.round))
+            else:
+                shelf.problems.append("an order does not bear the operator's signature")
+        return shelf
+
+    def _read_isolation(self, record: Record, shelf: Shelf) -> None:
+        accuser, generation = record.accuser, record.accuser_generation
+        key = self._keys.get((accuser, generation))
+        if key is None and any(
+            order.cleaned == accuser and order.round >= generation for order in shelf.orders
+        ):
+            return  # a full store has given up the order with its key, and this is as void
+        if key is None or not self._signed_by(key, record.signed):
+            shelf.problems.append("a record does not bear its observer's signature")
+            return
+        shelf.accusations[record.signed] = Accusation(
+            signed=record.signed,
+            observer=accuser,
+            subject=record.subject,
+            round=record.round,
+            since=max(generation, record.subject_generation) - 1,
+            key_since=generation - 1,
+            reason=record.reason,
+            evidence=tuple(record.evidence),
+        )
+
+    def examine(self, accusation: Accusation) -> Evidence:
+        proofs = {
+            screen.WRONG_RESULT: self._wrong_result,
+            screen.WRONG_SETPOINT: self._wrong_setpoint,
+            screen.BROKEN_RULES: self._hidden_fault,
+            screen.OUTSIDE_GATE: self._outside_gate,
+            screen.FORGED_GATE: self._forged_gate,
+        }
+        reason, data = accusation.reason, b"".join(accusation.evidence)
+        try:
+            if reason == screen.MALFORMED:
+                return self._malformed(data) if sender_of(data) == accusation.subject else _NO_FAULT
+            if reason == screen.FORGED_READING:
+                return self._forged_reading(data)
+            packet = decode_packet(data, self._site.grid)
+        except Malformed:
+            claimed = reason in proofs or reason == screen.FORGED_READING
+            return Evidence(
+                "refuted" if claimed else "no_proof", "The stored bytes are no message."
+            )
+        round, said = packet.message.round, _said(packet)
+        if reason not in proofs:
+            return estimates(round, said, "no_proof")
+        if reason in (screen.WRONG_RESULT, screen.WRONG_SETPOINT) and self._policy is None:
+            return estimates(round, said, "needs_plugin")
+        ours = packet.message.sender == accusation.subject
+        found = proofs[reason](packet, self._names[accusation.observer]) if ours else None
+        return found or estimates(round, said, "refuted")
+
+    def _wrong_result(self, packet: Packet, _: str) -> Evidence | None:
+        message, policy = packet.message, self._policy
+        if policy is None or not screen.wrong_result(message, policy):
+            return None
+        basis, expected = "A node that says it is joining sends zeros, so", (0.0, 0.0)
+        if not message.flags & JOINING:
+            basis, expected = "From the inputs in that same message,", policy.rule(message)
+        sentence = f"In round {message.round} it claimed {{}}. {basis} that should have been {{}}."
+        return contrast(sentence, _said(packet), expected)
+
+    def _wrong_setpoint(self, packet: Packet, _: str) -> Evidence | None:
+        message, policy = packet.message, self._policy
+        if policy is None or not screen.wrong_setpoint(message, policy):
+            return None
+        expected = policy.redo_setpoint(message)
+        claimed, right = apart(message.setpoint_after, expected)
+        words = (
+            f"In round {message.round} it claimed to move its setpoint to {claimed}. "
+            f"From the inputs in that same message, that should have been {right}."
+        )
+        return Evidence("proven", words, [Claim("setpoint", message.setpoint_after, expected)])
+
+    def _hidden_fault(self, packet: Packet, _: str) -> Evidence | None:
+        message, grid = packet.message, self._site.grid
+        if not screen.hides_a_fault(message, grid):
+            return None
+        expected = message.reference - grid.droop * message.share
+        words = (
+            f"In round {message.round} it claimed to read voltage {message.voltage:.6g} and share "
+            f"{message.share:.6g} with sound sensors. No converter does so at a reference of "
+            f"{message.reference:.6g}: by its droop the voltage should have been {expected:.6g}."
+        )
+        return Evidence("proven", words, [Claim("sensed voltage", message.voltage, expected)])
+
+    def _outside_gate(self, packet: Packet, observer: str) -> Evidence | None:
+        if not screen.outside_gate(packet):
+            return None
+        round = packet.message.round
+        bounds = tuple(gate.bound(packet.echo_gate, place) for place in range(4))
+        return outside_gate(round, _said(packet), bounds, observer) or Evidence(
+            "proven",
+            f"In round {round} it offered its estimates under a gate of round "
+            f"{gate.issued_in(packet.echo_stamp)}, which did not hold then. It should have "
+            "withheld them.",
+        )
+
+    def _forged_gate(self, packet: Packet, observer: str) -> Evidence | None:
+        said = estimates(packet.message.round, _said(packet), "observers_word")
+        words = f"{said.words} It offered them under a gate without the stamp of {observer}."
+        return Evidence(said.outcome, words, said.claims) if screen.offers(packet) else None
+
+    def _malformed(self, body: bytes) -> Evidence:
+        try:
+            decode_packet(body, self._site.grid)
+        except Malformed as flaw:
+            words = f"Under its link's key it sent a datagram that no controller makes: {flaw}."
+            return Evidence("proven", words)
+        return _NO_FAULT
+
+    def _forged_reading(self, signed: bytes) -> Evidence:
+        reading = decode_reading(signed, self._site.grid)
+        claim = (
+            f"It claimed that {self._names[reading.origin]} had read voltage {reading.voltage:.6g} "
+            f"and share {reading.share:.6g} in round {reading.date}."
+        )
+        duty = "which a relay checks before passing it on."
+        if not in_turn(reading, self._site.grid):
+            return Evidence("proven", f"{claim} The reading is out of that node's turn, {duty}")
+        key = self._keys.get((reading.origin, reading.generation))
+        words = f"{claim} The reading does not bear that node's signature, {duty}"
+        if key is None:
+            return Evidence("observers_word", words)
+        return _NO_FAULT if self._signed_by(key, signed) else Evidence("proven", words)
+
+
+def _said(packet: Packet) -> Estimates:
+    return packet.message.est_voltage, packet.message.est_share

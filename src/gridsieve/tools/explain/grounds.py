@@ -1,0 +1,106 @@
+"""Why a node was `suspect` or `faulty`. No controller stores that, so the run's tables show it."""
+
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from gridsieve import commission
+from gridsieve.control.neighbor import BROKEN, EXCLUDED
+from gridsieve.control.params import READING_LIFE_ROUNDS
+from gridsieve.control.sensors import droop_room
+from gridsieve.runfolder.archive import Dossier
+from gridsieve.tools.explain.audit import Case
+from gridsieve.tools.explain.evidence import apart
+
+Row = dict[str, Any]
+
+
+def grounds(dossier: Dossier, case: Case, node: str, reason: str, round: int) -> list[str]:
+    """Sentences on a doubt that a neighbor first held for this reason in this round."""
+    if reason == EXCLUDED.reason:
+        return _accusers(dossier, case, round)
+    sensed = _rows(dossier, "plant", node, round)
+    if reason == BROKEN.reason:
+        return _droop_line(dossier, sensed) + _sensor_errors(dossier, sensed)
+    return _claims(_rows(dossier, "claims", node, round), sensed) + _sensor_errors(dossier, sensed)
+
+
+def _rows(dossier: Dossier, table: str, node: str, round: int) -> list[Row]:
+    """A node's rows in the time for which a doubt lasts. None, if the table is damaged."""
+    recent = (pc.field("round") >= round - READING_LIFE_ROUNDS) & (pc.field("round") <= round)
+    try:
+        path = dossier.folder.absolute() / f"{table}.parquet"
+        return pq.read_table(path, filters=recent & (pc.field("node") == node)).to_pylist()
+    except (OSError, pa.ArrowException):
+        return []
+
+
+def _accusers(dossier: Dossier, case: Case, round: int) -> list[str]:
+    def stands(observer: str, since: int) -> bool:
+        orders = (each for each in case.reinstatements if each.observer == observer)
+        return since <= round and not any(since < each.order_round <= round for each in orders)
+
+    accusers = {
+        each.observer: " (hijacked)" * each.hijacked_observer
+        for each in case.isolations
+        if stands(each.observer, each.round or each.found_round or 0)
+    }
+    listed = ", ".join(name + mark for name, mark in sorted(accusers.items())) or "nobody"
+    return [f"With f = {dossier.settings.control.f}, the stores hold isolations by {listed}."]
+
+
+def _droop_line(dossier: Dossier, sensed: list[Row]) -> list[str]:
+    grid = commission.sites(dossier.settings, dossier.island)[0].grid
+
+    def miss(row: Row) -> float:
+        return float(
+            abs(row["sensed_voltage"] + grid.droop * row["sensed_share"] - row["setpoint"])
+        )
+
+    if not sensed:
+        return []
+    row = max(sensed, key=miss)
+    room = droop_room(grid, row["sensed_voltage"], row["sensed_share"])
+    words = (
+        f"In round {row['round']} its sensors read voltage {row['sensed_voltage']:.4f} and share "
+        f"{row['sensed_share']:.4f} at a setpoint of {row['setpoint']:.4f}. That is "
+        f"{miss(row):.4f} off its droop line, where healthy sensors stay within {room:.4f}."
+    )
+    if miss(row) > room:
+        return [words]
+    return [words, "A node also doubts a reading that never changes, or a smaller miss that lasts."]
+
+
+def _sensor_errors(dossier: Dossier, sensed: list[Row]) -> list[str]:
+    accuracy = commission.sites(dossier.settings, dossier.island)[0].grid.accuracy
+    words = []
+    for name, tolerance in (
+        ("voltage", accuracy.voltage_tolerance),
+        ("share", accuracy.current_tolerance),
+    ):
+        pairs = [(row[f"sensed_{name}"], row[name], row["round"]) for row in sensed]
+        wrong = [each for each in pairs if abs(each[0] - each[1]) > tolerance(each[0])]
+        if wrong:
+            read, true, round = wrong[-1]
+            words.append(
+                f"In round {round} it read {name} {read:.4f} where the plant's was {true:.4f}."
+            )
+    return words
+
+
+def _claims(claims: list[Row], sensed: list[Row]) -> list[str]:
+    """The last lie about each of its readings."""
+    truth = {row["round"]: row for row in sensed}
+    words = {}
+    for claim in claims:
+        for name in ("voltage", "share") if claim["round"] in truth else ():
+            said, read = claim[f"sensed_{name}"], truth[claim["round"]][f"sensed_{name}"]
+            if said is not None and said != read:
+                claimed, right = apart(said, read)
+                words[name] = (
+                    f"In round {claim['round']} it claimed to read {name} {claimed}, "
+                    f"where its sensor gave {right}."
+                )
+    return list(words.values())
