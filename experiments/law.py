@@ -41,7 +41,9 @@ class Trial:
             tables["converters"] = {"droop_error": 0.1, "lag_ms": 20}
         folder = Path(tempfile.mkdtemp())
         try:
-            run = gridsieve.run(gridsieve.build(tables), folder / "r", engine="virtual", workers=1)
+            run = gridsieve.run(
+                gridsieve.build(tables), folder / "r", engine="virtual", workers=1, report=False
+            )
             plant, rows, hit = run.frame("plant"), run.frame("rounds"), run.frame("events")
         finally:
             shutil.rmtree(folder)

@@ -1,0 +1,137 @@
+"""The designs that lost to `screened`, and `screened` less one term each, as plug-ins.
+
+    python experiments/law.py settle heavy --policy experiments/variants.py:ByEstimate
+    gridsieve fuzz --seeds 1000 --policy experiments/variants.py:NoUrge
+
+journal/small-law.md has the figures.
+"""
+
+from math import inf
+
+from gridsieve.control import params
+from gridsieve.control.params import MARGIN, REACH_SHARE, SHED_PER_ROUND, clip
+from gridsieve.control.screened import Screened
+from gridsieve.control.secondary import filtered, setpoint_bounds, share_error, wanted_move
+
+
+class ByEstimate(Screened):
+    """The share is steered to the node's estimate, and not to the board's figure."""
+
+    def error(self, m):
+        return clip(m.est_share - m.share, m.room_down, m.room_up)
+
+    def steer(self, own, m):
+        grid = self.site.grid
+        return filtered(grid, m, wanted_move(grid, m, self.error(m)))
+
+
+class ByLastingEstimate(ByEstimate):
+    """The same, but no further than the gap that has lasted. That mends the sag."""
+
+    def error(self, m):
+        lasting = m.target_share - m.share
+        least, most = min(lasting, -REACH_SHARE), max(lasting, REACH_SHARE)
+        return clip(super().error(m), least, most)
+
+
+class NoNeighbors(Screened):
+    def prepare(self, own, m):
+        m.keep_quotes(0)
+        super().prepare(own, m)
+
+
+class NoLastingGap(Screened):
+    def prepare(self, own, m):
+        super().prepare(own, m)
+        m.input_share = m.target_share = m.aim_share
+
+
+class NoRoom(Screened):
+    def prepare(self, own, m):
+        super().prepare(own, m)
+        m.room_down, m.room_up = -9.0, 9.0
+
+
+class NoNearLimit(Screened):
+    def prepare(self, own, m):
+        super().prepare(own, m)
+        m.input_share = m.target_share
+
+
+class NoMemory(Screened):
+    def prepare(self, own, m):
+        super().prepare(own, m)
+        board = own.board
+        m.low_voltage, m.high_voltage = board.low_voltage, board.high_voltage
+        m.low_share, m.high_share = board.low_share, board.high_share
+
+
+class NoEasedInterval(Screened):
+    def report(self, m):
+        return (
+            clip(m.est_voltage, m.low_voltage, m.high_voltage),
+            clip(m.est_share, m.low_share, m.high_share),
+        )
+
+
+class NoFarEnds(Screened):
+    def prepare(self, own, m):
+        m.lowest_voltage = m.highest_voltage = m.voltage
+        super().prepare(own, m)
+
+
+class Spelled(Screened):
+    """The setpoint law written out, so that a subclass can switch a term off."""
+
+    creep, urge = params.CREEP_SHARE_PER_ROUND, params.URGE_PER_ROUND
+    impedance = blocked = collapse = bounds = True
+
+    def steer(self, own, m):
+        grid, shed = self.site.grid, SHED_PER_ROUND
+        move = params.PULL_PER_ROUND * grid.droop * share_error(m)
+        error = 1 - m.est_voltage
+        if m.majority:
+            move += params.LIFT_PER_ROUND * grid.droop * error
+            move += self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
+        else:
+            move = clip(move, -self.creep * grid.droop, self.creep * grid.droop)
+        least = shed * (grid.low_voltage + MARGIN / 2 - m.lowest_voltage)
+        most = shed * (grid.high_voltage - MARGIN / 2 - m.highest_voltage)
+        move = clip(
+            move,
+            -inf if m.at_ceiling and self.blocked else least,
+            inf if m.at_floor and self.blocked else most,
+        )
+        most_share = grid.share_limit - 2 * MARGIN
+        gain = shed * (grid.impedances[m.sender] if self.impedance else grid.droop)
+        move = clip(move, -gain * (most_share + m.share), gain * (most_share - m.share))
+        if self.collapse:
+            least = shed * (grid.low_voltage - 3 * MARGIN - m.voltage)
+            most = shed * (grid.high_voltage + 3 * MARGIN - m.voltage)
+            move = clip(move, min(least, 0.0), max(most, 0.0))
+        bounds = setpoint_bounds(grid, grid.share_limit) if self.bounds else (0.0, 2.0)
+        return clip(own.setpoint + move, *bounds)
+
+
+class NoCreep(Spelled):
+    creep = inf
+
+
+class NoUrge(Spelled):
+    urge = 0.0
+
+
+class NoImpedance(Spelled):
+    impedance = False
+
+
+class NoBlocked(Spelled):
+    blocked = False
+
+
+class NoCollapse(Spelled):
+    collapse = False
+
+
+class NoBounds(Spelled):
+    bounds = False
