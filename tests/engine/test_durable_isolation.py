@@ -98,7 +98,7 @@ def test_a_reinstatement_reaches_a_node_that_was_down_for_it(tmp_path):
 def run_until_killed(kits, out, moment):
     """Run the island with a real disk under A, and die around the sync of its first notice."""
     notes = logs.Notes((out / "notes").open("ab", buffering=0).write)
-    world = World(kits, notes, lambda *_: None, None, None)
+    world = World(kits[0].scenario, kits, notes, lambda *_: None, None, None)
     drive = world.hosts[0].drive = Drive.real(out, A, out / "a")
     sync = drive.file.sync
 

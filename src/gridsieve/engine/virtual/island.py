@@ -74,7 +74,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     kits = outfit.kits(part, f"virtual run with seed {part.seed}".encode())
     start.keys = PublicKeys.of(kits)
     notes: list[bytes] = []
-    world = World(kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
+    world = World(part, kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
     segment, wait_s = Segment(key, start=start), _SEGMENT_S
     began, synced_at = time.thread_time(), time.monotonic()
     while segment.end is None:

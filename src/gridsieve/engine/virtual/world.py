@@ -23,6 +23,7 @@ from gridsieve.runfolder.segment import PLANT, Rows
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
+    from gridsieve.scenario.model import Scenario
 
 NODES: Final = 1 << 16  # more than an island can have
 SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones are dropped
@@ -51,6 +52,7 @@ class Host:
 class World:
     def __init__(
         self,
+        scenario: Scenario,
         kits: list[Kit],
         notes: Notes,
         announce: Callable[[int, str, str, str], object],
@@ -60,7 +62,6 @@ class World:
     ) -> None:
         """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
         self._position = position
-        scenario = kits[0].scenario
         self.round: i64 = 0  # the next to run
         self.hosts = [Host(kit, announce) for kit in kits]
         self._plant = Plant(scenario, scenario.islands[0])
