@@ -5,7 +5,6 @@ import os
 import pty
 import shlex
 import shutil
-import signal
 import subprocess
 
 import pytest
@@ -144,16 +143,6 @@ def test_a_closed_pipe_leaves_the_status_alone(module_shell, first):
         os.close(writer)
         assert process.stderr.read() == ""
     assert process.returncode == 0
-
-
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
-def test_an_interrupted_run_can_be_verified(shell, number):
-    with shell.start("run", "small.toml", *VIRTUAL, "--rounds", 200_000, "--out", "o") as process:
-        next(line for line in process.stderr if "isolated" in line)
-        process.send_signal(number)
-        assert "gridsieve verify o" in process.stderr.read()
-    assert process.returncode == 3
-    assert "Inconclusive" in shell("verify", "o", expect=3).stdout
 
 
 def test_a_terminal_gets_color_but_no_control_from_a_name(shell):

@@ -1,7 +1,8 @@
 """Small scenarios and virtual runs for the runtime's tests."""
 
 import pyarrow.parquet as pq
-from gridsieve.control.notice import Notice
+from nacl.signing import VerifyKey
+from gridsieve.control.records import Record
 
 from gridsieve import scenario
 from gridsieve.engine import virtual
@@ -60,8 +61,13 @@ def rows(out, table, **wanted):
 def isolated_in(notices, keys: PublicKeys, observer):
     """Whom the observer's own notices hold isolated, once their signatures are checked."""
     names = list(keys.nodes)
-    public = [bytes.fromhex(key) for key in keys.nodes.values()]
-    read = [Notice(signed, public, bytes.fromhex(keys.operators["isle"])) for signed in notices]
-    own = sorted((n for n in read if names[n.observer] == observer), key=lambda n: n.rank)
-    standing = {names[notice.subject]: notice.isolated for notice in own}
-    return {subject for subject, isolated in standing.items() if isolated}
+    records = [Record(signed) for signed in notices]
+    own = [one for one in records if not one.is_order and names[one.accuser] == observer]
+    for record in own:
+        VerifyKey(bytes.fromhex(keys.nodes[observer])).verify(record.signed)
+    ended = {(one.subject, one.subject_generation) for one in records if one.is_order}
+    return {
+        names[record.subject]
+        for record in own
+        if not any(who == record.subject and at > record.subject_generation for who, at in ended)
+    }

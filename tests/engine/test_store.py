@@ -215,3 +215,56 @@ def test_folders_are_synced_once_and_a_commit_is_one_fdatasync(tmp_path, monkeyp
     with contextlib.closing(RealFile(folder / "store", tmp_path)) as file:
         Store(file)
     assert [name for name, _ in calls] == ["fdatasync", "fdatasync"]
+
+
+class CachedFile(MemoryFile):
+    """As on Linux, pages whose write-back failed stay readable, and no later sync writes them."""
+
+    def __init__(self):
+        super().__init__()
+        self.disk, self.dirty, self.failing = MemoryFile(), set(), False
+
+    def write(self, offset, data):
+        super().write(offset, data)
+        self.dirty |= set(range(offset // PAGE, math.ceil((offset + len(data)) / PAGE)))
+
+    def sync(self):
+        pages, self.dirty, image = self.dirty, set(), self.read()
+        if self.failing:
+            raise OSError("write-back failed")
+        for page in pages:
+            self.disk.write(page * PAGE, image[page * PAGE : (page + 1) * PAGE])
+
+
+@given(st.lists(st.tuples(commits, st.booleans(), st.booleans()), max_size=8))
+def test_after_failed_syncs_and_restarts_all_that_is_in_effect_is_on_the_disk(history):
+    file = CachedFile()
+    opened = Store(file)
+    for written, failing, restart in history:
+        file.failing = failing
+        with contextlib.suppress(OSError):
+            commit(opened, *written)
+        file.failing = False
+        if restart:
+            opened = Store(file)
+            assert store.parse(file.disk.read())[:2] == opened.found[:2]
+        elif not failing:
+            assert store.parse(file.disk.read())[:2] == store.parse(file.read())[:2]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_full_store_gives_up_retired_notices_oldest_first_and_no_other(restarts):
+    file, kept = MemoryFile(), [b"kept", b"kept, of two pages" * 300]
+    opened, made = Store(file), [b"notice %d" % number for number in range(3 * store.MAX_PAGES)]
+    commit(opened, 1.0, kept)
+    for start in range(0, len(made), 64):
+        retired = made[max(0, start - 64) : start]
+        if restarts and start % 1280 == 0:
+            opened, retired = Store(file), made[:start]
+            assert not opened.found.damaged
+        opened.write(start, 1.0, made[start : start + 64], retired)
+        opened.sync()
+    _, found, damaged = store.parse(file.read())
+    assert len(file.read()) <= store.MAX_PAGES * PAGE and not damaged
+    assert len(found) > 0.8 * store.MAX_PAGES
+    assert found == kept + made[len(kept) - len(found) :]

@@ -19,19 +19,20 @@ from runtime_rigs import HIJACK, A, B, C, five, fleet, rows, run
 import gridsieve
 from gridsieve import scenario
 from gridsieve.control.controller import Controller
-from gridsieve.control.message import decode_message
+from gridsieve.control.packet import decode_packet
+from gridsieve.control.seal import TAG_BYTES
 from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Silent
 from gridsieve.engine.virtual import world
 from gridsieve.errors import SimulatorError
 
 TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
+TABLES += ["buses", "scores", "faults"]
 RUN = """
 import sys
 from pathlib import Path
 from gridsieve import scenario
 from gridsieve.engine import virtual
-from gridsieve.control.message import decode_message
 from gridsieve.engine.progress import Silent
 
 class Loud(Silent):
@@ -51,7 +52,8 @@ def launch(resolved, out, workers, **options):
 
 
 def files(out):
-    paths = [path for path in out.rglob("*") if path.is_file() and path.name != "run.json"]
+    timed = ("run.json", "manifest.sha256")  # the CPU time, and the digest of that
+    paths = [path for path in out.rglob("*") if path.is_file() and path.name not in timed]
     return {str(path.relative_to(out)): path.read_bytes() for path in paths}
 
 
@@ -136,7 +138,7 @@ def test_an_island_is_freed_without_the_garbage_collector(tmp_path):
 def test_the_folder_holds_its_tables_stores_and_public_keys_and_nothing_else(tmp_path):
     out = run(five(HIJACK), tmp_path)
     names = {f"{table}.parquet" for table in TABLES}
-    names |= {"scenario.toml", "run.json", "keys.json", "state"}
+    names |= {"scenario.toml", "run.json", "keys.json", "state", "manifest.sha256", "left_out.parquet"}
     assert {path.name for path in out.iterdir()} == names
     assert len(list(out.glob("state/isle/*/store"))) == 5
     assert len(json.loads((out / "keys.json").read_text())["nodes"]) == 5
@@ -190,11 +192,11 @@ def test_a_paused_node_finds_the_oldest_datagrams_and_a_restarted_one_finds_none
 
 
 def test_claims_are_the_values_on_the_wire(tmp_path):
-    sent = []
+    sent, grid = [], outfit.kits(five(), b"secret")[0].site.grid
 
     def tap(round, sender, receiver, datagram):
         if sender == B and round in (100, 103):
-            told = decode_message(datagram)
+            told = decode_packet(datagram[:-TAG_BYTES], grid).message
             values = (told.voltage, told.share, told.est_voltage, told.est_share)
             sent.append((round, sender, receiver, 0, *values))
 

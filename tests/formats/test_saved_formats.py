@@ -12,7 +12,7 @@ import pytest
 from gridsieve import api
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import MemoryFile
-from gridsieve.runfolder import manifest
+from gridsieve.runfolder import info
 from gridsieve.tools.explain import explain
 
 HERE = Path(__file__).parent
@@ -22,7 +22,7 @@ NOTICES = [b"a short notice", b"a notice of two pages. " * 200]
 def test_there_is_a_sample_of_each_format():
     runs = {json.loads(path.read_text())["format"] for path in HERE.glob("run-*/run.json")}
     stores = {path.read_bytes()[8] for path in HERE.glob("store-*/store")}
-    assert runs == set(range(1, manifest.FORMAT + 1))
+    assert runs == set(range(1, info.FORMAT + 1))
     assert stores == set(range(1, store.FORMAT + 1))
 
 

@@ -23,14 +23,15 @@ BAD_INPUT = 2
 INCONCLUSIVE = 3
 
 
-class _HomePath(click.Path):
-    """A shell leaves the tilde in ``--out=~/runs`` alone."""
+class _PlainPath(click.Path):
+    """A shell leaves the tilde in ``--out=~/runs``, and PyArrow takes ``at-08:00`` for a URI."""
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        return super().convert(os.path.expanduser(value), param, ctx)
+        path = os.path.expanduser(value)
+        return super().convert(Path(path).absolute() if ":" in path else path, param, ctx)
 
 
-PATH = _HomePath(path_type=Path, readable=False)
+PATH = _PlainPath(path_type=Path, readable=False)
 COUNT = click.IntRange(min=1)
 
 

@@ -242,20 +242,19 @@ class Store:
             self._free = sorted((set(self._free) - taken) | self._stale)
 
     def _place(self, notices: list[bytes]) -> dict[bytes, range]:
-        """Pages for each: after all others while the file may grow, and then unused ones."""
+        """Pages for each: unused ones if there are any, and else at the end."""
         placed: dict[bytes, range] = {}
         end, free = self._end, self._free
         for notice in notices:
             count = max(1, -(-len(notice) // _ROOM))
-            first = end
-            if end + count <= MAX_PAGES:
-                end += count
-            else:
-                starts = range(len(free) - count + 1)
-                at = next((i for i in starts if free[i + count - 1] - free[i] == count - 1), -1)
-                if at < 0:
-                    raise OSError(errno.EFBIG, "the store is full")
+            starts = range(len(free) - count + 1)
+            at = next((i for i in starts if free[i + count - 1] - free[i] == count - 1), -1)
+            if at >= 0:
                 first, free = free[at], free[:at] + free[at + count :]
+            elif end + count <= MAX_PAGES:
+                first, end = end, end + count
+            else:
+                raise OSError(errno.EFBIG, "the store is full")
             placed[notice] = range(first, first + count)
         return placed
 
