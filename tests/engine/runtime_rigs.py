@@ -2,9 +2,9 @@
 
 import pyarrow.parquet as pq
 from nacl.signing import VerifyKey
-from gridsieve.control.records import Record
 
 from gridsieve import scenario
+from gridsieve.control.records import Record
 from gridsieve.engine import virtual
 from gridsieve.runfolder.info import PublicKeys
 

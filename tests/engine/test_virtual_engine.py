@@ -138,7 +138,14 @@ def test_an_island_is_freed_without_the_garbage_collector(tmp_path):
 def test_the_folder_holds_its_tables_stores_and_public_keys_and_nothing_else(tmp_path):
     out = run(five(HIJACK), tmp_path)
     names = {f"{table}.parquet" for table in TABLES}
-    names |= {"scenario.toml", "run.json", "keys.json", "state", "manifest.sha256", "left_out.parquet"}
+    names |= {
+        "scenario.toml",
+        "run.json",
+        "keys.json",
+        "state",
+        "manifest.sha256",
+        "left_out.parquet",
+    }
     assert {path.name for path in out.iterdir()} == names
     assert len(list(out.glob("state/isle/*/store"))) == 5
     assert len(json.loads((out / "keys.json").read_text())["nodes"]) == 5

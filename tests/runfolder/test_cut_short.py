@@ -4,6 +4,7 @@ import json
 import os
 import pty
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -126,6 +127,19 @@ def test_a_killed_run_is_judged_after_gather(shell, engine):
     assert verdicts[0] == verdicts[1] == verdicts[2]
     assert_judged_as_far_as_it_went(shell.folder / "o", verdicts[0])
     shell("explain", "o", "isle/2")
+
+
+def test_islands_that_never_started_and_a_run_that_logged_nothing_are_no_error(shell):
+    more = ("--set", "island.isle.count=3", "--set", 'event.0.nodes=["isle-0/2"]', "--workers", 1)
+    with start_long(shell, VIRTUAL, *more) as process:
+        process.kill()
+    (shell.folder / "bare").mkdir()
+    for name in ("scenario.toml", "run.json"):
+        shutil.copy(shell.folder / "o" / name, shell.folder / "bare")
+    verdict = json.loads(shell("gather", "o", "--json", expect=3).stdout)
+    assert_judged_as_far_as_it_went(shell.folder / "o", verdict)
+    assert not [reason for reason in verdict["inconclusive"] if "missing" in reason]
+    assert json.loads(shell("gather", "bare", "--json", expect=3).stdout)["rounds_run"] == 0
 
 
 def test_a_promise_that_broke_before_the_end_still_gives_status_1(shell):

@@ -206,6 +206,19 @@ def test_logs_are_removed_only_when_all_are_whole_and_never_from_a_part(tmp_path
     assert records(own) == finished
 
 
+@pytest.mark.parametrize("lost", ["run.json", manifest.FILE_NAME, "records/*"])
+@pytest.mark.parametrize("end", ["finished", None])
+def test_tables_whose_logs_are_gone_are_never_replaced_by_less(tmp_path, lost, end):
+    segments = life(pair(), 0, range(100), end=end)
+    gathered(tmp_path / "own", segments)
+    for path in [*log.files(tmp_path / "own"), *(tmp_path / "own").glob(lost)]:
+        path.unlink(missing_ok=True)
+    before = records(tmp_path / "own")
+    for parts in ([], [save(tmp_path / "part", segments[:2])]):
+        gather(tmp_path / "own", parts)
+        assert records(tmp_path / "own") == before
+
+
 def test_gathering_that_fails_keeps_the_logs_and_can_be_repeated(tmp_path, monkeypatch):
     def fail(path):
         raise OSError(5, "Input/output error", str(path))

@@ -117,6 +117,9 @@ def _with_advice(error: BaseException, folder: Path) -> BaseException:
         error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
     elif any(folder.glob("records/*.log")):
         error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")
+        if isinstance(error, OSError):
+            elsewhere = terminal.command_line("gather", "NEW_DIR", folder)
+            error.add_note(f"Or, to write the tables on another disk: {elsewhere}")
     return error
 
 

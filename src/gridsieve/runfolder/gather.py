@@ -63,21 +63,15 @@ def gather(
     sources = [found for up in (folder, *parts) for found in (up, *sorted(up.glob("host-*/")))]
     entries = log.index(sources)
     history, before = History(entries), _saved_info(folder)
-    if before.format == 1:
-        return before
-    if before.run and history.run and before.run != history.run:
+    if before is not None and before.run and history.run and before.run != history.run:
         raise InputError(f"{folder}: this is the folder of another run than those logs are of")
-    made = before.complete and (folder / manifest.FILE_NAME).exists()
-    if not _has_only_logs(folder) or made:
-        # Its own logs are gone, so only the whole of them again could give the same tables.
-        lives = history.incarnations.values()
-        hosts = before.hosts or scenarios.read_resolved(folder / "scenario.toml").islands
-        if len(lives) != len(hosts) or not all(own.whole for own in lives):
-            return before
+    if _holds_more(folder, before, history):
+        return before or RunInfo(engine="unknown")
 
     _unseal(folder, sync)
     scenario = scenario or _scenario(folder, history, sync)
-    as_run, info = history.as_run(scenario), history.info(scenario, before.engine)
+    engine = "live" if before is None else before.engine
+    as_run, info = history.as_run(scenario), history.info(scenario, engine)
     if not info.complete:
         _adopt(folder, entries, sync)
     if as_run is not scenario:
@@ -99,15 +93,24 @@ def _scenario(folder: Path, history: History, sync: bool) -> Scenario:
     return scenarios.read_resolved(folder / "scenario.toml")
 
 
-def _saved_info(folder: Path) -> RunInfo:
+def _saved_info(folder: Path) -> RunInfo | None:
     with suppress(OSError, ValueError):
         return msgspec.json.decode((folder / "run.json").read_bytes(), type=RunInfo)
-    return RunInfo(engine="live")
+    return None
 
 
-def _has_only_logs(folder: Path) -> bool:
-    """Whether any tables here can be made again from what is here."""
-    return (folder / FOLDER).exists() or not (folder / "rounds.parquet").exists()
+def _holds_more(folder: Path, before: RunInfo | None, history: History) -> bool:
+    """Whether the folder's tables rest on logs that are gone, so that new ones would hold less."""
+    if before is not None and before.format == 1:
+        return True
+    sealed = (folder / manifest.FILE_NAME).exists()
+    has_logs = log.files(folder) and not (sealed and before is not None and before.complete)
+    has_rows = (folder / "rounds.parquet").exists() and (before is None or before.rounds_run > 0)
+    if has_logs or not has_rows:
+        return False
+    if not history.incarnations:
+        return True
+    return not history.info(scenarios.read_resolved(folder / "scenario.toml"), "live").complete
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.Entry], sync: bool) -> None:
@@ -130,6 +133,8 @@ def _unseal(folder: Path, sync: bool) -> None:
         (folder / manifest.FILE_NAME).unlink()
         if sync:
             folders.sync_path(folder)
+    for name in ("summary.json", "report.html", "left_out.parquet"):
+        (folder / name).unlink(missing_ok=True)
     for name in series.TABLES:
         table = folder / f"{name}.parquet"
         table.mkdir(exist_ok=True)
