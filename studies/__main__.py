@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from studies import confusion, ladder, search, settling, soak, stealth, tarnvale
+from studies import confusion, ladder, naming, search, settling, soak, stealth, tarnvale
 from studies.trials import Plan
 
 STUDIES = {
@@ -16,6 +16,7 @@ STUDIES = {
     "soak": soak.study,
     "stealth": stealth.study,
     "unnamed": stealth.unnamed,
+    "naming": naming.study,
     "search": search.study,
     "probe": stealth.comparison,
     "confusion": confusion.study,

@@ -1,24 +1,33 @@
 """Islands without a liar, in which everything else goes wrong.
 
 A link-round is one running controller watching one neighbor for one round, so each link gives two
-in a round. Each is a chance of a false isolation.
+in a round. Each is a chance of a false isolation or a false alarm. The converters' droops are up
+to 10% off, and they lag by 20 ms.
 """
 
 import random
 from collections import Counter
+from collections.abc import Iterator
 from typing import NamedTuple
+
+import networkx as nx
+import pyarrow.parquet as pq
 
 from gridsieve import api
 from gridsieve.judge.verdict import Verdict
-from gridsieve.scenario.model import Scenario
-from studies.trials import KINDS, LADDER, VERDICTS, WEATHER, Plan, Tables, running, table
+from gridsieve.scenario.model import Island, Scenario
+from studies.trials import KINDS, LADDER, ROUGH, VERDICTS, WEATHER, Plan, Tables, running, table
 
 ROUNDS = 10_000
 SPACING = 150  # rounds between two faults, on average. Each lasts up to twice that.
 STORM: Tables = {"loss": 0.3, "spike_rate": 0.01, "spike_ms": 200, "duplicate": 0.02}
 DISKS = ("keep", "unsynced", "old", "empty", "damaged")
 SENSOR_FAULTS = ("stuck", "bias", "drift", "noise", "dead")
-_COLUMNS = ("runs", "broken", "link_rounds", "crash", "sensor", *VERDICTS[1:])
+_COLUMNS = (
+    *("runs", "broken", "link_rounds", "crash", "sensor", "limit", "trip", "line"),
+    *VERDICTS[1:],
+    *("false_alarms", "left_out"),
+)
 
 
 class Climate(NamedTuple):
@@ -29,17 +38,20 @@ class Climate(NamedTuple):
 
 
 _LATENESS = ("crash", "pause", "link", "cut")
-_ALL = (*_LATENESS, "crash", "sensor", "sensor", "load", "disk")
+_HEALTHY = (*_LATENESS, "crash", "load", "disk", "limit", "trip", "line")
+_ALL = (*_HEALTHY, "sensor", "sensor")
 CLIMATES = (
     Climate("faults", WEATHER | {"duplicate": 0.02}, _ALL, 10**9),
+    Climate("healthy", WEATHER | {"duplicate": 0.02}, _HEALTHY, 10**8),
     Climate("lateness", WEATHER, _LATENESS, 5 * 10**7),
     Climate("storm", STORM, (), 5 * 10**7),
     Climate("storm-faults", STORM, _ALL, 5 * 10**7),
 )
 
 
-def _event(do: str, at: int, draw: random.Random) -> Tables:
-    nodes = draw.sample(range(16), {"load": 8, "sensor": 1}.get(do, draw.choice((1, 1, 2, 4))))
+def _event(do: str, at: int, draw: random.Random, island: Island) -> Tables:
+    count = {"load": 8, "sensor": 1, "limit": 1, "trip": 1}.get(do, draw.choice((1, 1, 2, 4)))
+    nodes = draw.sample(range(16), count)
     event: Tables = {"at": at, "do": do, "nodes": [f"isle/{node}" for node in nodes]}
     if do == "load":
         return event | {"scale": draw.uniform(0.4, 1.6)}
@@ -52,6 +64,9 @@ def _event(do: str, at: int, draw: random.Random) -> Tables:
         event |= {"loss": draw.choice((0.05, 0.3, 0.6, 0.9)), "delay_ms": draw.uniform(0, 250)}
     elif do == "disk":
         event["fault"] = draw.choice(("slow", "full"))
+    elif do == "limit":
+        rating = island.converters[nodes[0]].rating_kw or 0.0
+        event |= {"min_kw": 0.0, "max_kw": rating * draw.random()}
     elif do == "sensor":
         fault = draw.choice(SENSOR_FAULTS)
         event |= {"sensor": draw.choice(("voltage", "current", "line")), "fault": fault}
@@ -64,16 +79,33 @@ def _event(do: str, at: int, draw: random.Random) -> Tables:
 def scenario_for(climate: Climate, seed: int, rounds: int) -> Scenario:
     draw = random.Random(f"{climate.name} {seed}")
     starts = sorted(draw.sample(range(rounds - 1), rounds // SPACING if climate.causes else 0))
-    return api.build(
-        {
-            "name": f"soak-{climate.name}",
-            "seed": seed,
-            "rounds": rounds,
-            "network": climate.network | {"spike_rounds": draw.choice((5, 20))},
-            "island": [draw.choice([*KINDS, LADDER]) | {"name": "isle"}],
-            "event": [_event(draw.choice(climate.causes), at, draw) for at in starts],
-        }
+    tables = {
+        "name": f"soak-{climate.name}",
+        "seed": seed,
+        "rounds": rounds,
+        "network": climate.network | {"spike_rounds": draw.choice((5, 20))},
+        "converters": ROUGH,
+        "island": [draw.choice([*KINDS, LADDER]) | {"name": "isle"}],
+    }
+    (island,) = api.build(tables).islands
+    events = [_event(draw.choice(climate.causes), at, draw, island) for at in starts]
+    return api.build(tables | {"event": list(_with_lines(events, draw, island))})
+
+
+def _with_lines(events: list[Tables], draw: random.Random, island: Island) -> Iterator[Tables]:
+    """Each `line` event opens a line of a loop, and one at a time, so that the wires never part."""
+    wires = nx.Graph([(line.start, line.end) for line in island.lines])
+    looped = sorted(
+        set(map(frozenset, wires.edges)) - set(map(frozenset, nx.bridges(wires))), key=sorted
     )
+    closed_at = 0
+    for event in events:
+        if event["do"] != "line":
+            yield event
+        elif looped and event["at"] >= closed_at:
+            closed_at = event["until"]
+            ends = [f"isle/{bus}" for bus in sorted(draw.choice(looped))]
+            yield {"at": event["at"], "until": closed_at, "do": "line", "lines": [ends]}
 
 
 def _trial(job: tuple[Climate, int, int]) -> tuple[Scenario, Verdict, Counter[str]]:
@@ -82,11 +114,20 @@ def _trial(job: tuple[Climate, int, int]) -> tuple[Scenario, Verdict, Counter[st
         counts = Counter(run.frame("events").do)
         for row in run.frame("verdicts").itertuples():
             counts[str(row.verdict)] += 1
+        counts.update(false_alarms=run.verdict.false_alarms, left_out=_healthy_left_out(run))
         return scenario, run.verdict, counts
 
 
+def _healthy_left_out(run: api.Run) -> int:
+    """Times that any node left out one whose sensors never broke. That includes strangers."""
+    path = run.folder / "left_out.parquet"
+    broken = {node for event in run.scenario.events if event.do == "sensor" for node in event.nodes}
+    rows = pq.read_table(path).to_pylist() if path.exists() else []
+    return sum(row["left_out"] and row["subject"] not in broken for row in rows)
+
+
 def study(plan: Plan) -> None:
-    """No false isolation in 10^9 link-rounds of bad weather, restarts and sensor faults."""
+    """No false isolation or alarm in 10^9 link-rounds of every fault but a liar."""
     rows = []
     for climate in CLIMATES:
         wanted = plan.scaled(climate.link_rounds)
@@ -101,9 +142,13 @@ def study(plan: Plan) -> None:
                 total.update(counts, runs=1, link_rounds=verdict.link_rounds)
                 total.update([verdict.status])
                 tested = [p for p, status in verdict.promises.items() if status != "not_exercised"]
+                breaking = [each for each in verdict.incidents if each.breaks]
+                if breaking and all(each.cause for each in breaking):
+                    tested.remove("safe")  # no controller could have helped
                 plan.demand(scenario, verdict, tested)
-                if counts["suspect"] and "sensor" not in climate.causes:
+                alarms = counts["suspect"] + counts["faulty"] + counts["left_out"]
+                if verdict.false_alarms or (alarms and "sensor" not in climate.causes):
                     title = f"{scenario.name}, seed {scenario.seed}"
-                    plan.miss(f"{title}: a node that was only late is suspect", scenario)
+                    plan.miss(f"{title}: a healthy node was left out", scenario)
         rows.append([climate.name, *(total[column] for column in _COLUMNS)])
     table(["climate", *_COLUMNS], rows)

@@ -19,7 +19,7 @@ from gridsieve.judge.verdict import Verdict
 from gridsieve.plugins import POLICIES
 from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.model import Scenario
-from studies.trials import LADDER, QUIET, WEATHER, Plan, Tables, running, table
+from studies.trials import LADDER, QUIET, ROUGH, WEATHER, Plan, Tables, running, table
 
 ROUNDS = 20_000
 ONSET = 300
@@ -27,7 +27,6 @@ ONSET = 300
 SMALL_LIE, VOLTAGE, VOLTAGE_OF_ANY_LIE, SPREAD, PEAK = 0.01, 0.004, 0.01, 0.005, 0.03
 GROWTH = 0.1  # of those limits, from the first quarter of the attack to the last
 LIES = (0.002, 0.004, 0.006, 0.01, 0.05)  # in a signed voltage
-ROUGH = {"droop_error": 0.1, "lag_ms": 20.0}
 SHAPES: dict[str, Tables] = {"random": {"degree": 3}, "ladder": LADDER}
 _ISLANDS = 6  # of each shape; a variant runs on one of them
 

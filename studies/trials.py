@@ -19,6 +19,7 @@ Result = TypeVar("Result")
 Tables = dict[str, Any]
 
 WEATHER: Tables = {"loss": 0.05, "spike_rate": 0.01}
+ROUGH: Tables = {"droop_error": 0.1, "lag_ms": 20.0}
 # Tarnvale's four kinds of island.
 KINDS: list[Tables] = [
     {"name": "ring"},

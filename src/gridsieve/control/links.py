@@ -74,7 +74,7 @@ class Links:
         self._outgoing = Packet(self.blank_message())
         self._started_at: i64 = NEVER
         self._isolation_version: i64 = -1
-        self._excluded = [False] * site.grid.size
+        self._left_out = [False] * site.grid.size
 
     def blank_message(self) -> Message:
         message = Message(self._site.index)
@@ -204,13 +204,12 @@ class Links:
         self._isolation_version = isolation.version
         for node in range(self._site.grid.size):
             excluded = self._screens and isolation.excluded[node]
-            self._own.board.note_standing(
-                node, excluded or doubts.named[node], doubts.disputed[node]
-            )
-            if excluded != self._excluded[node]:
-                self._excluded[node] = excluded
-                doubts.note_excluded(node, excluded)
-                word = "left_out" if excluded else "counted"
+            left_out = excluded or doubts.named[node]
+            doubts.note_excluded(node, excluded)
+            self._own.board.note_standing(node, left_out, doubts.disputed[node])
+            if left_out != self._left_out[node]:
+                self._left_out[node] = left_out
+                word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
             neighbor = self._by_index[node]
             if neighbor is None:
