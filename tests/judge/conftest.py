@@ -1,5 +1,5 @@
 import pytest
-from judge_rigs import TRIAL, Folder, record
+from judge_rigs import TRIAL, Folder, calm, record
 
 pytest.register_assert_rewrite("judge_spoiling")
 
@@ -14,3 +14,14 @@ def sound(tmp_path_factory) -> Folder:
 def run(sound, tmp_path) -> Folder:
     """A copy to spoil."""
     return sound.copy(tmp_path / "run")
+
+
+@pytest.fixture(scope="session")
+def uneventful(tmp_path_factory) -> Folder:
+    return calm(tmp_path_factory.mktemp("judge") / "still", rounds=800)
+
+
+@pytest.fixture
+def still(uneventful, tmp_path) -> Folder:
+    """A copy of a run in which nothing happens to the island i, so that a test can add events."""
+    return uneventful.copy(tmp_path / "still")

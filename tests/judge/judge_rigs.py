@@ -1,6 +1,7 @@
 """A run in which every promise is tested and holds, and the means to spoil its records."""
 
 import json
+import math
 import shutil
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pyarrow.parquet as pq
 from gridsieve import judge, scenario
 from gridsieve.engine import virtual
 from gridsieve.runfolder import manifest
+from gridsieve.scenario.model import Event
 
 ROUNDS = 1200
 
@@ -37,7 +39,8 @@ def event(at: int, do: str, *nodes: str, **keys) -> dict:
     return {"at": at, "do": do, "nodes": list(nodes), **keys}
 
 
-# isle is quiet in rounds 410 to 449 and from 980 on; holm in 200 to 249, and from 1080 on.
+# isle is quiet in rounds 200 to 449, with a stir of 0.21 from 210 to 409, and from 980 on.
+# holm is quiet in rounds 200 to 249, and from 1080 on.
 TRIAL = {
     "rounds": ROUNDS,
     "network": {"loss": 0.05},
@@ -116,8 +119,48 @@ class Folder:
         path = self.path / "run.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | values))
 
+    def plan(self, change) -> None:
+        """Edit the scenario that the run claims to have followed."""
+        path = self.path / "scenario.toml"
+        plan = scenario.read_resolved(path)
+        change(plan)
+        path.write_text(scenario.dumps(plan))
+
+    def add_event(self, at: int, do: str, *nodes: str, **keys) -> None:
+        """Make it so that an event was ordered, and hit its nodes."""
+        added = Event(at=at, do=do, nodes=list(nodes), **keys)
+        number = len(scenario.read_resolved(self.path / "scenario.toml").events)
+        self.plan(lambda plan: plan.events.append(added))
+        frame = self.read("events")
+        for node in added.named:
+            kind, lie = added.attack or added.fault, at if do == "hijack" else math.nan
+            frame.loc[len(frame)] = number, at, added.until or math.nan, do, node, kind, lie
+        self.write("events", frame)
+
+    def forget(self, number: int) -> None:
+        """Make it so that an event hit the run without the program's knowledge."""
+        self.plan(lambda plan: plan.events.pop(number))
+        self.drop("events", f"event == {number}")
+        for table in ("events", "lies"):
+            frame = self.read(table)
+            self.write(table, frame.assign(event=frame.event - (frame.event > number)))
+
+    def measure(self, kind: str, round: int, until: int | None, *nodes, **columns) -> None:
+        """Add a row to faults.parquet for each of these nodes."""
+        row = {"round": round, "until": until, "peer": None, "kind": kind, "detail": ""} | columns
+        known = pq.read_table(self.path / "faults.parquet")
+        added = pa.Table.from_pylist([row | {"node": node} for node in nodes], known.schema)
+        pq.write_table(pa.concat_tables([known, added]), self.path / "faults.parquet")
+
     def store(self, node: str) -> Path:
         return self.path / "state" / node / "store"
+
+
+def calm(out: Path, *events: dict, rounds: int = 460, isle: dict | None = None, **tables) -> Folder:
+    """A run of one island, named i."""
+    return record(
+        out, {"rounds": rounds, "island": [isle or island("i")], "event": [*events]} | tables
+    )
 
 
 def broken(verdict: judge.Verdict) -> set[tuple[str, str]]:

@@ -25,4 +25,17 @@ def holds(run):
     assert (broken(verdict), verdict.inconclusive, verdict.exit_code) == (set(), [], 0)
 
 
+def inconclusive(run, reason):
+    verdict = run.judge()
+    assert (broken(verdict), verdict.exit_code) == (set(), 3)
+    assert any(reason in line for line in verdict.inconclusive), verdict.inconclusive
+    return verdict
+
+
+def excuses(run, promise):
+    """The excuses that a promise needed, in a run that holds."""
+    holds(run)
+    return {one.excuse for one in run.judge().findings[promise].excused}
+
+
 ISOLATION = f"{pair('isle/6', 'isle/0')} and verdict == 'hijacked'"

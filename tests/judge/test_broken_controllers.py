@@ -20,28 +20,57 @@ class Forgetful(Controller):
 class Boastful(Controller):
     """Says that its writes went through, and leaves the isolations out of them."""
 
-    def take_write(self):
-        write = super().take_write()
-        if write is not None:
-            write.notices = []
-        return write
+    def finish(self):
+        return self._lighten(super().finish())
+
+    def confirm(self, round, ok):
+        return self._lighten(super().confirm(round, ok))
+
+    def _lighten(self, output):
+        if output.commit is not None:
+            output.commit = output.commit._replace(records=[])
+        return output
 
 
 class Oblivious(Controller):
     """Never admits to being cut off."""
 
-    def step(self, round, sample, datagrams):
-        outgoing = super().step(round, sample, datagrams)
-        if self.status == 1:
-            self.status = 0
-        return outgoing
+    def finish(self):
+        output = super().finish()
+        if output.status == 1:
+            output.status = 0
+        return output
 
 
 class Silent(Controller):
-    """Keeps `stale` to itself."""
+    """Keeps one kind of change to itself."""
 
-    def take_changes(self):
-        return [change for change in super().take_changes() if change.verdict != "stale"]
+    word = "stale"
+
+    def finish(self):
+        return self._hush(super().finish())
+
+    def confirm(self, round, ok):
+        return self._hush(super().confirm(round, ok))
+
+    def _hush(self, output):
+        output.changes[:] = [change for change in output.changes if change.verdict != self.word]
+        return output
+
+
+class Aloof(Silent):
+    """Gives no sign of leaving out a liar that others have isolated."""
+
+    word = "left_out"
+
+
+class Pretentious(Controller):
+    """Records a share that its droop line never asked for."""
+
+    def finish(self):
+        output = super().finish()
+        output.asked_share = 0.9
+        return output
 
 
 def verdict_on(tmp_path, events, build=None, **tables):
@@ -56,6 +85,8 @@ def verdict_on(tmp_path, events, build=None, **tables):
         (Boastful, [LIE], ("durable", "the store holds it")),
         (Oblivious, [CUT], ("hold", "rounds until degraded")),
         (Silent, [CUT], ("stale", "rounds until stale")),
+        (Aloof, [LIE], ("caught", "rounds until the island leaves it out")),
+        (Pretentious, [], ("range", "the asked share fits the plant")),
     ],
 )
 def test_each_flaw_breaks_its_promise_alone(tmp_path, build, events, failure):

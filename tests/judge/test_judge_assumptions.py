@@ -4,9 +4,12 @@ import pytest
 from judge_rigs import broken, event, island, record
 
 from gridsieve import scenario
+from gridsieve.judge import chunks
+from gridsieve.judge.assumptions import Coverage
 from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER
+from gridsieve.runfolder.info import RunInfo
 
 
 def setting(*events, isle=None, **tables) -> Setting:
@@ -17,14 +20,15 @@ def setting(*events, isle=None, **tables) -> Setting:
         for number, one in enumerate(plan.events)
         for node in one.named
     ]
-    rest = {"outside": [], "groups": {}, "keys": {}, "lost": set(), "verdicts_intact": True}
-    case = Case(None, plan.islands[0], plan, False, 10, 1000, **rest, hits=sorted(hits))
-    return Setting(case)
+    return Setting(Case(None, plan, RunInfo(engine="virtual"), 1000, hits=sorted(hits)))
 
 
 def left(*events, **options):
-    found = setting(*events, **options).assumptions.left
-    return [(one.assumption, one.start, one.until) for one in found]
+    coverage = Coverage()
+    for chunk in chunks.read(setting(*events, **options), []):
+        coverage.see(chunk)
+    found = [(one.assumption, one.start, one.until) for one in coverage.left]
+    return [one for one in found if one[0] != "plant_rows"]  # there are no tables
 
 
 def liar(at, *nodes, **keys):
@@ -66,14 +70,10 @@ def test_load_is_the_total_over_the_ratings():
     assert left(*steps) == [("load", 300, 500)]
 
 
-def test_a_steady_state_outside_the_limits_excuses_safe_alone():
-    isle = island("i")
-    for line in isle["lines"]:
-        line["ohm"] = 0.3
-    found = setting(event(400, "load", "i/0", scale=7), isle=isle).assumptions
-    assert [(one.assumption, one.start) for one in found.left] == [("steady_state", 400)]
-    assert found.excuse("safe", 399, 401).tolist() == [False, True]
-    assert not found.excuse("agreement", 0, 1000).any()
+def test_only_what_the_converters_own_limits_allow_counts():
+    sunset = event(100, "limit", *(f"i/{at}" for at in range(4)), until=300, max_kw=0.0)
+    assert left(sunset) == []  # 167 of 200 kW
+    assert left(sunset, event(200, "trip", "i/7", until=250)) == [("load", 200, 250)]
 
 
 @pytest.mark.parametrize(
@@ -142,46 +142,50 @@ def test_a_lone_converter_must_hold_so_its_grid_need_not_be_right(tmp_path):
     run.set("plant", "round == 210", voltage=0.96)
     verdict = run.judge()
     (found,) = verdict.islands
-    assert [(one.assumption, one.until) for one in found.assumptions_left] == [("unlinked", 220)]
     assert (verdict.exit_code, found.mean_voltage_error) == (0, pytest.approx(0.04))
-    assert (verdict.promises["agreement"], verdict.promises["safe"]) == ("not_exercised", "held")
-    assert verdict.findings["agreement"].excused[0].clause == "mean voltage off"
+    assert verdict.promises["safe"] == "held"
+    assert verdict.findings["agreement"].excused[0].excuse == "must_hold"
     run.set("rounds", "round == 210", est_share=0.9, setpoint=1.01)
     assert {promise for promise, _ in broken(run.judge())} == {"range", "hold"}
 
 
-@pytest.mark.parametrize(("droop", "safe"), [(0.05, "broken"), (0.06, "not_exercised")])
-def test_a_lone_converter_is_safe_unless_its_droop_can_reach_the_limit(tmp_path, droop, safe):
+@pytest.mark.parametrize("droop", [0.05, 0.06])
+def test_a_lone_converter_must_be_safe(tmp_path, droop):
     isle = {"name": "i", "droop": droop, "buses": [{"name": "a", "rating_kw": 50, "load_kw": 25}]}
     run = record(tmp_path / "run", {"rounds": 220, "island": [isle]})
     run.set("plant", "round == 210", voltage=0.94)
-    assert run.judge().promises["safe"] == safe
+    assert run.judge().promises["safe"] == "broken"
 
 
 @pytest.mark.parametrize(
-    ("at", "others", "expected"),
+    ("at", "other", "excused"),
     [
-        (200, [], [("disk", 200, 800)]),
-        (201, [], []),
-        (300, [liar(400, "i/4")], []),
-        (300, [event(500, "load", "i/4", scale=1.1)], [("disk", 500, 800)]),
-        (300, [event(150, "load", "i/4", scale=1.1)], [("disk", 300, 800)]),
-        (300, [event(50, "cut", "i/4", until=350)], [("disk", 300, 800)]),
+        (200, None, True),
+        (201, None, False),
+        (300, {"at": 400, "do": "hijack", "attack": "stealth"}, False),
+        (300, {"at": 500, "do": "load", "scale": 1.1}, True),
+        (300, {"at": 150, "do": "load", "scale": 1.1}, True),
+        (300, {"at": 250, "do": "link", "until": 350}, True),
     ],
 )
-def test_a_full_disk_excuses_nothing_while_the_setpoint_is_still_right(at, others, expected):
-    assert left(event(at, "disk", "i/0", until=800, fault="full"), *others) == expected
+def test_a_full_disk_excuses_nothing_while_the_setpoint_is_still_right(still, at, other, excused):
+    still.add_event(at, "disk", "i/0", fault="full")
+    if keys := dict(other or {}):
+        still.add_event(keys.pop("at"), keys.pop("do"), "i/4", **keys)
+    still.set("plant", "node == 'i/0' and round == 790", share=0.6)
+    assert broken(still.judge()) == (set() if excused else {("agreement", "true shares apart")})
 
 
 @pytest.mark.parametrize(
     ("where", "values", "clauses"),
     [
-        ("node == 'i/0'", {"share": 1.1, "voltage": 0.94}, set()),
+        ("node == 'i/0'", {"share": 0.9}, set()),
+        ("node == 'i/0'", {"share": 1.1}, {"share of the rating"}),
         ("node == 'i/1'", {"share": 0.53}, {"true shares apart"}),
         ("node == 'i/1'", {"voltage": 0.94}, {"voltage off nominal"}),
         ("node != 'i/0'", {"voltage": 0.98}, {"mean voltage off"}),
-        ("node != 'i/0'", {"share": 0.89, "voltage": 0.98}, {"mean voltage off"}),
-        ("node != 'i/0'", {"share": 0.91, "voltage": 0.94}, set()),
+        ("node != 'i/0'", {"share": 0.94, "voltage": 0.98}, {"mean voltage off"}),
+        ("node != 'i/0'", {"share": 0.96, "voltage": 0.98}, set()),
     ],
 )
 def test_the_others_make_up_for_a_full_disk_while_they_can(tmp_path, where, values, clauses):
@@ -217,8 +221,7 @@ def test_a_slow_disk_delays_an_isolation_by_no_more_than_it_must(tmp_path, delay
 
 def test_one_link_is_enough_even_while_it_is_cut():
     assert left(event(100, "cut", "i/0"), isle=island("i", 2, 1)) == []
-    isle = island("i", 3, 1) | {"links": [["0", "1"]]}
-    assert ("unlinked", 0, 1000) in left(isle=isle)
+    assert left(isle=island("i", 3, 1) | {"links": [["0", "1"]]}) == [("span", 0, 1000)]
 
 
 def test_a_liar_caught_long_before_a_deadline_beyond_the_run_tests_the_promise(tmp_path):

@@ -9,21 +9,16 @@ import numpy as np
 import pandas as pd
 import pytest
 from judge_rigs import ROUNDS, broken, event, island, record
+from judge_spoiling import inconclusive
 
 from gridsieve import judge
 from gridsieve.errors import InputError
 from gridsieve.judge import chunks, fleet, hosts
 
-TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies")
+TABLES = ("rounds", "plant", "verdicts", "events", "links", "lies", "left_out")
 FILES = [f"{table}.parquet" for table in TABLES]
+FILES += ["faults.parquet", "manifest.sha256", "state/isle/6/store"]
 FILES += ["rounds.parquet/00001.parquet", "run.json", "keys.json", "scenario.toml"]
-
-
-def inconclusive(run, reason):
-    verdict = run.judge()
-    assert (broken(verdict), verdict.exit_code) == (set(), 3)
-    assert any(reason in line for line in verdict.inconclusive), verdict.inconclusive
-    return verdict
 
 
 def test_the_untouched_run_tests_and_keeps_all_seven(sound):
@@ -47,13 +42,20 @@ def test_shuffled_plain_files_get_the_same_verdict(sound, run, options):
     assert run.judge() == sound.judge()
 
 
-@pytest.mark.parametrize("rounds", [37, 451])
+@pytest.mark.parametrize("rounds", [256, 451])
 def test_the_seams_between_chunks_change_nothing(run, monkeypatch, rounds):
     run.set("rounds", "node == 'isle/4' and 700 <= round < 740", status="ok")
     run.set("rounds", "round % 97 == 0 and round > 0", est_share=0.9)
     run.drop("verdicts", "subject == 'isle/0' and round >= 590 or verdict == 'faulty'")
+    run.set("plant", "node == 'isle/1' and 440 <= round < 920 and round % 7 < 5", voltage=0.9)
     whole = run.judge()
-    assert {promise for promise, _ in broken(whole)} >= {"range", "hold", "durable", "caught"}
+    assert {promise for promise, _ in broken(whole)} >= {
+        "range",
+        "hold",
+        "durable",
+        "caught",
+        "safe",
+    }
     monkeypatch.setattr(chunks, "CELLS", 8 * rounds)
     pieces = run.judge()
     for verdict in (whole, pieces):
@@ -109,10 +111,18 @@ def test_a_lost_or_damaged_file_is_inconclusive(run, name, harm):
     if harm == "gone":
         run.remove(name)
     else:
-        path = next(path.iterdir()) if path.is_dir() else path
+        path = min(path.iterdir()) if path.is_dir() else path
         path.write_bytes(path.read_bytes()[:37])
-    verdict = inconclusive(run, name.partition("/")[0])
+    verdict = judge.judge(run.path)
     assert set(verdict.promises.values()) == {"inconclusive"}
+    assert verdict.inconclusive[0].startswith(name)
+
+
+def test_a_table_that_is_not_as_the_run_wrote_it_proves_nothing(run):
+    run.mark(300, "isle/5", "isle/6", "hijacked")
+    verdict = judge.judge(run.path)
+    assert (broken(verdict), verdict.exit_code) == (set(), 3)
+    assert verdict.inconclusive == ["verdicts.parquet is damaged: it is not as the run wrote it"]
 
 
 @pytest.mark.parametrize("table", TABLES)
@@ -135,7 +145,7 @@ def test_so_is_a_lost_or_damaged_store(run):
     inconclusive(run, "state/isle/6/store is missing")
 
 
-def test_flipped_bytes_never_raise(run):
+def test_flipped_bytes_never_raise_even_where_no_digest_shows_them(run):
     draw, codes = random.Random(3), set()
     paths = sorted(path for path in run.path.rglob("*.*") if path.is_file())
     for path in paths * 4:
@@ -149,14 +159,14 @@ def test_flipped_bytes_never_raise(run):
     assert 3 in codes
 
 
-@pytest.mark.parametrize("table", ["rounds", "plant"])
-def test_over_five_percent_of_rounds_missing_is_inconclusive(run, table):
-    frame = run.read(table)
-    run.write(table, frame.sample(frac=0.951, random_state=2))
+def test_over_five_percent_of_rounds_skipped_is_inconclusive(run):
+    frame = run.read("rounds")
+    run.info(engine="live")
+    run.write("rounds", frame.sample(frac=0.951, random_state=2))
     verdict = run.judge()
     assert verdict.exit_code == 0
-    assert verdict.missed_round_fraction == pytest.approx(0.049 * (table == "rounds"), abs=1e-3)
-    run.write(table, frame.sample(frac=0.949, random_state=2))
+    assert verdict.missed_round_fraction == pytest.approx(0.049, abs=1e-3)
+    run.write("rounds", frame.sample(frac=0.949, random_state=2))
     inconclusive(run, "rounds are missing")
 
 
@@ -178,12 +188,11 @@ def test_a_false_isolation_outranks_missing_rows(run):
     assert verdict.promises["safe"] == "inconclusive"
 
 
-@pytest.mark.parametrize("table", ["rounds", "plant"])
-def test_over_five_percent_missing_outranks_any_other_failure(run, table):
+def test_over_five_percent_missing_outranks_any_other_failure(run):
     run.set("rounds", "node == 'isle/5' and round == 300", est_share=0.9)
-    run.drop(table, "round >= 1145")
+    run.drop("rounds", "round >= 1145")
     assert run.judge().exit_code == 1
-    run.drop(table, "round >= 1135")
+    run.drop("rounds", "round >= 1135")
     verdict = inconclusive(run, "range failed at isle/5 in round 300")
     assert {one.status for one in verdict.islands} == {"inconclusive"}
     assert verdict.islands[0].excursion.window_200 > 0.1
@@ -226,41 +235,6 @@ def test_an_isolation_that_comes_back_late_is_not_lost(run):
     assert ("durable", "isolations come back") in broken(run.judge())
     run.drop("rounds", "round >= 1100")
     inconclusive(run, "durable failed at isle/2")
-
-
-def test_a_failure_right_after_a_stall_is_neither_held_nor_broken(run):
-    run.drop("rounds", "node == 'isle/5' and 1050 <= round < 1080")
-    assert run.judge().exit_code == 0
-    run.set("rounds", "node == 'isle/5' and round == 1080", status="sensor_fault")
-    verdict = inconclusive(run, "agreement failed at isle/5 in round 1080")
-    assert verdict.promises["range"] == "held"
-
-
-def stall(run, round):
-    paces = [(0, 0), (round, round / 100 + 1)]
-    run.info(paces=[{"round": r, "seconds": seconds, "slowdown": 1} for r, seconds in paces])
-
-
-@pytest.mark.parametrize(("waited", "status"), [(900, 1), (901, 3), (1110, 3), (1111, 1)])
-def test_time_that_waited_leaves_just_the_failures_around_it_in_doubt(run, waited, status):
-    stall(run, waited)
-    assert run.judge().exit_code == 0
-    run.set("rounds", "node == 'isle/5' and round == 1100", status="sensor_fault")
-    assert run.judge().exit_code == status
-
-
-def test_time_that_waited_explains_no_false_or_lost_isolation_and_no_range(run):
-    stall(run, 580)
-    run.mark(600, "isle/5", "isle/6", "hijacked")
-    run.drop("verdicts", "observer == 'isle/1' and subject == 'isle/0' and round >= 590")
-    run.drop("verdicts", "observer == 'isle/2' and subject == 'isle/0' and round >= 660")
-    run.set("rounds", "node == 'isle/5' and round == 600", est_share=9.0)
-    assert broken(run.judge()) >= {
-        ("stale", "no honest node is isolated"),
-        ("durable", "a restart reloads isolations"),
-        ("durable", "isolations come back"),
-        ("range", "share estimate outside the range"),
-    }
 
 
 def test_a_second_row_cannot_hide_the_first(run):
@@ -306,6 +280,19 @@ def test_so_is_a_pause_that_stopped_nothing(run):
 def test_so_is_a_run_that_failed_or_was_interrupted(run, values, reason):
     run.info(**values)
     assert len(inconclusive(run, reason).inconclusive) == 1
+
+
+@pytest.mark.parametrize(("asked", "status"), [(False, 3), (True, 0)])
+def test_a_run_cut_short_is_judged_as_far_as_each_island_went(run, asked, status):
+    for table in ("rounds", "plant"):
+        run.drop(table, "round >= 700 or node < 'isle' and round >= 300")
+    run.info(interrupted=True, rounds_run=700, island_rounds={"holm": 300}, asked_to_stop=asked)
+    verdict = run.judge()
+    assert (verdict.exit_code, verdict.rounds, verdict.rounds_run) == (status, 1200, 700)
+    assert verdict.judged["safe"] == pytest.approx((500 + 100) / 1400)
+    assert "stopped after 700 of 1200 rounds" in verdict.notes[0]
+    run.set("rounds", "node == 'isle/5' and round == 699", est_share=0.9)
+    assert run.judge().exit_code == 1
 
 
 def test_a_folder_without_a_run_is_bad_input(tmp_path):

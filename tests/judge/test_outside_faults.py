@@ -3,7 +3,7 @@
 import pytest
 from judge_rigs import broken
 
-from gridsieve import judge, scenario
+from gridsieve import judge
 from gridsieve.errors import InputError
 
 HOSTS = [
@@ -14,15 +14,7 @@ HOSTS = [
 
 
 def forget(run, number):
-    """Make it so that an event hit the run without the program's knowledge."""
-    path = run.path / "scenario.toml"
-    plan = scenario.read_resolved(path)
-    del plan.events[number]
-    path.write_text(scenario.dumps(plan))
-    run.drop("events", f"event == {number}")
-    for table in ("events", "lies"):
-        frame = run.read(table)
-        run.write(table, frame.assign(event=frame.event - (frame.event > number)))
+    run.forget(number)
     run.info(hosts=HOSTS, started_unix=1000.0)
 
 
@@ -42,7 +34,7 @@ def told(run, text):
 )
 def test_a_partition_counts_as_an_event(run, fault):
     forget(run, 4)
-    run.set("plant", "node == 'isle/5' and round == 900", voltage=0.9)
+    run.set("plant", "node == 'isle/5' and round == 900", voltage=0.94)
     assert ("safe", "voltage off nominal") in broken(run.judge())
     verdict = told(run, fault)
     assert (broken(verdict), verdict.exit_code) == (set(), 0)
@@ -71,11 +63,11 @@ def test_no_round_is_quiet_that_may_be_soon_after_a_start_or_an_end(run, times, 
         assert apart in broken(told(run, fault))
 
 
-def test_it_makes_demands_too(run):
+def test_like_a_measured_fault_it_demands_nothing(run):
     forget(run, 4)
     run.drop("verdicts", "observer == 'isle/5' and subject == 'isle/4' and round > 700")
     verdict = told(run, "do = 'partition'; hosts = ['a']; at = 700; until = 780")
-    assert broken(verdict) == {("stale", "rounds until stale")}
+    assert verdict.exit_code == 0
     assert verdict.outside_faults == ["partition of a from round 700 until 780"]
 
 
@@ -85,15 +77,25 @@ def test_a_paused_host_owes_no_rounds_and_neither_does_its_plant(run):
     assert run.judge().missed_round_fraction > 0
     verdict = told(run, "do = 'pause'; hosts = ['c']; at = 780; until = 820")
     assert (verdict.missed_round_fraction, verdict.exit_code) == (0, 0)
-    assert [one.assumption for one in verdict.islands[1].assumptions_left] == ["plant"]
+    assert [one.assumption for one in verdict.islands[1].assumptions_left] == ["plant_rows"]
 
 
-def test_a_power_loss_told_roughly_must_lose_no_isolation(run):
+@pytest.mark.parametrize(
+    ("times", "measured"),
+    [
+        ("at = 550; until = 590", False),
+        ("at = 540; until = 600", True),
+        ("at_unix = 1005.2; until_unix = 1005.6; slack_s = 0.4", True),
+    ],
+)
+def test_a_power_loss_must_lose_no_isolation(run, times, measured):
     forget(run, 2)
-    fault = "do = 'power_loss'; hosts = ['b']; at_unix = 1005.2; until_unix = 1005.6; slack_s = 0.4"
+    if measured:
+        run.measure("restart", 550, 590, "isle/1", detail="disk=keep")
+    fault = f"do = 'power_loss'; hosts = ['b']; {times}"
     assert told(run, fault).exit_code == 0
     run.drop("verdicts", "observer == 'isle/1' and subject == 'isle/0' and round >= 590")
-    assert broken(told(run, fault)) == {("durable", "a restart reloads isolations")}
+    assert ("durable", "a restart reloads isolations") in broken(told(run, fault))
 
 
 def test_a_slow_disk_delays_an_isolation_but_not_the_leaving_out(run):

@@ -44,21 +44,22 @@ def test_unless_the_network_dropped_every_lie(run):
     run.set("verdicts", ISOLATION, round=501, synced_round=501)
     run.set("lies", lie, delivered=500)
     holds(run)
-    run.drop("verdicts", pair("isle/6", "isle/0"))
+    run.set("verdicts", ISOLATION, verdict="suspect")
     fails(run, "caught", CLAUSE)
     run.set("lies", lie, delivered=math.nan)
     holds(run)
     assert run.judge().uncaught == 1
 
 
-@pytest.mark.parametrize("attack", ["stealth", "probe", "frame"])
+@pytest.mark.parametrize("attack", ["stealth", "byzantine", "frame"])
 def test_a_subtle_liar_is_counted_but_need_not_be_caught(run, attack):
     run.set("events", "event == 1", kind=attack)
-    run.drop("verdicts", pair("isle/6", "isle/0"))
+    run.set("verdicts", ISOLATION, verdict="suspect")
     holds(run)
     verdict = run.judge()
     assert (verdict.uncaught, verdict.attacks[attack].liars) == (1, 1)
     assert verdict.attacks[attack].isolated == 0
+    assert (verdict.liars[0].fate, verdict.liars[0].isolated_by) == ("left_out", 3)
 
 
 def test_a_gross_forger_is_left_out_within_50_rounds(run):
@@ -98,42 +99,43 @@ def test_a_sensor_counts_as_off_from_two_percent(run, error):
     fails(run, "caught", "rounds until a sensor is faulty") if error > 0.02 else holds(run)
 
 
-@pytest.mark.parametrize(
-    ("sensor", "kind", "errors", "off", "outcome"),
-    [
-        ("current", "drift", (0.001, 0.005), 0.149, "free"),
-        ("current", "drift", (0.001, 0.005), 0.151, "broken"),
-        ("current", "drift", (0.005, 0.01), 0.149, "free"),
-        ("current", "drift", (0.005, 0.01), 0.151, "unnoticed"),
-        ("current", "drift", (0.005, 0.01), 0.264, "free"),
-        ("current", "drift", (0.005, 0.01), 0.266, "broken"),
-        ("current", "noise", (0.005, 0.01), 0.151, "broken"),
-        ("current", "dead", (0.005, 0.01), 0.1, "broken"),
-        ("voltage", "drift", (0.005, 0.01), 0.021, "broken"),
-        ("voltage", "drift", (0.02, 0.01), 0.021, "unnoticed"),
-        ("voltage", "drift", (0.02, 0.01), 0.024, "free"),
-        ("voltage", "drift", (0.02, 0.01), 0.026, "broken"),
-    ],
-)
-def test_a_fault_is_named_and_stays_so_unless_physics_hides_it(
-    run, sensor, kind, errors, off, outcome
-):
-    path = run.path / "scenario.toml"
-    plan = scenario.read_resolved(path)
-    plan.sensors = replace(plan.sensors, voltage_error=errors[0], current_error=errors[1])
-    plan.events[5].sensor = sensor
-    path.write_text(scenario.dumps(plan))
+def sense(run, sensor, kind, off):
+    """Make holm/3's fault this one, and let holm/2 take no notice of it."""
+    run.plan(lambda plan: setattr(plan.events[5], "sensor", sensor))
     run.set("events", "event == 5", kind=kind)
     column, truth = ("voltage", 1.0) if sensor == "voltage" else ("share", 0.4)
-    readings = {column: truth, f"sensed_{column}": truth + off}
-    run.set("plant", rows("holm/3", 250, 349), **readings)
+    run.set("plant", rows("holm/3", 250, 349), **{column: truth, f"sensed_{column}": truth + off})
     run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and 250 <= round < 350")
-    if outcome != "unnoticed":
-        run.mark(260, "holm/2", "holm/3", "faulty")
-        run.mark(261, "holm/2", "holm/3", "trusted")
-    verdict = run.judge()
-    assert verdict.exit_code == (outcome in ("broken", "unnoticed"))
-    assert verdict.islands[1].assumptions_left == []
+
+
+@pytest.mark.parametrize(
+    ("sensor", "kind", "droop_error", "off", "due"),
+    [
+        ("current", "drift", 0.0, 0.149, False),
+        ("current", "drift", 0.0, 0.151, True),
+        ("current", "drift", 0.1, 0.449, False),
+        ("current", "drift", 0.1, 0.451, True),
+        ("current", "noise", 0.0, 0.151, True),
+        ("current", "dead", 0.1, 0.1, True),
+        ("voltage", "drift", 0.1, 0.021, True),
+    ],
+)
+def test_a_fault_is_named_and_stays_so(run, sensor, kind, droop_error, off, due):
+    sense(run, sensor, kind, off)
+    run.plan(lambda plan: setattr(plan.converters, "droop_error", droop_error))
+    assert run.judge().exit_code == due
+    run.mark(260, "holm/2", "holm/3", "faulty")
+    run.mark(261, "holm/2", "holm/3", "trusted")
+    assert run.judge().exit_code == due
+
+
+def test_rounds_at_a_limit_do_not_count_toward_the_50(run):
+    sense(run, "voltage", "dead", -1)
+    run.add_event(260, "limit", "holm/3", until=290, max_kw=20.0)
+    run.mark(330, "holm/2", "holm/3", "faulty")
+    holds(run)
+    run.set("verdicts", "reason == 'planted'", round=331)
+    assert fails(run, "caught", "rounds until a sensor is faulty").round == 330
 
 
 def test_a_bias_counts_by_its_size_though_noise_takes_readings_under_it(run):
@@ -160,3 +162,58 @@ def test_a_mended_sensor_is_trusted_within_200_rounds(run):
     holds(run)
     run.set("verdicts", "reason == 'planted'", round=551)
     fails(run, "caught", "rounds until trusted again", also=["agreement"])
+
+
+ISLAND_WIDE = "rounds until the island leaves it out"
+
+
+def test_what_more_than_f_isolated_the_whole_island_leaves_out_within_50_rounds(run):
+    second = sorted(
+        run.read("verdicts").query("subject == 'isle/0' and verdict == 'hijacked'")["round"]
+    )[1]
+    afar = f"{pair('isle/4', 'isle/0')} and round < 550"
+    run.set("left_out", afar, round=second + 50)
+    holds(run)
+    run.set("left_out", afar, round=second + 51)
+    found = fails(run, "caught", ISLAND_WIDE)
+    assert (found.node, found.round, found.culprit) == ("isle/4", second + 50, "isle/0")
+    run.add_event(0, "link", until=540, links=[("isle/4", "isle/5")], delay_ms=10.0)
+    holds(run)  # the links' delays come on top
+
+
+def test_not_what_only_f_isolated(run):
+    run.drop("left_out", "subject == 'isle/0'")
+    fails(run, "caught", ISLAND_WIDE)
+    run.plan(lambda plan: setattr(plan.control, "f", 4))
+    holds(run)
+
+
+def test_its_other_neighbors_do_not_trust_it(run):
+    run.set("events", "event == 1", kind="stealth")
+    run.set("verdicts", ISOLATION, verdict="trusted")
+    assert fails(run, "caught", ISLAND_WIDE).node == "isle/6"
+
+
+def spoof(run, **options):
+    def change(plan):
+        plan.events[1] = replace(plan.events[1], attack="spoof", options=options)
+
+    run.plan(change)
+    run.set("events", "event == 1", kind="spoof")
+
+
+@pytest.mark.parametrize(("spare", "due"), [(2, True), (3, False)])
+def test_the_plain_lie_of_a_spoof_is_a_plain_lie(run, spare, due):
+    spoof(run, spare=spare)  # isle/6 is the third of its neighbors
+    holds(run)
+    run.set("verdicts", ISOLATION, verdict="suspect")
+    fails(run, "caught", CLAUSE) if due else holds(run)
+
+
+def test_readings_alone_isolate_nobody(run):
+    spoof(run, late=20)
+    holds(run)
+    spoof(run, flip=20)
+    assert fails(run, "caught", "readings alone isolate nobody").culprit == "isle/0"
+    run.set("events", "event == 1", kind="drive")
+    fails(run, "caught", "readings alone isolate nobody")

@@ -17,22 +17,22 @@ def test_an_isolation_is_synced_first(run, synced):
 
 def test_it_does_not_vanish_without_an_order(run):
     run.mark(900, "isle/6", "isle/0", "trusted")
-    assert fails(run, "durable", "an isolation stays").round == 900
+    assert fails(run, "durable", "an isolation stays", also=["caught"]).round == 900
 
 
 def test_nor_before_the_order(run):
     run.mark(710, "holm/2", "holm/3", "trusted")
-    fails(run, "durable", "an isolation stays")
+    fails(run, "durable", "an isolation stays", also=["caught"])
 
 
 def test_a_restart_reloads_it(run):
     run.drop("verdicts", f"{pair('isle/1', 'isle/0')} and round >= 590")
-    fails(run, "durable", "a restart reloads isolations")
+    fails(run, "durable", "a restart reloads isolations", also=["caught"])
 
 
 def test_it_comes_back_after_a_lost_disk(run):
     run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
-    fails(run, "durable", "isolations come back")
+    fails(run, "durable", "isolations come back", also=["caught"])
 
 
 def test_and_the_liar_is_not_trusted_meanwhile(run):

@@ -1,5 +1,6 @@
 """For each clause of `hold`, a record that breaks it, and one that only just does not."""
 
+import pytest
 from judge_spoiling import fails, holds, rows
 
 
@@ -15,11 +16,12 @@ def test_so_is_one_that_hears_nobody_for_no_known_reason(run):
     fails(run, "hold", "rounds until degraded", also=["stale"])
 
 
-def test_so_is_one_that_leaves_every_neighbor_out(run):
+@pytest.mark.parametrize("verdict", ["stale", "suspect", "faulty"])
+def test_it_may_use_a_suspect_or_faulty_neighbor_but_no_stale_one(run, verdict):
     for neighbor in "3467":
-        run.mark(300, "isle/5", f"isle/{neighbor}", "suspect")
-        run.mark(330, "isle/5", f"isle/{neighbor}", "trusted")
-    fails(run, "hold", "rounds until degraded")
+        run.mark(820, "isle/5", f"isle/{neighbor}", verdict)
+        run.mark(850, "isle/5", f"isle/{neighbor}", "trusted")
+    assert run.judge().promises["hold"] == ("broken" if verdict == "stale" else "held")
 
 
 def test_its_setpoint_stays(run):

@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from judge_spoiling import fails, holds, rows
+from judge_spoiling import excuses, fails, holds, rows
 
 
 @pytest.mark.parametrize("what", ["voltage", "share"])
@@ -19,13 +19,13 @@ def test_the_bound_is_the_windows_extreme_and_the_tolerance(run, what, side):
 
 
 def test_a_reading_backs_estimates_for_200_rounds_more(run):
-    run.set("plant", rows("isle/3", 100), sensed_share=0.9)
-    run.set("rounds", rows("isle/5", 300), est_share=0.9)
+    run.set("plant", rows("isle/3", 300), sensed_share=0.9)
+    run.set("rounds", rows("isle/5", 500), est_share=0.9)
     holds(run)
     excursion = run.judge().excursion
     assert excursion.window_200 < 0.0001 < 0.2 < excursion.window_50
-    run.set("rounds", rows("isle/5", 301), est_share=0.9)
-    assert fails(run, "range", "share estimate outside the range").round == 301
+    run.set("rounds", rows("isle/5", 501), est_share=0.9)
+    assert fails(run, "range", "share estimate outside the range").round == 501
 
 
 @pytest.mark.parametrize(
@@ -43,14 +43,71 @@ def test_a_compromised_nodes_estimates_are_free(run):
     holds(run)
 
 
-@pytest.mark.parametrize("round", [350, 760])
-def test_a_mended_or_reinstated_node_is_bound_again(run, round):
+@pytest.mark.parametrize("round", [410, 760])
+def test_a_node_is_bound_again_60_rounds_after_its_mending_or_once_reinstated(run, round):
+    run.set("rounds", rows("holm/3", 409), est_voltage=0.5)
+    holds(run)
     run.set("rounds", rows("holm/3", round), est_voltage=0.5)
-    fails(run, "range", "voltage estimate outside the range")
+    assert fails(run, "range", "voltage estimate outside the range").round == round
 
 
 def test_nan_and_infinity_are_not_inside(run):
-    run.set("rounds", rows("isle/5", 300), est_share=math.nan)
+    run.set("rounds", rows("isle/5", 500), est_share=math.nan)
     fails(run, "range", "an estimate is a number")
-    run.set("rounds", rows("isle/5", 300), est_share=math.inf)
+    run.set("rounds", rows("isle/5", 500), est_share=math.inf)
     fails(run, "range", "share estimate outside the range")
+
+
+def test_at_a_limit_the_asked_share_counts_as_sensed(still):
+    still.add_event(100, "limit", "i/3", max_kw=5.0)
+    still.set("plant", rows("i/3", 100, 799), share=0.1, voltage=1.0, setpoint=1.05)
+    still.set("rounds", rows("i/5", 150), est_share=1.0)
+    fails(still, "range", "share estimate outside the range")
+    still.set("rounds", rows("i/3", 140), asked_share=1.0)
+    holds(still)
+    still.set("rounds", rows("i/3", 140), asked_share=1.2)  # beyond the data sheet's errors
+    assert "asked for 1.0000" in fails(still, "range", "the asked share fits the plant").words
+    fails(still, "range", "share estimate outside the range")
+
+
+def test_away_from_a_limit_it_does_not(still):
+    own = still.read("plant").query(rows("i/3", 140)).share.item()
+    still.set("rounds", rows("i/3", 140), asked_share=own)
+    assert "at no limit" in fails(still, "range", "the asked share fits the plant").words
+
+
+@pytest.mark.parametrize(
+    ("node", "round", "estimate", "allowed"),
+    [
+        ("isle/4", 979, 1.0, True),  # it was cut off until round 780
+        ("isle/4", 979, 1.0002, False),  # past nominal
+        ("isle/4", 980, 1.0, False),
+        ("isle/5", 979, 1.0, False),  # it always had a majority
+    ],
+)
+def test_without_a_majority_a_voltage_may_lean_toward_nominal(run, node, round, estimate, allowed):
+    later = "node > 'isle' and round >= 500"
+    run.set("plant", later, sensed_voltage=0.998)
+    run.set("rounds", f"{later} and status != 'joining'", est_voltage=0.998)
+    run.set("rounds", rows(node, round), est_voltage=estimate)
+    if allowed:
+        assert excuses(run, "range") == {"toward_nominal"}
+    else:
+        fails(run, "range", "voltage estimate outside the range")
+
+
+def test_but_not_in_an_island_that_nobody_attacks(still):
+    still.measure("skipped", 300, 350, "i/4")
+    still.set("plant", "round >= 0", sensed_voltage=0.998)
+    still.set("rounds", "status != 'joining'", est_voltage=0.998)
+    holds(still)
+    still.set("rounds", rows("i/4", 400), est_voltage=1.0)
+    fails(still, "range", "voltage estimate outside the range")
+
+
+def test_what_broke_before_any_attack_is_told_apart(run):
+    run.set("rounds", f"{rows('isle/5', 100, 102)} or {rows('isle/2', 500)}", est_share=5.0)
+    finding = run.judge().findings["range"]
+    assert (finding.violation_count, finding.unattacked_count) == (4, 3)
+    found = [(one.round, one.attacked, one.culprit) for one in finding.violations]
+    assert found == [(100, False, ""), (500, True, "isle/0")]

@@ -1,30 +1,185 @@
 """For each clause of `safe`, a record that breaks it, and one that only just does not."""
 
+import math
+
 import pytest
+from judge_rigs import broken, calm, island
 from judge_spoiling import fails, holds, rows
+
+BEYOND = [
+    ("voltage", 1.0499, 1.0501, "voltage off nominal"),
+    ("voltage", 0.9501, 0.9499, "voltage off nominal"),
+    ("share", 0.999, 1.001, "share of the rating"),
+    ("share", -0.999, -1.001, "share of the rating"),
+]
+
+
+def safe(run):
+    return {clause for promise, clause in broken(run.judge()) if promise == "safe"}
+
+
+def cause(run, node, what):
+    (incident,) = [one for one in run.judge().incidents if (one.node, one.what) == (node, what)]
+    assert incident.breaks
+    return incident.cause
+
+
+@pytest.mark.parametrize(("column", "inside", "outside", "clause"), BEYOND)
+def test_a_quiet_whole_island_passes_no_limit_in_any_round(run, column, inside, outside, clause):
+    run.set("plant", rows("isle/1", 1100), **{column: inside})
+    assert safe(run) == set()
+    run.set("plant", rows("isle/1", 1100), **{column: outside})
+    assert safe(run) == {clause}
+
+
+@pytest.mark.parametrize(("lenient", "strict"), [(199, 200), (409, 410), (450, 449), (979, 980)])
+def test_that_binds_with_little_stir_and_until_the_next_event(run, lenient, strict):
+    run.set("plant", rows("isle/5", lenient), voltage=0.9499)
+    assert safe(run) == set()
+    run.set("plant", rows("isle/5", strict), voltage=0.9499)
+    assert fails(run, "safe", "voltage off nominal").round == strict
+
+
+@pytest.mark.parametrize(("column", "outside"), [(case[0], case[2]) for case in BEYOND])
+def test_through_crashes_and_cuts_20_of_any_200_rounds_may_be_outside(run, column, outside):
+    run.set(
+        "plant", f"{rows('isle/5', 560, 578)} or {rows('isle/5', 759, 760)}", **{column: outside}
+    )
+    holds(run)
+    run.set("plant", rows("isle/5", 758), **{column: outside})
+    found = fails(run, "safe", f"rounds with the {column} outside")
+    assert (found.node, found.round, found.culprit) == ("isle/5", 759, "isle/0")
+    assert [(one.round, one.until, one.breaks) for one in run.judge().incidents] == [
+        (560, 579, False),
+        (758, 761, True),
+    ]
+
+
+def test_a_liars_own_share_is_free_but_its_bus_is_not(run):
+    run.set("plant", rows("isle/0", 500, 600), share=1.4)
+    holds(run)
+    assert run.judge().harm.share_max < 1
+    run.set("plant", rows("isle/0", 500, 600), voltage=0.9)
+    harm = run.judge().harm
+    assert (harm.voltage_min, harm.voltage_min_bus, harm.unsafe_rounds) == (0.9, "isle/0", 101)
+    assert cause(run, "isle/0", "voltage") == "held"
+
+
+def test_no_assumption_excuses_it(run):
+    run.plan(lambda plan: setattr(plan.control, "f", 0))
+    run.set("plant", rows("isle/5", 800, 820), share=1.1)
+    verdict = run.judge()
+    assert (verdict.promises["safe"], verdict.judged["safe"]) == ("broken", 1000 / 1200)
+    assert verdict.judged["range"] < 0.4
+
+
+def test_the_limits_are_the_scenarios(still):
+    still.plan(lambda plan: setattr(plan.limits, "share", 0.5))
+    still.plan(lambda plan: setattr(plan.limits, "voltage", (0.9, 1.01)))
+    still.set("plant", rows("i/1", 300), voltage=0.91)
+    assert safe(still) == set()
+    still.set("plant", rows("i/1", 400), voltage=1.011, share=0.51)
+    assert safe(still) == {"voltage off nominal", "share of the rating"}
+
+
+def test_what_is_not_a_number_is_not_inside(still):
+    still.set("plant", rows("i/1", 300), voltage=math.nan)
+    assert safe(still) == {"voltage off nominal"}
+
+
+def test_an_incident_is_given_in_volts_amperes_and_seconds(still):
+    still.set("plant", rows("i/1", 300, 324), voltage=0.94, share=-1.1)
+    still.set("plant", rows("i/1", 310), voltage=0.9, share=-1.14)
+    share, voltage = still.judge().incidents
+    assert (voltage.worst, voltage.limit, voltage.volts, voltage.seconds) == (0.9, 0.95, 342, 0.25)
+    assert (share.worst, share.limit, share.amperes) == (-1.14, -1, pytest.approx(-150))
+    assert (share.cause, voltage.cause) == (None, None)
+
+
+def test_a_bus_without_a_converter_counts(tmp_path):
+    isle = island("i", 4)
+    isle["buses"].append({"name": "far", "load_kw": 1})
+    isle["lines"].append({"from": "0", "to": "far", "ohm": 0.03})
+    run = calm(tmp_path / "run", rounds=230, isle=isle)
+    holds(run)
+    run.set("buses", "round == 220", voltage=0.94)
+    assert fails(run, "safe", "voltage off nominal").node == "i/far"
+    run.drop("buses", "round == 220")
+    assert run.judge().promises["safe"] == "inconclusive"
+
+
+@pytest.mark.parametrize(("others", "expected"), [(0.935, "overload"), (0.925, None)])
+def test_overload_is_when_equal_shares_would_be_over_95_percent(still, others, expected):
+    still.set("plant", "round == 300", share=others)
+    still.set("plant", rows("i/1", 300), share=1.1)
+    assert cause(still, "i/1", "share") == expected
+
+
+def test_each_converter_carries_only_what_its_own_limit_allows(still):
+    still.set("plant", rows("i/1", 300), share=1.4)
+    assert cause(still, "i/1", "share") is None
+    still.add_event(0, "limit", *(f"i/{at}" for at in range(2, 8)), max_kw=20.0)
+    assert cause(still, "i/1", "share") == "overload"
 
 
 @pytest.mark.parametrize(
-    ("column", "inside", "outside", "clause"),
+    ("fault", "expected"),
     [
-        ("voltage", 1.0499, 1.0501, "voltage off nominal"),
-        ("voltage", 0.9501, 0.9499, "voltage off nominal"),
-        ("share", 0.999, 1.001, "share of the rating"),
-        ("share", -0.999, -1.001, "share of the rating"),
+        (lambda run: run.set("rounds", rows("i/1", 300, 330), status="degraded"), None),
+        (lambda run: run.measure("skipped", 290, 340, "i/1"), "held"),
+        (lambda run: run.measure("no_plant", 290, 340, "i/1"), "held"),
+        (lambda run: run.measure("skipped", 290, 340, "i/2"), None),
+        (lambda run: run.add_event(290, "disk", "i/1", fault="full"), "held"),
+        (lambda run: run.add_event(290, "sensor", "i/1", sensor="line", fault="dead"), "held"),
     ],
 )
-def test_the_limits_bind_during_an_attack(run, column, inside, outside, clause):
-    run.set("plant", rows("isle/1", 460), **{column: inside})
-    run.set("plant", rows("isle/0", 460), **{column: outside})
-    holds(run)
-    run.set("plant", rows("isle/1", 460), **{column: outside})
-    assert fails(run, "safe", clause).node == "isle/1"
+def test_a_converter_is_held_unless_it_is_free_whatever_it_reports(still, fault, expected):
+    still.set("plant", rows("i/1", 300, 330), share=1.1)
+    fault(still)
+    assert cause(still, "i/1", "share") == expected
 
 
-@pytest.mark.parametrize(("aside", "bound"), [(199, 200), (409, 410), (550, 549), (979, 980)])
-def test_start_up_load_steps_outages_and_returns_are_aside(run, aside, bound):
-    run.set("plant", rows("isle/5", aside), voltage=0.94)
-    holds(run)
-    run.set("plant", rows("isle/5", bound), voltage=0.94)
-    assert fails(run, "safe", "voltage off nominal").round == bound
-    assert run.judge().harm.voltage_min == 0.94
+@pytest.mark.parametrize(("voltage", "expected"), [(0.94, "held"), (1.06, None)])
+def test_so_is_one_at_the_limit_that_keeps_it_from_helping(still, voltage, expected):
+    still.add_event(0, "limit", "i/1", max_kw=20.0)
+    still.set("plant", rows("i/1", 300), voltage=voltage, share=0.4)
+    assert cause(still, "i/1", "voltage") == expected
+
+
+@pytest.mark.parametrize(("beside", "expected"), [(0.96, "unseen"), (0.94, None)])
+def test_a_bus_is_unseen_if_only_those_cut_off_have_room(still, beside, expected):
+    still.add_event(100, "cut", "i/4", "i/5")
+    still.set("plant", rows("i/1", 300, 330), voltage=0.94, share=0.96)
+    still.set("plant", "node in ['i/0', 'i/2'] and 300 <= round <= 330", share=beside)
+    assert cause(still, "i/1", "voltage") == expected
+
+
+@pytest.mark.parametrize(("ohm", "expected"), [(0.26, None), (0.28, "weak_lines")])
+def test_lines_are_weak_if_equal_shares_leave_a_bus_near_a_limit(tmp_path, ohm, expected):
+    isle = {
+        "name": "i",
+        "buses": [{"name": "a", "rating_kw": 50}, {"name": "b", "rating_kw": 50}],
+        "lines": [{"from": "a", "to": "b", "ohm": 1e-3}, {"from": "b", "to": "far", "ohm": ohm}],
+        "links": [["a", "b"]],
+    }
+    isle["buses"].append({"name": "far", "load_a": 56.0})  # 4% of 380 V falls across 0.271 ohm
+    run = calm(tmp_path / "run", rounds=230, isle=isle, sensors={"line_error": 0.0})
+    run.set("buses", "round == 220", voltage=0.94)
+    assert cause(run, "i/far", "voltage") == expected
+
+
+@pytest.mark.parametrize(
+    ("scale", "gap", "expected"), [(1.13, 3, "step"), (1.12, 3, None), (1.13, 30, None)]
+)
+def test_a_step_accounts_for_three_rounds(still, scale, gap, expected):
+    for step, at in enumerate(range(300, 450, gap)):  # of 2.6 or 2.4 kW, beside ratings of 50
+        still.add_event(at, "load", "i/0", scale=1.0 if step % 2 else scale) if step < 20 else None
+    still.set("plant", rows("i/1", 300, 359), share=1.1)
+    assert cause(still, "i/1", "share") == expected
+
+
+@pytest.mark.parametrize(("uncaused", "expected"), [(20, "held"), (21, None)])
+def test_an_incident_has_a_cause_if_its_other_rounds_would_break_nothing(still, uncaused, expected):
+    still.measure("skipped", 290, 340, "i/1")
+    still.set("plant", rows("i/1", 300, 339 + uncaused), share=1.1)
+    assert cause(still, "i/1", "share") == expected

@@ -59,3 +59,21 @@ def test_loss_alone_makes_nobody_suspect(run):
 def test_nor_does_silence_with_a_liar_about(run, round, verdict, blamed):
     run.mark(round, "isle/5", "isle/4", verdict)
     fails(run, "stale", "lateness is not blamed") if blamed else holds(run)
+
+
+@pytest.mark.parametrize(
+    ("round", "observer", "subject", "verdict", "alarms"),
+    [
+        (500, "isle/5", "isle/6", "suspect", 1),
+        (500, "isle/5", "isle/6", "faulty", 1),
+        (500, "isle/5", "isle/6", "hijacked", 1),
+        (500, "isle/5", "isle/6", "stale", 0),
+        (500, "isle/0", "isle/1", "suspect", 0),  # a liar's word
+        (300, "holm/3", "holm/2", "suspect", 0),  # the observer's own sensor is broken
+        (351, "holm/2", "holm/3", "suspect", 0),  # it was mended only a round ago
+        (560, "holm/2", "holm/3", "suspect", 1),
+    ],
+)
+def test_false_alarms_are_counted(run, round, observer, subject, verdict, alarms):
+    run.mark(round, observer, subject, verdict)
+    assert run.judge().false_alarms == alarms

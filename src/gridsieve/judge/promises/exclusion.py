@@ -10,12 +10,16 @@ from gridsieve.judge.terms import HIJACKED, HOPS, LEFT_OUT, PHYSICS, SUSPECT, TR
 
 
 class Exclusion:
-    """Follows one liar in its neighbors' verdicts, and in ``left_out.parquet`` if there is one."""
+    """Follows one liar in its neighbors' verdicts, and in ``left_out.parquet``."""
 
     def __init__(self, setting: Setting, ledger: Ledger, liar: int) -> None:
         self._setting, self._ledger, self._liar = setting, ledger, liar
         self._edges = setting.graph.watching(liar)
         self._neighbors = setting.graph.observer[self._edges]
+        # A policy that takes no readings from afar has none to leave out, and records nothing.
+        case = setting.case
+        screened = case.settings.control.policy == "screened" and case.run.format > 1
+        self._takes_readings = screened or bool(case.groups.get("left_out"))
         self._held = np.full(setting.graph.size, TRUSTED, np.int8)
         self._due = np.zeros(setting.graph.size, np.int64)  # rounds for which each has been bound
 
@@ -29,11 +33,10 @@ class Exclusion:
         self._held = held[-1]
 
         trusts = np.zeros(chunk.healthy.shape, bool)
-        if "left_out" in setting.case.groups:
+        if self._takes_readings:
             trusts[new] = held == TRUSTED
         own = chunk.held[:, self._edges]
         heard = setting.timeline.connects[:, self._edges][chunk.stretch]
-        trusts[:, self._neighbors] &= own != HIJACKED
         trusts[:, self._neighbors] |= (own == TRUSTED) | (heard & (own & LEFT_OUT == 0))
         bound, limit = self._bound(chunk, own == HIJACKED)
         due = np.zeros(bound.shape, np.int64)

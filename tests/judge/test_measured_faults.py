@@ -1,0 +1,206 @@
+"""A fault that the engine measured counts as the like event, and demands nothing."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from judge_rigs import Folder, broken
+from judge_spoiling import ISOLATION, fails, holds, inconclusive, pair, rows
+
+from gridsieve import judge
+
+ISLE = [f"isle/{at}" for at in range(8)]
+APART = ("agreement", "true shares apart")
+
+
+@pytest.fixture
+def run(run):
+    run.info(engine="live")
+    return run
+
+
+def test_a_gap_of_10_rounds_counts_as_missed_and_excuses_nothing(run):
+    run.drop("rounds", rows("isle/5", 1050, 1059))
+    holds(run)
+    assert run.judge().missed_round_fraction > 0
+    run.measure("skipped", 1050, 1060, "isle/5")
+    run.set("plant", rows("isle/5", 1100), share=0.9)
+    assert broken(run.judge()) == {APART}
+
+
+def test_a_longer_one_needs_a_witness_and_then_ends_the_quiet(run):
+    run.drop("rounds", rows("isle/5", 1050, 1060))
+    run.set("plant", rows("isle/5", 1100), share=0.9)
+    verdict = inconclusive(run, "controller isle/5 are missing from round 1050")
+    assert "agreement failed at isle/5 in round 1100" in verdict.inconclusive[1]
+    assert [island.status for island in verdict.islands] == ["inconclusive", "held"]
+    run.measure("skipped", 1050, 1061, "isle/5")
+    holds(run)
+    verdict = run.judge()
+    assert verdict.islands[0].judged["agreement"] == (10 + 40 + 70) / 1200
+    assert verdict.measured_faults == [
+        "isle/5: stopped from outside (skipped) from round 1050 until 1061"
+    ]
+
+
+def test_a_witness_covers_only_its_own_nodes_and_rounds(run):
+    run.drop("rounds", rows("isle/5", 1000, 1060))
+    run.measure("skipped", 1000, 1061, "isle/6")
+    run.measure("skipped", 1000, 1050, "isle/5")
+    inconclusive(run, "controller isle/5 are missing from round 1050")
+    run.set("plant", rows("holm/5", 1100), share=0.9)
+    assert broken(run.judge()) == {APART}
+
+
+def test_what_broke_before_a_gap_stands_and_so_does_an_unsafe_grid(run):
+    run.drop("rounds", rows("isle/5", 1050, 1060))
+    run.set("rounds", rows("isle/5", 1049), status="sensor_fault")
+    run.set("plant", rows("isle/5", 1100), voltage=0.94)
+    assert {promise for promise, _ in broken(run.judge())} == {"agreement", "safe"}
+
+
+def test_a_virtual_run_has_no_allowance(run):
+    run.info(engine="virtual")
+    run.drop("rounds", rows("isle/5", 1050))
+    inconclusive(run, "controller isle/5 are missing from round 1050")
+
+
+@pytest.mark.parametrize("kind", ["silence", "long_spike"])
+def test_a_link_that_failed_does_not_connect_and_nobody_need_notice(run, kind):
+    run.set("verdicts", ISOLATION, round=490, synced_round=490)
+    run.set("left_out", "observer == 'isle/6'", round=460)
+    fails(run, "caught", "rounds until a liar is isolated")
+    run.measure(kind, 440, 480, "isle/6", peer="isle/0")
+    holds(run)
+    run.measure(kind, 1000, 1100, "isle/5", peer="isle/6")
+    holds(run)
+
+
+@pytest.mark.parametrize("kind", ["silence", "skipped", "no_plant", "slow_sync", "lost"])
+def test_no_fault_excuses_a_false_isolation_or_blame_for_lateness(run, kind):
+    run.measure(kind, 1000, 1100, "isle/5", peer="isle/6")
+    run.measure(kind, 1000, 1100, "isle/6", peer="isle/5")
+    run.mark(1050, "isle/5", "isle/6", "faulty")
+    run.mark(1060, "isle/6", "isle/5", "hijacked")
+    blamed = {("stale", "lateness is not blamed"), ("stale", "no honest node is isolated")}
+    assert blamed <= broken(run.judge())
+
+
+def test_lost_plant_rows_leave_judged_and_nothing_else(run):
+    whole = run.judge().judged
+    run.drop("plant", "node > 'isle' and 850 <= round < 900")
+    inconclusive(run, "plant of isle are missing from round 850")
+    run.measure("no_plant", 850, 900, *ISLE, detail="rows")
+    run.set("rounds", rows("isle/5", 1099), est_share=0.9)
+    holds(run)
+    verdict = run.judge()
+    assert whole["safe"] - verdict.judged["safe"] == pytest.approx(50 / 2400)
+    assert whole["range"] - verdict.judged["range"] == pytest.approx(250 / 2400)
+    (left,) = verdict.islands[0].assumptions_left
+    assert (left.assumption, left.start, left.until) == ("plant_rows", 850, 900)
+    run.set("rounds", rows("isle/5", 1100), est_share=0.9)
+    fails(run, "range", "share estimate outside the range", also=["agreement"])
+
+
+def test_a_slow_sync_delays_an_isolation_by_as_much(run):
+    run.set("verdicts", ISOLATION, round=490, synced_round=490)
+    run.mark(452, "isle/6", "isle/0", "suspect")
+    fails(run, "caught", "rounds until a liar is isolated")
+    run.measure("slow_sync", 452, 490, "isle/6")
+    holds(run)
+    run.set("verdicts", ISOLATION, round=549, synced_round=549)
+    fails(run, "caught", "rounds until a liar is isolated")
+
+
+def test_and_a_commit(run):
+    run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
+    own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint
+    for commit in (230, 345, 400):
+        run.set("rounds", rows("isle/5", commit, 480), committed=own[commit])
+    run.measure("slow_sync", 320, 334, "isle/5")
+    fails(run, "durable", "rounds between commits")
+    run.set("faults", "round == 320", until=335)
+    holds(run)
+
+
+@pytest.fixture
+def powerless(run):
+    """The crash of isle/1 was a power loss, which took its last 300 rows with it."""
+    run.forget(2)
+    run.drop("rounds", rows("isle/1", 205, 549))
+    run.measure("restart", 205, 590, "isle/1", detail="disk=keep")
+    return run
+
+
+def test_after_a_power_loss_the_store_may_be_newer_than_the_rows(powerless):
+    own = powerless.read("rounds").query("node == 'isle/1'").set_index("round").committed
+    assert abs(own[590] - own[204]) > 0.002
+    holds(powerless)
+
+
+@pytest.mark.parametrize("older", [True, False])
+def test_but_never_older_or_empty(powerless, older):
+    own = powerless.read("rounds").query(rows("isle/1", 0, 204)).committed.dropna().unique()
+    powerless.set("rounds", rows("isle/1", 590), committed=own[-2] if older else float("nan"))
+    fails(powerless, "durable", "a restart reloads the setpoint")
+
+
+def test_and_it_must_hold_every_logged_isolation(powerless):
+    powerless.drop("verdicts", f"{pair('isle/1', 'isle/0')} and round >= 590")
+    fails(powerless, "durable", "a restart reloads isolations", also=["caught"])
+
+
+def test_a_host_may_come_back_on_an_empty_disk(run):
+    run.forget(3)
+    run.measure("restart", 620, 660, "isle/2", detail="disk=empty")
+    holds(run)
+    run.set("faults", "round == 620", detail="disk=keep")
+    assert ("durable", "a restart reloads isolations") in broken(run.judge())
+
+
+def test_an_event_due_on_a_lost_node_is_not_exercised(run):
+    run.drop("rounds", rows("isle/0", 445, 1199))
+    run.drop("events", "event == 1")
+    run.drop("lies", "event == 1")
+    run.remove("state/isle/0")
+    assert run.judge().false_isolations == 4
+    run.measure("lost", 445, None, "isle/0", detail="host")
+    holds(run)  # it may have lied after its last row
+    verdict = run.judge()
+    assert ([liar.node for liar in verdict.liars], verdict.uncaught) == (["holm/3"], 0)
+    assert verdict.islands[0].promises["caught"] == "not_exercised"
+
+
+def test_a_hosts_error_is_shown_and_is_no_broken_promise(run):
+    error = "state/isle/6/store: Input/output error"
+    run.info(failures=[f"{error}\nwith a traceback"], failed_round=451)
+    run.set("verdicts", ISOLATION, synced_round=999)
+    run.set("plant", rows("isle/5", 1100), voltage=0.94)
+    assert inconclusive(run, error).errors == [error]
+    run.set("rounds", rows("isle/5", 450), est_share=0.9)
+    run.mark(800, "isle/5", "isle/6", "hijacked")
+    assert {promise for promise, _ in broken(run.judge())} == {"range", "stale"}
+
+
+@pytest.fixture
+def old(tmp_path):
+    return Folder(
+        shutil.copytree(Path(__file__).parents[1] / "formats" / "run-1", tmp_path / "old")
+    )
+
+
+def test_a_folder_of_format_1_is_judged_on_what_it_has(old):
+    verdict = judge.judge(old.path)
+    assert (verdict.exit_code, verdict.inconclusive) == (0, [])
+    assert "format 1" in verdict.notes[0]
+
+
+def test_its_lapses_are_read_as_silence(old):
+    first, *rest = sorted(set(old.read("rounds").node))
+    lapses = [{"node": first, "round": 20, "until": 90}]
+    plant = {"name": "a", "nodes": rest, "islands": [first.partition("/")[0]]}
+    old.info(hosts=[plant, {"name": "b", "nodes": [first], "lapses": lapses}])
+    verdict = judge.judge(old.path)
+    assert verdict.lapses == [f"{first}: without its plant (no_plant) from round 20 until 90"]
+    assert "(silence) from round 20 until 90" in verdict.measured_faults[-1]
+    assert verdict.exit_code == 0

@@ -1,0 +1,162 @@
+"""Whole runs whose harm a verdict could hide, and what the terminal says of them."""
+
+import io
+
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+from judge_rigs import broken, calm, event, island, record
+
+from gridsieve.cli import terminal
+from gridsieve.cli.verdict import describe
+
+
+def shown(run) -> str:
+    out = io.StringIO()
+    terminal.console(out).print(describe(run.judge(), run.path))
+    return out.getvalue()
+
+
+def wobble(folder, at=250, size=0.001, every_s=1.5):
+    """A profile that moves bus 0's load by a hair, again and again."""
+    path = folder / "wobble.csv"
+    path.write_text(f"time,0\n0,{1 + size}\n{every_s},{1 + 2 * size}\n{2 * every_s},{1 + size}\n")
+    return [{"file": str(path), "at": at}]
+
+
+def test_a_crash_hides_no_overload(tmp_path):
+    events = event(210, "crash", "i/5"), event(220, "hijack", "i/0", attack="constant", share=1.5)
+    run = calm(tmp_path / "run", *events, control={"policy": "average"})
+    verdict = run.judge()
+    assert verdict.promises["safe"] == "broken"
+    assert any(one.breaks and one.cause is None for one in verdict.incidents)
+    words = shown(run)
+    assert "i/0, constant from round 220: never noticed" in words
+    assert words.count(f"next: gridsieve explain {run.path} i/0") == words.count("next:") >= 3
+
+
+def test_an_overloaded_island_is_unsafe_and_says_why(tmp_path):
+    run = calm(tmp_path / "run", event(210, "load", *(f"i/{at}" for at in range(8)), scale=2.8))
+    verdict = run.judge()
+    assert {promise for promise, _ in broken(verdict)} == {"safe"}
+    assert {one.cause for one in verdict.incidents if one.breaks} == {"overload"}
+    words = shown(run)
+    assert " A (1." in words and "Cause: overload" in words
+    assert "i, agreement, rounds 210 to 459: its load is over 0.9" in words
+
+
+@pytest.mark.parametrize(("policy", "agreement"), [("trim", "broken"), ("screened", "held")])
+def test_a_load_that_wobbles_changes_no_verdict(tmp_path, policy, agreement):
+    tables = {
+        "seed": 95,
+        "rounds": 700,
+        "control": {"policy": policy},
+        "island": [{"name": "i", "controllers": 16, "degree": 3}],
+        "event": [
+            {
+                "at": 50,
+                "do": "hijack",
+                "island": "i",
+                "count": 3,
+                "attack": "stealth",
+                "direction": 1,
+            }
+        ],
+    }
+    steady = record(tmp_path / "steady", tables).judge()
+    wobbling = record(tmp_path / "wobbling", tables | {"profile": wobble(tmp_path)}).judge()
+    assert (wobbling.promises, wobbling.judged) == (steady.promises, steady.judged)
+    assert (wobbling.promises["agreement"], wobbling.judged["agreement"]) == (agreement, 450 / 700)
+
+
+def test_a_bus_without_a_converter_is_seen_to_sag(tmp_path):
+    isle = {
+        "name": "g",
+        "buses": [{"name": name, "rating_kw": 60} for name in ("ash", "elm")],
+        "lines": [
+            {"from": "ash", "to": "elm", "ohm": 0.03},
+            {"from": "elm", "to": "far", "ohm": 0.45},
+        ],
+        "links": [["ash", "elm"]],
+    }
+    isle["buses"].append({"name": "far", "load_kw": 40})
+    verdict = calm(tmp_path / "run", rounds=260, isle=isle).judge()
+    (far,) = [one for one in verdict.incidents if one.node == "g/far"]
+    assert (verdict.promises["safe"], far.cause, far.breaks) == ("broken", "weak_lines", True)
+    assert far.worst == verdict.harm.voltage_min < 0.9
+
+
+def test_hijacking_the_weakest_bus_does_not_hide_it(tmp_path):
+    isle = {
+        "name": "h",
+        "volts": 750,
+        "buses": [{"name": name, "rating_kw": 200} for name in "abc"],
+        "lines": [{"from": a, "to": b, "ohm": 0.01} for a, b in ("ab", "bc")],
+        "links": [["a", "b"], ["b", "c"], ["c", "far"], ["far", "a"], ["a", "c"]],
+    }
+    isle["buses"].append({"name": "far", "rating_kw": 50, "load_kw": 200})
+    isle["lines"].append({"from": "c", "to": "far", "ohm": 0.12})
+    for victim in ("a", "far"):
+        liar = event(0, "hijack", f"h/{victim}", attack="constant", share=0.0)
+        harm = calm(tmp_path / victim, liar, rounds=260, isle=isle).judge().harm
+        assert (harm.voltage_min_bus, harm.voltage_min) == (
+            "h/far",
+            pytest.approx(0.969, abs=0.004),
+        )
+
+
+def test_holding_by_being_excused_shows_in_judged(tmp_path):
+    liars = event(50, "hijack", "i/0", "i/1", attack="constant", share=0.0)
+    excused, bound = (calm(tmp_path / str(f), liars, control={"f": f}).judge() for f in (1, 2))
+    assert excused.exit_code == bound.exit_code == 0
+    assert (excused.promises["caught"], bound.promises["caught"]) == ("not_exercised", "held")
+    assert (excused.judged["range"], bound.judged["range"]) == (50 / 460, 1)
+    assert (excused.judged["agreement"], bound.judged["agreement"]) == (0, 210 / 460)
+
+
+def test_the_terminal_says_what_broke_before_any_attack(run):
+    run.set("rounds", "node == 'isle/5' and round in [100, 101, 500]", est_share=5.0)
+    words = shown(run)
+    assert "range broke at isle/5 in round 100, before any attack" in words
+    assert "It broke 2 times before any attack. After one, first at isle/5 in round 500" in words
+    assert f"next: gridsieve explain {run.path} isle/0" in words
+    assert "isle/0, constant from round 450: isolated by all 4" in words
+
+
+@settings(max_examples=25, deadline=None, derandomize=True, suppress_health_check=list(HealthCheck))
+@given(
+    harm=st.sampled_from(["liar", "load", "drive"]),
+    size=st.floats(0, 1),
+    policy=st.sampled_from(["screened", "average"]),
+    additions=st.sets(st.sampled_from(["crash", "pause", "wobble"]), min_size=1),
+    at=st.integers(0, 280),
+    lasts=st.none() | st.integers(1, 150),
+    node=st.integers(0, 4),
+)
+def test_no_crash_pause_or_wobble_hides_a_limit_passed(
+    tmp_path_factory, harm, size, policy, additions, at, lasts, node
+):
+    folder = tmp_path_factory.mktemp("harm")
+    events = [
+        {
+            "liar": event(200, "hijack", "i/0", attack="constant", share=0.5 + 2 * size),
+            "load": event(200, "load", "i/1", "i/2", scale=3 + 3 * size),
+            "drive": event(
+                200, "hijack", "i/0", attack="drive", options={"setpoint": 1 - size / 2}
+            ),
+        }[harm]
+    ]
+    until = {} if lasts is None else {"until": at + lasts}
+    for shift, do in enumerate(sorted(additions - {"wobble"})):
+        events.append(event(at, do, f"i/{(node + shift) % 5}", **until))
+    profile = wobble(folder, at, every_s=0.05) if "wobble" in additions else []
+    tables = {"control": {"policy": policy}, "profile": profile}
+    run = calm(folder / "run", *events, rounds=300, isle=island("i", 5), **tables)
+
+    plant = run.read("plant").query("round >= 200")
+    liar = (plant.node == "i/0") & (harm != "load")
+    outside = [(plant.share.abs() > 1) & ~liar, ~plant.voltage.between(0.95, 1.05)]
+    passed = max(mask.groupby(plant.node).sum().max() for mask in outside)
+    verdict = run.judge()
+    assert verdict.promises["safe"] == "broken" or passed <= 20
+    assert sum(one.until - one.round for one in verdict.incidents) == sum(map(sum, outside))
