@@ -133,8 +133,8 @@ def powerless(run):
 
 
 def test_after_a_power_loss_the_store_may_be_newer_than_the_rows(powerless):
-    own = powerless.read("rounds").query("node == 'isle/1'").set_index("round").committed
-    assert abs(own[590] - own[204]) > 0.002
+    lower = {name: lambda old: old - 0.01 for name in ("setpoint", "committed")}
+    powerless.set("rounds", rows("isle/1", 0, 204), **lower)
     holds(powerless)
 
 

@@ -70,7 +70,7 @@ def test_no_assumption_excuses_it(run):
     run.set("plant", rows("isle/5", 800, 820), share=1.1)
     verdict = run.judge()
     assert (verdict.promises["safe"], verdict.judged["safe"]) == ("broken", 1000 / 1200)
-    assert verdict.judged["range"] < 0.4
+    assert verdict.islands[0].judged["range"] == 450 / 1200
 
 
 def test_the_limits_are_the_scenarios(still):

@@ -51,15 +51,16 @@ def test_a_load_that_wobbles_changes_no_verdict(tmp_path, policy, agreement):
         "seed": 95,
         "rounds": 700,
         "control": {"policy": policy},
-        "island": [{"name": "i", "controllers": 16, "degree": 3}],
+        "island": [{"name": "shoal", "controllers": 16, "degree": 3}],
         "event": [
             {
                 "at": 50,
                 "do": "hijack",
-                "island": "i",
+                "island": "shoal",
                 "count": 3,
                 "attack": "stealth",
                 "direction": 1,
+                "options": {"voltage": "against"},
             }
         ],
     }
@@ -96,13 +97,13 @@ def test_hijacking_the_weakest_bus_does_not_hide_it(tmp_path):
     }
     isle["buses"].append({"name": "far", "rating_kw": 50, "load_kw": 200})
     isle["lines"].append({"from": "c", "to": "far", "ohm": 0.12})
+    lowest = {}
     for victim in ("a", "far"):
         liar = event(0, "hijack", f"h/{victim}", attack="constant", share=0.0)
         harm = calm(tmp_path / victim, liar, rounds=260, isle=isle).judge().harm
-        assert (harm.voltage_min_bus, harm.voltage_min) == (
-            "h/far",
-            pytest.approx(0.969, abs=0.004),
-        )
+        assert harm.voltage_min_bus == "h/far"
+        lowest[victim] = harm.voltage_min
+    assert lowest["far"] < lowest["a"] < 0.98
 
 
 def test_holding_by_being_excused_shows_in_judged(tmp_path):

@@ -37,7 +37,7 @@ class Hold(Check):
             describe_late,
         )
         if cut_off[chunk.new].any():
-            self.ledger.exercised = True
+            self.ledger.exercised |= bool((cut_off & (alone > TIMELY)).any())
             self._holding(chunk, cut_off & (chunk.status != OK))
 
     def _alone(self, chunk: Chunk) -> Array:
