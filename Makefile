@@ -9,7 +9,7 @@ BIN := $(VENV)/bin
 DEV := .venv-dev
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 SOURCES := pyproject.toml setup.py MANIFEST.in \
-	$(shell find src/gridsieve -name __pycache__ -prune -o -type f -print | sort)
+	$(shell find src/gridsieve -name __pycache__ -prune -o -type f ! -name vega.js -print | sort)
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
 INSTALLED := $(VENV)/installed-$(firstword $(shell sha256sum $(SOURCES) | sha256sum))
 
@@ -56,7 +56,7 @@ bench: $(INSTALLED) $(VENV)/group-bench
 	$(BIN)/python -m bench $(ARGS)
 
 clean:
-	rm -rf $(VENV) $(DEV) build dist src/*.egg-info src/gridsieve/_native/*.so
+	rm -rf $(VENV) $(DEV) build dist src/*.egg-info src/gridsieve/_native/*.so src/gridsieve/tools/charts/assets/vega.js
 
 $(VENV)/ready:
 	$(PYTHON) -m venv $(VENV)

@@ -47,6 +47,18 @@ def native() -> list[Extension]:
     return [Extension(f"gridsieve._native.{path.stem}", [str(path)]) for path in sources]
 
 
+def bundle_charts() -> None:
+    """Pages carry Vega-Lite's script, so that they need neither a network nor vl-convert."""
+    assets = Path("src/gridsieve/tools/charts/assets")
+    if not (assets / "vega.js").exists():
+        import vl_convert
+
+        notices = (assets / "vega-notices.txt").read_text(encoding="utf-8")
+        script = f"/*!\n{notices}*/\n{vl_convert.javascript_bundle()}"
+        (assets / "vega.js").write_text(script, encoding="utf-8")
+
+
+bundle_charts()
 # pip runs this file twice for metadata before it builds, and translating to C is slow.
 only_metadata = {"egg_info", "dist_info", "sdist"} & set(sys.argv) and "bdist_wheel" not in sys.argv
 interpreted = only_metadata or os.environ.get("GRIDSIEVE_INTERPRETED")  # as `make dev` wants it

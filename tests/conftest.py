@@ -1,5 +1,6 @@
 """What tests of every area share."""
 
+import shutil
 import signal
 import subprocess
 import sys
@@ -71,3 +72,32 @@ def module_shell(tmp_path_factory) -> Shell:
 def pytest_configure():
     """A background job inherits an ignored SIGINT, and would hand it on to the Ctrl-C tests."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    from playwright.sync_api import sync_playwright
+
+    if (chromium := shutil.which("chromium")) is None:
+        pytest.skip("chromium is not on PATH")
+    with sync_playwright() as driver:
+        yield driver.chromium.launch(executable_path=chromium, args=["--disable-quic"])
+
+
+@pytest.fixture
+def visit(browser):
+    """Opens a page's file. Afterwards, it must have asked for nothing else and logged nothing."""
+    context = browser.new_context(offline=True, viewport={"width": 1300, "height": 900})
+    page, noise = context.new_page(), []
+    page.on("request", lambda asked: asked.is_navigation_request() or noise.append(asked.url))
+    for event in ("console", "pageerror", "dialog"):
+        page.on(event, lambda what: noise.append(str(what)))
+
+    def visit(path):
+        page.goto(Path(path).as_uri())
+        page.wait_for_selector("#viewer[data-island], figure:last-child svg")
+        return page
+
+    yield visit
+    context.close()
+    assert noise == []

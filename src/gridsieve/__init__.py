@@ -11,10 +11,20 @@ from typing import TYPE_CHECKING, Any
 from gridsieve.errors import InputError, SimulatorError
 
 if TYPE_CHECKING:
-    from gridsieve.api import Run, build, load, open_run, run, save
+    from gridsieve.api import Run, build, compare, load, open_run, run, save
 
 __version__ = "0.1.0"
-__all__ = ["InputError", "Run", "SimulatorError", "build", "load", "open_run", "run", "save"]
+__all__ = [
+    "InputError",
+    "Run",
+    "SimulatorError",
+    "build",
+    "compare",
+    "load",
+    "open_run",
+    "run",
+    "save",
+]
 
 
 def __getattr__(name: str) -> Any:

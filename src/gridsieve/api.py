@@ -12,11 +12,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
+from gridsieve import notebook
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
-from gridsieve.scenario import from_dict as build
-from gridsieve.scenario import load
 from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
 
@@ -27,13 +26,18 @@ if TYPE_CHECKING:
     from gridsieve.engine.live.hosts import Hosts
     from gridsieve.engine.progress import Progress
     from gridsieve.judge.verdict import Verdict
+    from gridsieve.tools.charts import Figure
+    from gridsieve.tools.compare import Comparison
 
-__all__ = ["Run", "build", "load", "open_run", "run", "save"]
+__all__ = ["Run", "build", "compare", "load", "open_run", "run", "save"]
 
 Source = str | Path | Mapping[str, Any] | Scenario  # a file or bundled name, or a file's tables
 
 ENGINES = ("live", "virtual")
 _LOG_AND_TABLE_ROW_BYTES = 130  # the log is removed only once the tables are whole
+_NODE_COLUMNS = {"links": "a", "buses": "bus"} | dict.fromkeys(
+    ("verdicts", "scores", "left_out"), "observer"
+)
 
 
 @dataclass(frozen=True)
@@ -62,10 +66,12 @@ class Run:
         if island is not None:
             if island not in [known.name for known in self.verdict.islands]:
                 raise InputError(f"{self.folder}: there is no island {island!r} in this run")
-            node = {"verdicts": "observer", "links": "a"}.get(name, "node")
+            node = _NODE_COLUMNS.get(name, "node")
             rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
         wanted = None if columns is None else list(columns)
-        return pq.read_table(self.folder / f"{name}.parquet", columns=wanted, filters=rows)
+        return pq.read_table(
+            self.folder.absolute() / f"{name}.parquet", columns=wanted, filters=rows
+        )
 
     def frame(
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
@@ -89,11 +95,31 @@ class Run:
             self.folder, self.verdict, target, format, island=island, workers=workers
         )
 
+    def figure(
+        self, name: str = "grid", *, island: str | None = None, units: str = "real"
+    ) -> Figure:
+        """One of the report's figures, to show in a notebook or to save."""
+        from gridsieve.tools import report
+
+        return report.figure(self.folder, self.verdict, name, island, units)
+
     def save(self) -> None:
         """Keep the verdict in ``summary.json``, with the outside faults that it allowed for."""
         from gridsieve import judge
 
         judge.save(self.verdict, self.folder)
+
+
+def load(source: str | Path, **options: Unpack[Options]) -> Scenario:
+    """Read a scenario file, or a bundled scenario by name."""
+    return scenarios.load(source, **notebook.with_files(options))
+
+
+def build(
+    data: Mapping[str, Any], *, base: Path | None = None, **options: Unpack[Options]
+) -> Scenario:
+    """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
+    return scenarios.from_dict(notebook.with_files(data), base=base, **notebook.with_files(options))
 
 
 def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
@@ -116,28 +142,45 @@ def save(scenario: Scenario, path: str | Path) -> None:
 
 def run(
     scenario: Source,
-    out: str | Path,
+    out: str | Path | None = None,
     *,
     engine: str = "live",
     slowdown: float | None = None,
     workers: int | None = None,
-    report: bool = True,
+    report: bool | None = None,
     progress: Progress | None = None,
 ) -> Run:
-    """Run a scenario into the new folder ``out``, and judge it."""
+    """Run a scenario into the new folder ``out``, and judge it.
+
+    Without ``out``, the folder lasts until Python exits, and gets no report unless asked.
+    """
+    folder = notebook.folder(out)
     record(
         resolve(scenario),
-        Path(out),
+        folder,
         engine=engine,
         slowdown=slowdown,
         workers=workers,
         progress=progress,
     )
-    result = open_run(out, workers=workers)
+    result = open_run(folder, workers=workers)
     result.save()
-    if report:
+    if out is not None if report is None else report:
         result.report(workers=workers)
     return result
+
+
+def compare(
+    first: Source | Run,
+    second: str | Path | Run | None = None,
+    *,
+    out: str | Path | None = None,
+    workers: int | None = None,
+) -> Comparison:
+    """Compare two runs, or a scenario or a run with the same seed less its attacks."""
+    from gridsieve.tools import compare
+
+    return compare.compare(first, second, out=out, workers=workers)
 
 
 def record(
@@ -223,4 +266,5 @@ def open_run(
     from gridsieve import judge
 
     faults = None if outside is None else Path(outside)
-    return Run(Path(folder), judge.judge(Path(folder), outside=faults, workers=workers))
+    folder = Path(folder).expanduser()
+    return Run(folder, judge.judge(folder, outside=faults, workers=workers))

@@ -1,13 +1,17 @@
 import csv
+import shutil
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from report_rigs import HIJACK, LIAR, copy, island, run
+from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
-from gridsieve.errors import InputError
-from gridsieve.runfolder.logs import CLAIM_ROUNDS
+from gridsieve import api
+from gridsieve.engine.progress import Silent
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runfolder import archive
 from gridsieve.tools.export import export, write_csv
 
 
@@ -69,17 +73,48 @@ def test_a_liar_that_skips_rounds_and_overlapping_faults(tmp_path):
     assert abs(rows.sent_est_share[64] - own[64]) == pytest.approx(0.125)
 
 
-def test_a_lie_that_outlasts_its_record_is_not_passed_off_as_true(tmp_path):
-    full = 60 + CLAIM_ROUNDS
-    events = HIJACK | {"until": full + 20}
+def test_a_long_hijack_has_features_in_every_row(tmp_path):
     pair = island(buses="ab") | {"links": [["a", "b"]]}
-    result = run(tmp_path / "run", events, rounds=full + 40, islands=[pair])
+    result = run(tmp_path / "run", HIJACK, rounds=3200, islands=[pair])
     export(result.folder, tmp_path / "out")
-    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == @LIAR")
-    unknown = rows[rows.lying.isna()]
-    assert unknown["round"].tolist() == list(range(full, full + 20))
-    assert unknown.sent_est_share.isna().all() and unknown.is_hijack.all()
-    assert rows[rows["round"] >= full + 20].sent_est_share.notna().all()
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("is_hijack")
+    assert len(rows) == 3140 and rows.lying.all() and (rows.sent_est_share == 0.125).all()
+
+
+def test_rounds_whose_claims_format_1_did_not_keep_are_left_out(tmp_path, monkeypatch):
+    folder = shutil.copytree(Path(__file__).parents[1] / "formats" / "run-1", tmp_path / "run")
+    export(folder, tmp_path / "whole")
+    whole = pd.read_parquet(tmp_path / "whole" / "labelled.parquet")
+    last = whole[whole.lying]["round"].min() + 4
+    monkeypatch.setattr(archive, "_FORMAT_1_CLAIMS", 5)
+    edit_table(folder / "claims.parquet", lambda rows: [r for r in rows if r["round"] <= last])
+    export(folder, tmp_path / "cut")
+    cut = pd.read_parquet(tmp_path / "cut" / "labelled.parquet")
+    assert cut[cut.is_hijack]["round"].max() == last < whole[whole.is_hijack]["round"].max()
+    assert cut[cut.is_hijack].sent_est_share.notna().all()
+
+
+def test_a_round_that_never_ran_has_no_row(tmp_path, shell):
+    class Interrupt(Silent):
+        def advanced(self, round):
+            if round > 150:
+                raise KeyboardInterrupt
+
+    scenario = {"rounds": 400, "island": [{"count": 3, "controllers": 4}]}
+    with pytest.raises(KeyboardInterrupt):
+        api.run(scenario, tmp_path / "run", engine="virtual", workers=1, progress=Interrupt())
+    shell("gather", "run", expect=3)
+    export(tmp_path / "run", tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet")
+    assert 0 < len(rows) == len(pd.read_parquet(tmp_path / "run" / "plant.parquet")) < 12 * 400
+    assert rows.true_share.notna().all()
+
+
+def test_hidden_files_in_a_table_are_no_part_of_it(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    shutil.copytree(attacked.folder / "rounds.parquet", folder / "rounds.parquet" / ".backup")
+    export(folder, tmp_path / "out")
+    assert len(read(tmp_path / "out" / "rounds.csv")) == len(attacked.table("rounds"))
 
 
 def test_names_are_never_formulas(tmp_path):
@@ -89,7 +124,8 @@ def test_names_are_never_formulas(tmp_path):
     sheets = [path for path in export(result.folder, tmp_path / "out") if path.suffix == ".csv"]
     for path in sheets:
         cells = {cell for row in csv.reader(path.read_text().splitlines()) for cell in row}
-        assert f"'{name}/a" in cells and not any(cell.startswith("=") for cell in cells)
+        assert not any(cell.startswith("=") for cell in cells)
+        assert f"'{name}/a" in cells or path.stem in ("buses", "scores", "faults", "left_out")
 
 
 def test_text_is_defused_and_numbers_are_not(tmp_path):
@@ -109,6 +145,6 @@ def test_nothing_is_overwritten(attacked, out):
 def test_a_damaged_table_is_named_and_leaves_nothing(attacked, tmp_path):
     folder = copy(attacked, tmp_path)
     (folder / "plant.parquet" / "00001.parquet").write_bytes(b"PAR1")
-    with pytest.raises(InputError, match=r"plant\.parquet/00001\.parquet is damaged"):
+    with pytest.raises(SimulatorError, match=r"plant\.parquet/00001\.parquet is damaged"):
         export(folder, tmp_path / "out")
     assert not (tmp_path / "out").exists()

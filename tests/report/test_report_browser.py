@@ -1,65 +1,72 @@
-"""The page in headless Chromium."""
+"""The report in headless Chromium."""
 
-import shutil
 from xml.etree import ElementTree
 
 import pytest
-from report_rigs import HIJACK, island, run
-
-CHROMIUM = shutil.which("chromium")
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="chromium is not on PATH")
+from playwright.sync_api import expect
+from report_rigs import HIJACK, LIAR, island, run
 
 
-@pytest.fixture(scope="module")
-def browser():
-    from playwright.sync_api import sync_playwright
-
-    with sync_playwright() as driver:
-        yield driver.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])
+def halves(page, color):
+    return page.locator(f".ring .role-mark path[stroke='{color}']")
 
 
-@pytest.fixture
-def visit(browser):
-    """Opens a report. Afterwards, it must have asked for nothing else and logged no error."""
-    context = browser.new_context(offline=True, viewport={"width": 1300, "height": 900})
-    page, noise = context.new_page(), []
-    page.on("request", lambda asked: asked.is_navigation_request() or noise.append(asked.url))
-    for event in ("console", "pageerror", "dialog"):
-        page.on(event, lambda what: noise.append(str(what)))
-
-    def visit(path):
-        page.goto(path.as_uri())
-        return page
-
-    yield visit
-    context.close()
-    assert noise == []
+def signal(page, name, side=0):
+    return page.locator(".charts").nth(side).evaluate(f"chart => chart.view.signal('{name}')")
 
 
-def test_tiles_open_islands_and_the_diagram_follows_the_pointer(attacked, visit):
+def test_tiles_open_islands_and_the_ring_follows_the_round(attacked, visit):
     page = visit(attacked.report())
     assert page.locator(".tile").first.bounding_box()["y"] < 700
     colours = page.locator(".tile").evaluate_all("t => t.map(e => getComputedStyle(e).background)")
     assert len(set(colours)) == 2
+    assert page.locator("#viewer").get_attribute("data-island") == "isle"
 
-    isle, calm = page.locator("#island-1"), page.locator("#island-0")
-    assert isle.is_visible() and not calm.is_visible()
-
-    def held(verdict):
-        return isle.locator(f".link-half.{verdict}").count()
-
-    assert held("hijacked") == 3
-    isle.locator("input").fill("40")
-    assert isle.locator("output").inner_text() == "Round 40"
-    assert (held("trusted"), isle.locator("circle.hijack").count()) == (18, 0)
-    width = isle.locator(".charts").bounding_box()["width"]
-    isle.locator(".charts").hover(position={"x": width * (72 + 828 * 150.5 / 300) / 920, "y": 60})
-    assert (held("hijacked"), held("faulty"), isle.locator("circle.sensor").count()) == (3, 3, 1)
+    hijacked, faulty = halves(page, "#d92d3e"), halves(page, "#e88c0c")
+    expect(hijacked).to_have_count(3)
+    page.locator("[name=now]").fill("40")
+    expect(page.locator(".side output")).to_have_text("0.40 s, round 40")
+    expect(hijacked).to_have_count(0)
+    page.locator("[name=now]").fill("160")
+    expect(hijacked).to_have_count(3)
+    expect(faulty).to_have_count(3)
 
     page.locator(".tile", has_text="calm").click()
-    calm.wait_for()
+    expect(page.locator("#viewer")).to_have_attribute("data-island", "calm")
     page.set_viewport_size({"width": 390, "height": 800})
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+def test_dragging_zooms_and_a_picked_node_is_read_in_volts_and_amperes(attacked, visit):
+    page = visit(attacked.report())
+    page.locator(".ring .role-mark path[aria-label*='node: isle/d']").first.click()
+    assert signal(page, "picked") == "isle/d"
+    page.locator(".charts").scroll_into_view_if_needed()
+    box = page.locator(".charts").bounding_box()
+    page.mouse.move(box["x"] + 0.4 * box["width"], box["y"] + 300)
+    page.mouse.down()
+    page.mouse.move(box["x"] + 0.6 * box["width"], box["y"] + 300)
+    page.mouse.up()
+    first, last = signal(page, "span")
+    assert 95 < first < 120 and 160 < last < 185
+
+    page.locator("[name=now]").fill("150")
+    (true,) = attacked.frame("plant").query("round == 150 and node == 'isle/d'").itertuples()
+    words = page.locator(".side output").inner_text().replace(",", "").split()
+    assert float(words[words.index("V") - 1]) == pytest.approx(380 * true.voltage, abs=0.3)
+    assert float(words[words.index("A") - 1]) == pytest.approx(true.share * 50e3 / 380, abs=1)
+
+    page.locator("[name=units]").select_option("pu")
+    page.wait_for_function("() => document.querySelector('.charts').view.signal('tick') === 1")
+    page.get_by_text("Whole run").click()
+    assert signal(page, "span") == [0, 299]
+
+
+def test_a_liar_in_the_list_leads_to_its_first_lie(attacked, visit):
+    page = visit(attacked.report())
+    page.locator("#liars a").click()
+    expect(page.locator(".side output")).to_contain_text(f"0.60 s, round 60 · {LIAR}")
+    assert signal(page, "span") == [20, 220]
 
 
 def test_names_stay_text(tmp_path, visit):
@@ -73,11 +80,13 @@ def test_names_stay_text(tmp_path, visit):
         name="</title></script><script>alert(3)</script>",
     )
     page = visit(result.report(tmp_path / "figures"))
+    page.locator(".ring .role-mark path[aria-label*='onload']").last.hover()
+    expect(page.locator("#vg-tooltip-element")).to_contain_text(buses[0])
     assert page.title().startswith("</title></script><script>alert(3)</script>")
     assert page.locator(".tile b").inner_text() == name
     assert page.locator(".accused h4").inner_text().startswith(f"{name}/{buses[0]}")
     assert page.locator("img, [onload], [onerror]").count() == 0
-    assert page.locator("script").count() == 2
+    assert page.locator("script").count() == 4
     texts = [
         text
         for path in (tmp_path / "figures").iterdir()

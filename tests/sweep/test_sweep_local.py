@@ -13,7 +13,8 @@ import pytest
 
 import gridsieve
 from gridsieve.tools import sweep
-from gridsieve.tools.sweep import figures, tables
+from gridsieve.tools.charts import figure
+from gridsieve.tools.sweep import crews, figures, intervals
 
 COMPARE = shlex.split(
     "sweep small.toml --seeds 3 --seed 5 --workers 2 "
@@ -61,9 +62,25 @@ def test_a_row_can_be_replayed(module_shell, whole):
     assert summary["promises"] == {promise: row[promise] for promise in summary["promises"]}
 
 
+def test_without_the_extra_the_figures_are_a_page(shell, monkeypatch, visit):
+    monkeypatch.setattr(figure, "find_spec", lambda name: None)
+    options = {"vary": {"control.policy": ["screened", "trim"]}, "overrides": {"rounds": 240}}
+    result = sweep.run(shell.folder / "small.toml", shell.folder / "o", seeds=2, **options)
+    assert [path.name for path in result.figures] == ["index.html"]
+    assert "none isolated" in visit(result.figures[0]).locator("#overview").text_content()
+    with pytest.raises(gridsieve.InputError, match=r"gridsieve\[figures\]"):
+        result.figure("roc").save(shell.folder / "roc.pdf")
+
+
 def test_every_figure_is_written(module_shell, whole):
     folder = module_shell.folder / "whole/figures"
-    for name in ("overview", *(panel.file for panel in figures.PANELS)):
+    for name in (
+        "overview",
+        "roc",
+        "confusion",
+        "delay",
+        *(panel.file for panel in figures.PANELS),
+    ):
         assert (folder / f"{name}.png").read_bytes().startswith(b"\x89PNG")
         assert ElementTree.parse(folder / f"{name}.svg").getroot().tag.endswith("svg")
 
@@ -85,7 +102,7 @@ def test_an_interrupted_sweep_goes_on_to_the_same_table(shell, whole, number):
     answer = json.loads(shell(*COMPARE, "--out", "o", "--no-figures", "--json", expect=1).stdout)
     assert 0 < answer["reused"] < 12
     assert pq.read_table(shell.folder / "o/sweep.parquet") == whole[1]
-    assert not (shell.folder / "o/scratch").exists()
+    assert not (shell.folder / "o" / crews.SCRATCH).exists()
 
 
 def test_results_of_other_inputs_are_never_taken_over(module_shell, whole):
@@ -123,7 +140,14 @@ def test_failed_runs_are_rows_and_get_another_try(shell, monkeypatch):
 
 def test_the_interval_covers_the_true_mean_about_as_often_as_it_says():
     samples = np.random.default_rng(1).exponential(size=(300, 50))
-    covered = [low <= 1 <= high for _, low, high in map(tables.interval, samples)]
-    assert 0.89 < np.mean(covered) < 0.98
-    assert tables.interval(np.array([4.0])) == (4, None, None)
-    assert tables.interval(np.array([])) == (None, None, None)
+    _, low, high = intervals.ratio(np.stack([samples.T, np.ones_like(samples.T)], axis=1))
+    assert 0.89 < np.mean((low <= 1) & (high >= 1)) < 0.98
+    np.testing.assert_array_equal(
+        intervals.ratio(np.array([[[4], [1]]])), [[4], [np.nan], [np.nan]]
+    )
+    assert np.isnan(intervals.ratio(np.zeros((3, 2, 1)))).all()
+
+
+def test_none_in_twenty_is_not_certain():
+    value, low, high = intervals.proportion(np.tile([[0], [1]], (20, 1, 1)))
+    assert (value, low, high) == (0, 0, pytest.approx(0.161, abs=0.001))

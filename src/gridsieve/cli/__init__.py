@@ -32,6 +32,7 @@ for command in (
     records.explain,
     records.report,
     records.export,
+    records.compare,
     sweeps.sweep,
     searches.fuzz,
     searches.attack,

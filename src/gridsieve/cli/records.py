@@ -1,12 +1,15 @@
-"""The commands that read a run folder: ``explain``, ``report`` and ``export``."""
+"""The commands that read a run folder: ``explain``, ``report``, ``export`` and ``compare``."""
 
+import os
 from pathlib import Path
 
 import click
+from rich.console import Group
 
 from gridsieve import api
-from gridsieve.cli import shell
+from gridsieve.cli import shell, terminal
 from gridsieve.cli.shell import Answer
+from gridsieve.errors import InputError
 
 
 @shell.command
@@ -29,7 +32,7 @@ def explain(folder: Path, node: str) -> Answer:
 @click.option("--figures", type=shell.PATH, metavar="DIR", help="Also write each figure here.")
 @click.option(
     "--format",
-    type=click.Choice(["svg", "png"]),
+    type=click.Choice(["svg", "pdf", "png"]),
     default="svg",
     show_default=True,
     help="For --figures.",
@@ -42,7 +45,19 @@ def report(
     """Write DIR/report.html, one file that works offline."""
     run = api.open_run(folder, workers=workers)
     page = run.report(figures, format, island=island, workers=workers)
-    return Answer({"report": page, "figures": figures}, f"Wrote {page}")
+    damage = _damage(run)
+    words = [*(f"{folder}: {problem}" for problem in damage), f"Wrote {page}"]
+    data = {"report": page, "figures": figures, "problems": damage}
+    return Answer(data, "\n".join(words), shell.INCONCLUSIVE if damage else 0)
+
+
+def _damage(run: api.Run) -> list[str]:
+    """Format 1 has no digests, so all that is known of it is what the judge could not read."""
+    from gridsieve.runfolder import manifest
+
+    if not run.verdict.inconclusive or manifest.is_format_1(run.folder):
+        return run.verdict.inconclusive
+    return manifest.problems(run.folder)
 
 
 @shell.command
@@ -54,3 +69,39 @@ def export(folder: Path, out: Path | None) -> Answer:
 
     files = export.export(folder, out or folder / "export")
     return Answer({"files": files}, "\n".join(f"Wrote {file}" for file in files))
+
+
+@shell.command
+@click.argument("first", metavar="SCENARIO|DIR")
+@click.argument("second", metavar="[DIR]", required=False)
+@click.option(
+    "--out", type=shell.PATH, metavar="DIR", help="A new folder.  [default for a run: DIR/compare]"
+)
+@shell.overrides
+@shell.workers_option
+def compare(
+    first: str,
+    second: str | None,
+    out: Path | None,
+    overrides: dict[str, object],
+    workers: int | None,
+) -> Answer:
+    """State the harm that attacks added, by running the same seed without them.
+
+    Given two run folders, it compares those. It also writes a page with both side by side.
+    """
+    source: api.Source = first
+    if os.path.isdir(first) or second:
+        if overrides:
+            raise InputError("a finished run cannot be overridden; name its scenario instead")
+        out = out or Path(first, "compare")
+    elif out is None:
+        raise InputError("--out is missing: the two runs of a scenario need a new folder")
+    else:
+        source = api.load(first, overrides=overrides, notify=terminal.note)
+    result = api.compare(source, second, out=out, workers=workers)
+    rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.runs[0].shown]
+    table = terminal.table(["", *(run.title for run in result.runs)], rows)
+    settled = all(run.status != "inconclusive" for run in result.runs)
+    words = Group(table, "", *result.words, "", f"Side by side: {result.page}")
+    return Answer(result, words, 0 if settled else shell.INCONCLUSIVE)

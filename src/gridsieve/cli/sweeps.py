@@ -22,8 +22,11 @@ PRINTED = {  # each column of the means, and its heading in two lines
     "isolation_median": ("isolation", "rounds"),
     "uncaught": ("uncaught", "liars"),
     "false_isolations": ("false", "isolations"),
+    "false_alarms": ("false", "alarms"),
     "settling_median": ("settling", "rounds"),
-    "voltage_deviation": ("voltage", "error"),
+    "voltage_deviation_v": ("voltage", "error, V"),
+    "overload_a": ("overload", "A"),
+    "unsafe_s": ("outside", "limits, s"),
 }
 
 
@@ -86,26 +89,41 @@ def sweep(
         "reused": result.reused,
         "means": result.means.to_pylist(),
         "runs": result.table.to_pylist(),
+        "confusion": result.confusion.to_pylist(),
         "figures": result.figures,
     }
     return Answer(data, Group(*_describe(result)), result.exit_code)
 
 
 def _describe(result: Sweep) -> Iterator[RenderableType]:
-    rows = [
-        [
-            *(row[key] for key in result.keys),
-            terminal.text(f"{row['held']}/{row['runs']}", terminal.STYLES[_worst(row)]),
-            *(_estimate(row, column) for column in PRINTED),
-        ]
-        for row in result.means.to_pylist()
-    ]
-    keys = [key.rpartition(".")[::2] for key in result.keys]
-    headings = [*keys, ("runs", "held"), *PRINTED.values()]
-    yield terminal.table(["\n".join(lines) for lines in headings], rows)
+    from gridsieve.judge.verdict import PROMISES
+
+    means, runs = result.means.to_pylist(), result.table.to_pylist()
+    keys = ["\n".join(key.rpartition(".")[::2]) for key in result.keys]
+    size = means[0]["runs"]
+    yield terminal.table(
+        [*keys, "runs\nheld", *(f"\n{promise}" for promise in PROMISES)],
+        (
+            [
+                *(row[key] for key in result.keys),
+                _held(row),
+                *(_promise(name, row, runs[at * size : (at + 1) * size]) for name in PROMISES),
+            ]
+            for at, row in enumerate(means)
+        ),
+    )
+    yield "Under each promise: the share of rounds that it was judged in, and how often it broke."
+    if any(row["excused"] for row in means):
+        yield "Excused: no promise broke, but an island had left the assumptions."
     yield ""
+    yield terminal.table(
+        [*keys, *("\n".join(lines) for lines in PRINTED.values())],
+        (
+            [*(row[key] for key in result.keys), *(_estimate(row, name) for name in PRINTED)]
+            for row in means
+        ),
+    )
     yield "Mean over seeds, with the wider side of its 95% interval. n: runs that had a value."
-    runs = result.table.to_pylist()
     for status, words in (("broken", "broke a promise"), ("inconclusive", "gave no verdict")):
         if found := [run for run in runs if run["status"] == status]:
             yield ""
@@ -114,12 +132,28 @@ def _describe(result: Sweep) -> Iterator[RenderableType]:
             yield from (f"  {found[0][key]}" for key in ("error", "replay") if found[0][key])
     yield ""
     yield f"Table: {result.folder / 'sweep.csv'}"
-    if result.figures:
-        yield f"Figure: {result.figures[0]}, and more beside it"
+    if len(result.figures) > 1:
+        yield f"Figures: {result.figures[-1]}, and beside it as SVG, PDF and PNG"
+    elif result.figures:
+        yield f"Figures: {result.figures[-1]}. For SVG, PDF and PNG, install gridsieve[figures]."
 
 
-def _worst(row: dict[str, Any]) -> str:
-    return next(status for status in ("broken", "inconclusive", "held") if row[status])
+def _held(row: dict[str, Any]) -> RenderableType:
+    """A run that held by being excused must not look as good as one that was judged throughout."""
+    words = f"{row['held'] - row['excused']}/{row['runs']}"
+    words += f", {row['excused']} excused" if row["excused"] else ""
+    status = "inconclusive" if row["inconclusive"] or row["excused"] else "held"
+    return terminal.text(words, terminal.STYLES["broken" if row["broken"] else status])
+
+
+def _promise(name: str, row: dict[str, Any], runs: list[dict[str, Any]]) -> RenderableType:
+    from gridsieve.judge.words import fraction
+
+    judged = row[f"judged_{name}"]
+    words = "-" if judged is None else fraction(judged)
+    if broken := sum(run[name] == "broken" for run in runs):
+        return terminal.text(f"{words}, {broken} broke", terminal.STYLES["broken"])
+    return words
 
 
 def _estimate(row: dict[str, Any], column: str) -> str:

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from gridsieve.errors import InputError
+from gridsieve.errors import SimulatorError
 from gridsieve.judge import chunks
 from gridsieve.judge.case import Case
 from gridsieve.judge.graph import Graph
@@ -18,7 +18,16 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Dossier, Hit, Sent, Wiretap
 
-CAUSES = ("hijack", "sensor", "crash", "pause", "cut", "link", "disk")  # the first one names a row
+CAUSES = (
+    "hijack",
+    "sensor",
+    "crash",
+    "pause",
+    "cut",
+    "link",
+    "disk",
+    "trip",
+)  # the first names a row
 
 _TEXT = pa.dictionary(pa.int32(), pa.string())
 _SENT = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
@@ -72,9 +81,13 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
             _words(np.where(held > 0, held, -1), verdicts),
             *_labels(hits, chunk.start, sent),
         ]
-        yield pa.record_batch(columns, schema=SCHEMA)
+        # A round that never ran has no label. Nor has one in which format 1 lost a liar's
+        # claims: features that are missing only for liars would give the label away.
+        ran = (chunk.plant_present | chunk.present)[new].any(axis=1) & ~sent.unknown.any(axis=1)
+        batch = pa.record_batch(columns, schema=SCHEMA)
+        yield batch if ran.all() else batch.filter(np.repeat(ran, graph.size))
     if problems := problems + wiretap.cursor.problems:
-        raise InputError(f"{case.folder}: {problems[0]}")
+        raise SimulatorError(f"{case.folder}: {problems[0]}")
 
 
 def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Array[Any]"]:
@@ -90,7 +103,7 @@ def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Arr
     return [
         _words(label, ["normal", *CAUSES]),
         _words(kind, list(kinds)),
-        pa.array(lying.ravel(), mask=sent.unknown.ravel()),
+        pa.array(lying.ravel()),
         *(pa.array(flag.ravel()) for flag in flags),
     ]
 

@@ -6,34 +6,44 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from gridsieve.errors import InputError
+from gridsieve.errors import SimulatorError
 from gridsieve.judge import tables
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive
+from gridsieve.scenario import attachments
 from gridsieve.tools.export import dataset
 from gridsieve.tools.export.sheets import stream_csv
 
-TABLES = ("events", "links", "lies", "claims", "verdicts", "rounds", "plant")
+_ALWAYS = ("events", "links", "lies", "claims", "verdicts", "rounds", "plant")  # format 1 has these
 _BATCH = 1 << 15
 
 
 def export(folder: Path | str, out: Path | str) -> list[Path]:
     """Write each table and the labelled data set into ``out``, which must be new or empty."""
-    folder, out = Path(folder), Path(out)
+    folder, out = (Path(path).expanduser().absolute() for path in (folder, out))
+    is_run = any((folder / name).exists() for name in ("scenario.toml", "run.json"))
+    if is_run and (problems := manifest.problems(folder)):
+        raise SimulatorError("\n".join(f"{folder}: {problem}" for problem in problems))
     archive = Archive(folder)
     scenario = out / "scenario.toml"
-    sheets = [out / f"{name}.csv" for name in TABLES]
+    beside = dict(attachments(archive.scenario))
+    names = [
+        name for name in manifest.TABLES if name in _ALWAYS or (folder / f"{name}.parquet").exists()
+    ]
+    sheets = [out / f"{name}.csv" for name in names]
     labelled = out / "labelled.csv", out / "labelled.parquet"
-    with folders.claim(scenario, (folder / scenario.name).read_text(encoding="utf-8")):
+    with folders.claim(scenario, (folder / scenario.name).read_text(encoding="utf-8"), beside):
         try:
-            for name, sheet in zip(TABLES, sheets, strict=True):
+            for name, sheet in zip(names, sheets, strict=True):
                 _convert(folder / f"{name}.parquet", sheet)
             _label(archive, *labelled)
+            for path in (*sheets, *labelled, out):
+                folders.sync_path(path)
         except BaseException:
             for path in (*sheets, *labelled):  # half a table would pass for a whole one
                 path.unlink(missing_ok=True)
             raise
-    return [*sheets, *labelled, scenario]
+    return [*sheets, *labelled, scenario, *(out / name for name in beside)]
 
 
 def _convert(table: Path, sheet: Path) -> None:
@@ -56,7 +66,7 @@ def _convert(table: Path, sheet: Path) -> None:
 
     stream_csv(schema, batches(), sheet)
     if problems:
-        raise InputError(f"{table.parent}: {problems[0]}")
+        raise SimulatorError(f"{table.parent}: {problems[0]}")
 
 
 def _label(archive: Archive, sheet: Path, table: Path) -> None:

@@ -1,13 +1,15 @@
-"""The overview: how much trouble each island is in, in a word and in a line."""
+"""The overview: the verdict in a line, and how much trouble each island is in."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
-from gridsieve.judge.verdict import IslandVerdict
-from gridsieve.runfolder.archive import Hit
-from gridsieve.tools.report.thinning import CAUSES
+from gridsieve.judge.verdict import Harm, IslandVerdict, Verdict
+from gridsieve.runfolder.archive import Dossier
+from gridsieve.scenario.model import Island
+from gridsieve.tools.charts.pages import counted
+from gridsieve.tools.report.traces import rated_amperes
 
 # From the most trouble to the least.
-TONES = {
+TONES: Final = {
     "broken": "with a broken promise",
     "warned": "worth a look",
     "inconclusive": "inconclusive",
@@ -15,42 +17,81 @@ TONES = {
     "faulted": "rode out faults",
     "calm": "undisturbed",
 }
+_DOTS: Final = {"hijack": "hijack", "sensor": "sensor", "crash": "down", "pause": "down"}
 
 
 class Standing(NamedTuple):
     tone: str
     words: str
-    marks: dict[str, str]  # the gravest kind of event that hit each bus
+    dots: list[str]  # for each controller, the style of the gravest event that hit it
 
     @property
     def rank(self) -> int:
         return list(TONES).index(self.tone)
 
 
-def standing(island: IslandVerdict, hits: dict[str, list[Hit]]) -> Standing:
-    marks = {
-        name.partition("/")[2]: max(causes, key=CAUSES.index)
-        for name, own in hits.items()
-        if (causes := [hit.do for hit in own if hit.do in CAUSES])
+class Extreme(NamedTuple):
+    what: str
+    bus: str
+    per_unit: float
+    real: str
+
+
+def headline(verdict: Verdict) -> str:
+    broken = [name for name, status in verdict.promises.items() if status == "broken"]
+    held = list(verdict.promises.values()).count("held")
+    if broken:
+        return f"{counted(len(broken), 'promise')} broken: {', '.join(broken)}"
+    if verdict.status == "inconclusive":
+        return "Inconclusive: the records cannot settle it"
+    if held == len(verdict.promises):
+        return "All seven promises held"
+    return f"No promise broke: {held} held, {len(verdict.promises) - held} not put to the test"
+
+
+def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
+    bases = {
+        f"{island.name}/{bus.name}": {"V": island.volts, "A": amperes}
+        for island in islands
+        for bus, amperes in zip(island.bus_order, rated_amperes(island), strict=True)
     }
+    return [
+        Extreme(what, bus, value, f"{value * bases[bus][unit]:.1f} {unit}")
+        for what, bus, value, unit in (
+            ("lowest voltage", harm.voltage_min_bus, harm.voltage_min, "V"),
+            ("highest voltage", harm.voltage_max_bus, harm.voltage_max, "V"),
+            ("greatest share", harm.share_max_node, harm.share_max, "A"),
+        )
+        if value is not None and bus in bases
+    ]
+
+
+def standing(island: IslandVerdict, dossier: Dossier) -> Standing:
+    kinds = {
+        name: {hit.do for hit in hits} - {"load", "reinstate"}
+        for name, hits in dossier.hits.items()
+    }
+    dots = [_dot(kinds.get(node, set())) for node in dossier.island.nodes]
     worries = [
         *[counted(island.false_isolations, "false isolation")] * (island.false_isolations > 0),
+        *[counted(island.false_alarms, "false alarm")] * (island.false_alarms > 0),
         *[f"{counted(island.uncaught, 'liar')} not isolated"] * (island.uncaught > 0),
+        *["passed a limit"] * (island.harm.unsafe_rounds > 0),
         *["outside the assumptions"] * bool(island.assumptions_left),
     ]
     if island.status == "broken":
         broken = [name for name, status in island.promises.items() if status == "broken"]
-        return Standing("broken", f"broke {', '.join(broken)}", marks)
+        return Standing("broken", f"broke {', '.join(broken)}", dots)
     if island.status == "inconclusive":
-        return Standing("inconclusive", ", ".join(["inconclusive", *worries]), marks)
+        return Standing("inconclusive", ", ".join(["inconclusive", *worries]), dots)
     if worries:
-        return Standing("warned", ", ".join(worries), marks)
+        return Standing("warned", ", ".join(worries), dots)
     if island.liars:
-        return Standing("attacked", f"{counted(island.liars, 'liar')} isolated", marks)
-    if marks:
-        return Standing("faulted", ", ".join(sorted(set(marks.values()))), marks)
-    return Standing("calm", "undisturbed", marks)
+        return Standing("attacked", f"{counted(island.liars, 'liar')} isolated", dots)
+    if faults := set().union(*kinds.values()):
+        return Standing("faulted", ", ".join(sorted(faults)), dots)
+    return Standing("calm", "undisturbed", dots)
 
 
-def counted(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+def _dot(kinds: set[str]) -> str:
+    return next((dot for do, dot in _DOTS.items() if do in kinds), "other" if kinds else "")

@@ -1,40 +1,35 @@
 """Put the page together, within a budget that no size of run exceeds.
 
-The most troubled islands come first. They share a fixed number of columns between their nodes,
+The most troubled islands come first. They share a fixed number of points between their charts,
 so a larger fleet gets coarser charts, and beyond that only the overview.
 """
 
 import fnmatch
-import os
-from base64 import b64encode
 from collections import defaultdict
-from collections.abc import Iterator
-from hashlib import sha256
 from pathlib import Path
-from typing import NamedTuple
-
-from jinja2 import Environment, PackageLoader, StrictUndefined
-from markupsafe import Markup
+from typing import Final, NamedTuple
 
 from gridsieve.errors import InputError
-from gridsieve.judge.verdict import IslandVerdict, Liar, Verdict, Violation
+from gridsieve.judge import words
+from gridsieve.judge.verdict import IslandVerdict, Verdict, Violation
+from gridsieve.runfolder import folders
 from gridsieve.runfolder.archive import Archive, Dossier, Hit
 from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place
-from gridsieve.tools.report import axis, diagram, fleet, section
-from gridsieve.tools.report.section import FINEST, Job, Section, asset
+from gridsieve.tools.charts import Figure, check_format, pages
+from gridsieve.tools.report import fleet, section
+from gridsieve.tools.report.section import FINEST, NAMES, Drawing, Section
+from gridsieve.tools.report.traces import UNITS
 from gridsieve.workers import cores, each
 
-FORMATS = ("svg", "png")
-
-_MOST_ISLANDS = 100  # with figures
-_MOST_WEIGHT = 2200  # of those islands; see _weight
-_CELLS = 190_000  # weight times columns
-_MOST_TILES = 1000
-_MOST_THUMBNAILS = 200
-_MOST_ISOLATIONS = 4000  # in words
-_DRAWING = 30_000  # an island's figures take as long as reading this many rows
-_ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
+_MOST_ISLANDS: Final = 100  # with figures
+_MOST_WEIGHT: Final = 2200  # of those islands; see _weight
+_POINTS: Final = 400_000  # in one kind of chart, over all islands
+_MOST_TILES: Final = 1000
+_MOST_ROWS: Final = 200  # of liars, and of incidents
+_MOST_ISOLATIONS: Final = 4000  # in words
+_DRAWING: Final = 30_000  # an island's figures take as long as reading this many rows
+_ROWS_PER_WORKER: Final = 100_000  # below this, a worker costs more than it saves
 
 
 class Entry(NamedTuple):
@@ -52,10 +47,6 @@ class Entry(NamedTuple):
                 found.setdefault(hit.event, (hit, []))[1].append(name.partition("/")[2])
         return sorted(found.values(), key=lambda pair: pair[0].round)
 
-    @property
-    def thumbnail(self) -> Markup:
-        return diagram.thumbnail(self.dossier.island, self.standing.marks)
-
 
 def write(
     folder: Path,
@@ -70,45 +61,63 @@ def write(
 
     ``island`` is a glob. Only the islands that match it get figures, on the page and as files.
     """
-    if format not in FORMATS:
-        raise InputError(f"there is no format {format!r}; choose from {', '.join(FORMATS)}")
+    if figures is not None:
+        check_format(format)
+        _make_folder(figures)
     entries: list[Entry] = []
-    drawn: list[Entry] = []
-    sections: Iterator[Section | None] = iter(())
+    drawn: list[tuple[Entry, Section]] = []
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
         entries = _entries(archive, verdict)
-        chosen = _choose(entries, island, folder)
-        drawn = _fit(chosen)
-        columns = min(FINEST, _CELLS // sum(_weight(entry.dossier.island) for entry in drawn))
         cases = archive.cases(verdict.outside)
-        jobs = [
-            Job(cases[entry.number], entry.dossier, columns * (place < len(drawn)), figures, format)
-            for place, entry in enumerate(chosen if figures else drawn)
-        ]
-        rows = sum(len(job.case.island.buses) * job.case.rounds + _DRAWING for job in jobs)
-        worth = len(jobs) if figures else max(rows // _ROWS_PER_WORKER, 1)
+        chosen = _choose(entries, island, folder) if cases else []
+        shown = chosen[: fitting([entry.dossier.island for entry in chosen])]
+        jobs = [(cases[entry.number], entry.dossier, points(len(shown))) for entry in shown]
+        rows = sum(len(case.island.buses) * case.rounds + _DRAWING for case, *_ in jobs)
+        worth = max(rows // _ROWS_PER_WORKER, 1)
         sections = each(section.build, jobs, min(workers or cores(), worth))
-    if figures is not None:
-        _make_folder(figures)
-    built = [found for found in sections if found is not None]
-    html = _render(verdict, entries, list(zip(drawn, built, strict=True)))
+        drawn = list(zip(shown, sections, strict=True))
+        for entry in chosen if figures else []:
+            drawing = Drawing([(cases[entry.number], entry.dossier)])
+            for name in NAMES:
+                file = Path(figures or "", f"{entry.verdict.name}-{name}.{format}")
+                drawing.figure(name, UNITS[0]).save(file)
     page = folder / "report.html"
-    draft = folder / f".report.{os.getpid()}"
-    try:
-        with draft.open("w", encoding="utf-8", errors="replace") as file:
-            file.writelines(html)
-        return draft.replace(page)
-    except BaseException:
-        draft.unlink(missing_ok=True)
-        raise
+    folders.replace(page, _render(verdict, entries, drawn))
+    return page
+
+
+def figure(folder: Path, verdict: Verdict, name: str, island: str | None, units: str) -> Figure:
+    """One figure of an island, by default of the most troubled one."""
+    for kind, given, known in (("figure", name, NAMES), ("units", units, UNITS)):
+        if given not in known:
+            raise InputError(f"there is no {kind} {given!r}; choose from {', '.join(known)}")
+    archive = Archive(folder)
+    if not (verdict.islands and (cases := archive.cases(verdict.outside))):
+        raise InputError(f"{folder}: {'; '.join(verdict.inconclusive)}")
+    entry = _choose(_entries(archive, verdict), island, folder)[0]
+    return Drawing([(cases[entry.number], entry.dossier)]).figure(name, units)
+
+
+def fitting(islands: list[Island]) -> int:
+    """How many of these islands a page has room for."""
+    total = 0
+    for count, island in enumerate(islands):
+        total += _weight(island)
+        if count and (total > _MOST_WEIGHT or count == _MOST_ISLANDS):
+            return count
+    return len(islands)
+
+
+def points(charts: int) -> int:
+    return min(FINEST, _POINTS // charts)
 
 
 def _entries(archive: Archive, verdict: Verdict) -> list[Entry]:
     entries = []
     for number, judged in enumerate(verdict.islands):
         dossier = archive.dossier(number)
-        entries.append(Entry(number, judged, dossier, fleet.standing(judged, dossier.hits)))
+        entries.append(Entry(number, judged, dossier, fleet.standing(judged, dossier)))
     return sorted(
         entries,
         key=lambda entry: (
@@ -133,15 +142,6 @@ def _weight(island: Island) -> int:
     return len(island.converters) + len(island.links) // 8 + len(island.buses) // 16
 
 
-def _fit(entries: list[Entry]) -> list[Entry]:
-    total = 0
-    for count, entry in enumerate(entries):
-        total += _weight(entry.dossier.island)
-        if count and (total > _MOST_WEIGHT or count == _MOST_ISLANDS):
-            return entries[:count]
-    return entries
-
-
 def _make_folder(figures: Path) -> None:
     try:
         figures.mkdir(parents=True, exist_ok=True)
@@ -149,42 +149,29 @@ def _make_folder(figures: Path) -> None:
         raise InputError(f"{figures}: cannot use this as a folder: {error.strerror}") from error
 
 
-def _render(
-    verdict: Verdict, entries: list[Entry], drawn: list[tuple[Entry, Section]]
-) -> Iterator[str]:
-    templates = Environment(
-        loader=PackageLoader("gridsieve.tools.report", "assets"),
-        autoescape=True,
-        undefined=StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
-    templates.filters["counted"] = fleet.counted
+def _render(verdict: Verdict, entries: list[Entry], drawn: list[tuple[Entry, Section]]) -> bytes:
     violations: dict[str, list[tuple[str, Violation]]] = defaultdict(list)
     for promise, finding in verdict.findings.items():
         for violation in finding.violations:
             violations[violation.island].append((promise, violation))
-    liars: dict[str, list[Liar]] = defaultdict(list)
-    for liar in verdict.liars:
-        liars[liar.node].append(liar)
-    return templates.get_template("page.html").generate(
+    return pages.render(
+        "report/page.html",
         verdict=verdict,
+        headline=fleet.headline(verdict),
+        extremes=fleet.extremes(verdict.harm, [entry.dossier.island for entry in entries]),
+        round_ms=entries[0].dossier.settings.round_ms if entries else 0,
         entries=entries,
         drawn=drawn,
-        anchors={entry.verdict.name: f"island-{entry.number}" for entry, _ in drawn},
+        numbers={entry.verdict.name: entry.number for entry, _ in drawn},
         violations=violations,
-        liars=liars,
+        liars=sorted(verdict.liars, key=lambda liar: (liar.fate == "isolated", liar.first_lie)),
+        incidents=sorted(
+            verdict.incidents, key=lambda one: (not one.breaks, bool(one.cause), -one.seconds)
+        ),
+        causes=words.CAUSES,
+        percent=words.fraction,
         tones=fleet.TONES,
         most_tiles=_MOST_TILES,
-        most_thumbnails=_MOST_THUMBNAILS,
+        most_rows=_MOST_ROWS,
         most_isolations=_MOST_ISOLATIONS // max(len(drawn), 1),
-        asset=asset,
-        script_hash="sha256-" + b64encode(sha256(asset("page.js").encode()).digest()).decode(),
-        script={
-            "rounds": verdict.rounds_run,
-            "left": axis.LEFT / axis.WIDTH,
-            "plot": axis.PLOT / axis.WIDTH,
-            "path": diagram.LINK_STATES,
-            "circle": diagram.NODE_STATES,
-        },
     )

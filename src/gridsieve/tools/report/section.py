@@ -1,30 +1,19 @@
-"""All that the page shows of one island. Islands are worked on side by side."""
+"""All that a page shows of one island. Islands are worked on side by side."""
 
 from collections import defaultdict
-from functools import cache
-from importlib.resources import files
-from pathlib import Path
-from typing import NamedTuple
-
-from markupsafe import Markup
+from itertools import chain
+from typing import Final, NamedTuple
 
 from gridsieve.judge.case import Case
-from gridsieve.judge.setting import Setting
 from gridsieve.runfolder.archive import Change, Dossier
+from gridsieve.tools.charts import Figure, pages
 from gridsieve.tools.explain.audit import Audit, Isolation
-from gridsieve.tools.report import charts, diagram, svg, timeline
-from gridsieve.tools.report.thinning import Thinned
+from gridsieve.tools.report import ring
+from gridsieve.tools.report.history import History
+from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces
 
-FINEST = 414  # columns, each two pixels wide
-_PNG_WIDTH = 1840
-
-
-class Job(NamedTuple):
-    case: Case
-    dossier: Dossier
-    columns: int  # on the page; 0 if the page has no room for this island
-    figures: Path | None
-    format: str
+NAMES: Final = ("links", *FIGURES)
+FINEST: Final = 8000  # points in a chart; more make zooming slow
 
 
 class Accused(NamedTuple):
@@ -38,37 +27,68 @@ class Accused(NamedTuple):
 
 
 class Section(NamedTuple):
-    figures: dict[str, Markup]
-    columns: int
+    packed: str  # the specs and their data, for page.js
     accused: list[Accused]
     problems: list[str]  # with the evidence
 
 
-def build(job: Job) -> Section | None:
-    accused, problems = _evidence(job.dossier)
-    isolations = [
-        isolation
-        for each in accused
-        for isolation in each.isolations
-        if not isolation.hijacked_observer
-    ]
-    setting = Setting(job.case)
+class Drawing:
+    """The same island in one run, or in two that share their scales."""
 
-    def draw(columns: int) -> dict[str, Markup]:
-        thinned = Thinned(setting, job.dossier, columns)
-        return {
-            "links": diagram.draw(job.case.island, thinned),
-            "timeline": timeline.draw(job.dossier, thinned, isolations),
-            "estimates": charts.estimates(job.case.island.name, thinned),
-            "grid": charts.grid(job.case.island.name, thinned),
-        }
+    def __init__(self, runs: list[tuple[Case, Dossier]], most_points: int = FINEST) -> None:
+        self._runs = runs
+        histories = [History(*run) for run in runs]
+        self._domains = _union([history.domains() for history in histories])
+        self._rows = [
+            history.rows(self._domains, most_points) | ring.rows(case.island)
+            for history, (case, _) in zip(histories, runs, strict=True)
+        ]
+        self._rounds = max(case.rounds for case, _ in runs)
 
-    if job.figures is not None:
-        for name, figure in draw(FINEST).items():
-            _save(figure, job.figures / f"{job.case.island.name}-{name}.{job.format}")
-    if not job.columns:
-        return None
-    return Section(draw(job.columns), min(job.columns, job.case.rounds), accused, problems)
+    def figure(self, name: str, units: str) -> Figure:
+        """One of the first run's figures, by itself."""
+        spec = (
+            ring.spec(self._runs[0][0].island, self._rounds - 1)
+            if name == "links"
+            else self._traces(0, units).spec(FIGURES[name], self._rounds)
+        )
+        used = str(spec)
+        rows = {key: rows for key, rows in self._rows[0].items() if repr(key) in used}
+        return Figure(spec | {"datasets": rows})
+
+    def pack(self) -> str:
+        sides = [
+            {
+                "volts": case.island.volts,
+                "round_ms": dossier.settings.round_ms,
+                "datasets": self._rows[side],
+                "ring": ring.spec(case.island, self._rounds - 1),
+                **{
+                    units: self._traces(side, units).spec(chain(*FIGURES.values()), self._rounds)
+                    for units in UNITS
+                },
+            }
+            for side, (case, dossier) in enumerate(self._runs)
+        ]
+        return pages.pack({"rounds": self._rounds, "sides": sides})
+
+    def _traces(self, side: int, units: str) -> Traces:
+        case, dossier = self._runs[side]
+        marked: Rows = [row for rows in self._rows for row in (*rows["events"], *rows["worst"])]
+        lanes = (row["node"] for row in marked)
+        return Traces(case.island, dossier.settings, units, self._domains, lanes)
+
+
+def build(job: tuple[Case, Dossier, int]) -> Section:
+    case, dossier, most_points = job
+    return Section(Drawing([(case, dossier)], most_points).pack(), *_evidence(dossier))
+
+
+def _union(domains: list[Domains]) -> Domains:
+    return {
+        name: (min(own[name][0] for own in domains), max(own[name][1] for own in domains))
+        for name in domains[0]
+    }
 
 
 def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
@@ -85,30 +105,3 @@ def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
                 accused.append(Accused(name, case.isolations, list(case.orders(name))))
     accused.sort(key=lambda each: (each.slandered, each.isolations[0].round or 0))
     return accused, list(dict.fromkeys(problems))
-
-
-@cache
-def asset(name: str) -> Markup:
-    return Markup(
-        files("gridsieve.tools.report").joinpath("assets", name).read_text(encoding="utf-8")
-    )
-
-
-def _save(figure: Markup, path: Path) -> None:
-    """The page's own drawing, with the page's own styles and a white ground."""
-    opening, _, rest = str(figure).partition(">")
-    ground = svg.tag("rect", width="100%", height="100%", fill="#fff")
-    whole = f"{opening}>{svg.tag('style', asset('figure.css'))}{ground}{rest}"
-    if path.suffix == ".svg":
-        path.write_text(whole, encoding="utf-8")
-        return
-    import matplotlib
-    import resvg_py
-
-    # Matplotlib brings a font along, for a machine that has none.
-    font = Path(matplotlib.get_data_path(), "fonts", "ttf")
-    fonts = [str(font / name) for name in ("DejaVuSans.ttf", "DejaVuSans-Bold.ttf")]
-    image = resvg_py.svg_to_bytes(
-        svg_string=whole, width=_PNG_WIDTH, font_files=fonts, sans_serif_family="DejaVu Sans"
-    )
-    path.write_bytes(image)

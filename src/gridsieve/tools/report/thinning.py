@@ -1,22 +1,19 @@
-"""Reduce an island's records to a few hundred columns, in one pass and flat memory.
+"""Reduce long records to the few points that draw them, without losing a spike.
 
-A column keeps the least and the greatest value of its rounds, and the worst verdict and fault.
-So whatever happened in a single round is still there to be drawn.
+First the rounds fall into a few thousand columns, each of which keeps its least and its greatest
+value. Then the points go that a straight line replaces to within a tolerance. So a transient
+keeps every round, for the reader who zooms in, and a quiet minute keeps two.
 """
+
+from collections.abc import Iterator
+from typing import Any, Final
 
 import numpy as np
 
-from gridsieve.judge import chunks
-from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT, above_lowest
-from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
-from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import QUIET, Array
-from gridsieve.runfolder.archive import Dossier, Wiretap
+from gridsieve.judge.terms import Array
 
-QUANTITIES = ("est_voltage", "est_share", "voltage", "share")
-HEALTH = ("healthy", "broken", "hijacked")
-LIMITS = {"voltage": (0.95, 1.05), "share": (-1.0, 1.0)}
-CAUSES = ("", "disk", "link", "cut", "pause", "crash", "sensor", "hijack")  # the later one shows
+_GAP: Final = 1e30  # stands for NaN, so that the ends of a gap look like a leap
+_FEWEST_COLUMNS: Final = 32
 
 
 class Columns:
@@ -25,6 +22,7 @@ class Columns:
     def __init__(self, rounds: int, most: int) -> None:
         self.rounds = rounds
         self.count = min(rounds, most)
+        self.edges = -(-np.arange(self.count + 1) * rounds // self.count)  # each one's first round
 
     def of(self, round: Array | int) -> Array:
         return np.asarray(round, np.int64) * self.count // self.rounds
@@ -34,7 +32,23 @@ class Columns:
         columns = self.of(np.arange(start, start + len(values)))
         firsts = np.flatnonzero(np.diff(columns, prepend=-1))
         part = into[columns[0] : columns[-1] + 1]
-        extreme(part, extreme.reduceat(values, firsts, axis=0), out=part)
+        merged = values if len(firsts) == len(values) else extreme.reduceat(values, firsts, axis=0)
+        extreme(part, merged, out=part)
+
+    def spans(self, codes: Array, most: int) -> Iterator[tuple[int, int, int, int]]:
+        """Each stretch of one code but 0: its series, code, first round and end.
+
+        If there are too many, columns are merged, and the greater code stands for both.
+        """
+        edges = self.edges
+        while True:
+            series, column = np.nonzero(np.diff(codes, axis=0, prepend=0, append=0).T)
+            if len(series) <= 2 * most or len(codes) <= _FEWEST_COLUMNS:
+                break
+            codes, edges = _halved(np.maximum, codes), _every_other(edges)
+        for own, start, stop in zip(series.tolist(), column, column[1:], strict=False):
+            if start < len(codes) and codes[start, own]:
+                yield own, int(codes[start, own]), int(edges[start]), int(edges[stop])
 
 
 class Band:
@@ -49,68 +63,67 @@ class Band:
         self._columns.fold(self.low, np.fmin, start, low)
         self._columns.fold(self.high, np.fmax, start, high)
 
+    def lines(
+        self, domain: tuple[float, float], tolerance: float, most: int
+    ) -> Iterator[tuple[int, dict[str, Any]]]:
+        """Each series that has a value, as a line through both extremes of every column.
 
-class Thinned:
-    """All that the figures of one island show."""
+        What is outside the domain runs along its edge. If the lines need more points than
+        ``most`` in all, columns are merged.
+        """
+        series = np.flatnonzero(~np.isnan(self.low).all(axis=0))
+        low, high = (np.clip(end[:, series], *domain) for end in (self.low, self.high))
+        edges = self._columns.edges
+        while True:
+            rounds, values = _through(low, high, edges)
+            keep = needed(values, tolerance)
+            if keep.sum() <= most or len(low) <= _FEWEST_COLUMNS:
+                break
+            low, high, edges = _halved(np.fmin, low), _halved(np.fmax, high), _every_other(edges)
+        digits = 1 - int(np.floor(np.log10(tolerance)))
+        for own, line, kept in zip(series.tolist(), values.T, keep.T, strict=True):
+            yield own, {"round": rounds[kept].tolist(), "value": line[kept].round(digits).tolist()}
 
-    def __init__(self, setting: Setting, dossier: Dossier, most_columns: int) -> None:
-        self.graph = graph = setting.graph
-        self.columns = columns = Columns(setting.case.rounds, most_columns)
-        self.bands = {
-            (quantity, health): Band(columns, graph.size)
-            for quantity in QUANTITIES
-            for health in HEALTH
-        }
-        self.honest = {quantity: Band(columns, 1) for quantity in QUANTITIES[:2]}
-        self.apart = Band(columns, 1)  # connected healthy nodes' estimates, the worse of the two
-        # Whether a healthy node left the honest range or the limits; judged before thinning.
-        self.outside = {
-            quantity: np.zeros(columns.count, bool) for quantity in (*QUANTITIES, "apart")
-        }
-        # Each edge's worst verdict, as the judge's bit; 0 while its observer is down or hijacked.
-        self.held = np.zeros((columns.count, graph.edges), np.int8)
-        self.cause = np.zeros((columns.count, graph.size), np.int8)  # an index into CAUSES
+    def outline(self, tolerance: float) -> dict[str, Any]:
+        """The first series, as the two edges of an area."""
+        ends = np.concatenate([self.low[:, :1], self.high[:, :1]], axis=1)
+        keep = needed(ends, tolerance).any(axis=1)
+        low, high = ends[keep].round(6).T.tolist()
+        return {"round": self._columns.edges[:-1][keep].tolist(), "low": low, "high": high}
 
-        for node, name in enumerate(graph.names):
-            for hit in dossier.hits.get(name, []):
-                if hit.do in CAUSES:
-                    last = max((hit.until or columns.rounds) - 1, hit.round)
-                    part = self.cause[columns.of(hit.round) : columns.of(last) + 1, node]
-                    np.maximum(part, CAUSES.index(hit.do), out=part)
-        wiretap = Wiretap(dossier)
-        for chunk in chunks.read(setting, []):
-            self._add(chunk, wiretap)
 
-    def _add(self, chunk: chunks.Chunk, wiretap: Wiretap) -> None:
-        new, start = chunk.new, chunk.start
-        healthy, honest = chunk.healthy[new], chunk.honest[new]
-        groups = dict(zip(HEALTH, (healthy, honest & ~healthy, ~honest), strict=True))
-        sent = None if honest.all() else wiretap.sent(chunk)
-        for quantity in QUANTITIES:
-            values = getattr(chunk, quantity)[new]
-            if quantity in LIMITS:
-                low, high = np.array(LIMITS[quantity])
-            else:
-                sensed = getattr(chunk, quantity.replace("est", "sensed"))
-                low, high = (end[new] for end in honest_range(sensed, chunk.healthy, WINDOW))
-                self.honest[quantity].add(start, low, high)
-                low, high = low - TOLERANCE, high + TOLERANCE
-                values = values if sent is None else getattr(sent, quantity)
-            outside = (healthy & ((values < low) | (values > high))).any(axis=1)
-            self.columns.fold(self.outside[quantity], np.logical_or, start, outside)
-            for health, members in groups.items():
-                if members.any():
-                    own = values if members.all() else np.where(members, values, np.nan)
-                    self.bands[quantity, health].add(start, own, own)
-        above = np.fmax(
-            *(above_lowest(chunk, each) for each in (chunk.est_voltage, chunk.est_share))
-        )
-        apart = np.fmax.reduce(above[new], axis=1)
-        self.apart.add(start, apart[:, None], apart[:, None])
-        quiet = chunk.since(chunk.setting.faults.marks)[new] >= QUIET
-        self.columns.fold(
-            self.outside["apart"], np.logical_or, start, quiet & (apart > ESTIMATE_LIMIT)
-        )
-        if self.graph.edges:
-            counted = (honest & chunk.present[new])[:, self.graph.observer]
-            self.columns.fold(self.held, np.maximum, start, chunk.held[new] * counted)
+def needed(values: Array, tolerance: float) -> Array:
+    """Which points of each column must stay, if no other may be off by more than the tolerance.
+
+    The middle of a block of 2, 4, 8... steps stays if the block's values span more than that.
+    """
+    count = len(values)
+    steps = 1 << max(count - 2, 0).bit_length()
+    padded = np.pad(
+        np.where(np.isnan(values), _GAP, values), ((0, steps + 1 - count), (0, 0)), "edge"
+    )
+    low, high = np.minimum(padded[:-1], padded[1:]), np.maximum(padded[:-1], padded[1:])
+    keep = np.ones(padded.shape, bool)
+    while len(low) > 1:
+        low, high = np.minimum(low[::2], low[1::2]), np.maximum(high[::2], high[1::2])
+        block = steps // len(low)
+        keep[block // 2 :: block] = high - low > tolerance
+    keep[count - 1] = True
+    return keep[:count]
+
+
+def _through(low: Array, high: Array, edges: Array) -> tuple[Array, Array]:
+    if len(low) == edges[-1]:
+        return edges[:-1], low
+    rising = np.diff(low + high, axis=0, prepend=0) > 0  # then enter the column at its low end
+    values = np.stack([np.where(rising, low, high), np.where(rising, high, low)], axis=1)
+    rounds = np.stack([edges[:-1], edges[1:] - 1], axis=1)
+    return rounds.ravel(), values.reshape(2 * len(low), low.shape[1])
+
+
+def _halved(extreme: np.ufunc, values: Array) -> Array:
+    return np.asarray(extreme.reduceat(values, np.arange(0, len(values), 2), axis=0))
+
+
+def _every_other(edges: Array) -> Array:
+    return np.append(edges[:-1:2], edges[-1])

@@ -18,6 +18,7 @@ from gridsieve.tools.sweep.trial import Job, Outcome
 if TYPE_CHECKING:
     from distributed import Client
 
+SCRATCH = ".gridsieve-runs"  # removed with all that is in it, so no user would choose this name
 KNOCK_SECONDS = 1.2  # a lost first packet is sent again after one
 CONNECT_SECONDS = 5
 WORKERLESS_SECONDS = 120
@@ -29,11 +30,12 @@ class Crew(NamedTuple):
 
 
 @contextmanager
-def local(count: int, scratch: Path) -> Iterator[Crew]:
+def local(count: int, folder: Path) -> Iterator[Crew]:
     # Imported before the fork, so that the workers need not each do it.
     import gridsieve.engine.virtual
     import gridsieve.judge  # noqa: F401
 
+    scratch = folder / SCRATCH
     scratch.mkdir(exist_ok=True)
     try:
         with workers.pool(count) as pool:

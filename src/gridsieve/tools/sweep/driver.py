@@ -9,8 +9,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from gridsieve import notebook
 from gridsieve.api import Source
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.tools.charts import Figure
 from gridsieve.tools.sweep import crews
 from gridsieve.tools.sweep.ledger import open_ledger
 from gridsieve.tools.sweep.plan import Cell, Plan
@@ -29,8 +31,17 @@ class Sweep:
     keys: list[str]  # the varied ones, which are the first columns of both tables
     table: pyarrow.Table = field(repr=False)  # a row for each run
     means: pyarrow.Table = field(repr=False)  # a row for each combination of values
+    roc: pyarrow.Table = field(repr=False)  # for each combination, score and threshold
+    confusion: pyarrow.Table = field(repr=False)  # for each combination, cause and verdict
     figures: list[Path] = field(repr=False)
     reused: int  # runs that an earlier attempt had finished
+    _drawn: dict[str, Figure] = field(repr=False)
+
+    def figure(self, name: str = "overview") -> Figure:
+        """One of the sweep's figures, to show in a notebook or to save."""
+        if name not in self._drawn:
+            raise InputError(f"there is no figure {name!r}; choose from {', '.join(self._drawn)}")
+        return self._drawn[name]
 
     @property
     def exit_code(self) -> int:
@@ -41,24 +52,25 @@ class Sweep:
 
 def run(
     scenario: Source,
-    out: str | Path,
+    out: str | Path | None = None,
     *,
     seeds: int,
     vary: Mapping[str, Iterable[object]] | None = None,
     overrides: Mapping[str, object] | None = None,
     workers: int | None = None,
     scheduler: str | None = None,
-    figures: bool = True,
+    figures: bool | None = None,
     progress: Callable[[int, int], None] = lambda done, total: None,
     notify: Callable[[str], None] = lambda text: None,
 ) -> Sweep:
     """Run every combination of the values in `vary` with `seeds` seeds, from the scenario's own up.
 
     Called again with the same arguments, or with more seeds, it does only the missing runs.
+    Figures are written to files unless `figures` is false, or no folder is named.
     """
     if scheduler is not None and workers is not None:
         raise InputError("--workers is for this machine's cores; a cluster brings its own")
-    folder = Path(out)
+    folder = notebook.folder(out)
     plan = Plan(scenario, seeds, vary or {}, overrides or {}, notify)
     cells = plan.cells()
     with open_ledger(folder, plan.identity) as ledger:
@@ -68,7 +80,7 @@ def run(
             notify(f"{reused:,} of {len(cells):,} runs were finished earlier")
         if missing := [cell for cell in cells if cell not in outcomes]:
             hire = (
-                crews.local(min(workers or cores(), len(missing)), folder / "scratch")
+                crews.local(min(workers or cores(), len(missing)), folder)
                 if scheduler is None
                 else crews.cluster(scheduler, notify)
             )
@@ -83,14 +95,24 @@ def run(
             except (KeyboardInterrupt, SimulatorError, OSError) as error:
                 error.add_note(RESUME)
                 raise
-        from gridsieve.tools.sweep import tables
+        return _finish(
+            plan, outcomes, folder, reused, out is not None if figures is None else figures
+        )
 
-        table = tables.runs(plan, outcomes)
-        means = tables.means(plan, table)
-        tables.save(table, folder / "sweep")
-        tables.save(means, folder / "means")
-        drawn = _draw(plan, means, folder / "figures", workers) if figures else []
-    return Sweep(folder, list(plan.vary), table, means, drawn, reused)
+
+def _finish(
+    plan: Plan, outcomes: dict[Cell, Outcome], folder: Path, reused: int, draw: bool
+) -> Sweep:
+    from gridsieve.tools.sweep import figures, tables
+
+    table = tables.runs(plan, outcomes)
+    means = tables.means(plan, table)
+    roc, confusion = tables.roc(plan, outcomes), tables.confusion(plan, outcomes)
+    for name, one in {"sweep": table, "means": means, "roc": roc, "confusion": confusion}.items():
+        tables.save(one, folder / name)
+    drawn = figures.build(figures.Layout(means, list(plan.vary), plan.name), roc, confusion)
+    files = figures.save(drawn, folder / "figures", plan.name) if draw else []
+    return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 
 def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
@@ -109,9 +131,3 @@ def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cel
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
             yield running.pop(future), future.result()
-
-
-def _draw(plan: Plan, means: pyarrow.Table, folder: Path, workers: int | None) -> list[Path]:
-    from gridsieve.tools.sweep import figures
-
-    return figures.draw(figures.Layout(means, list(plan.vary), plan.name), folder, workers)

@@ -1,62 +1,29 @@
-"""A sweep's means as figures, sized for one or two columns of a paper.
+"""A sweep's figures, sized for one or two columns of a paper.
 
 The first varied key with numbers for values goes along the x axis, and the other keys make a line
-each. Without such a key, each variant gets a row. Markers and dashes differ as well as colors, so
-that a figure survives being printed in gray.
+each. Without such a key, each variant gets a row. Shapes differ as well as colors, so that a
+figure survives being printed in gray.
 """
 
 import re
 import textwrap
-from functools import partial
-from itertools import cycle
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Final, NamedTuple
 
-import matplotlib
 import pyarrow as pa
-from matplotlib.axes import Axes
-from matplotlib.figure import Figure
-from matplotlib.lines import Line2D
-from matplotlib.ticker import MaxNLocator
 
-from gridsieve import workers
-from gridsieve.tools.sweep.tables import CONFIDENCE
+from gridsieve.judge.terms import VERDICTS
+from gridsieve.tools.charts import FORMATS, Figure, Spec, can_save, pages
+from gridsieve.tools.charts.figure import INK, SOFT, styled
+from gridsieve.tools.sweep.curves import BY_VERDICT, Row
+from gridsieve.tools.sweep.detection import CAUSES
+from gridsieve.tools.sweep.intervals import CONFIDENCE, ENDS
 
-Row = dict[str, Any]
+PAGE: Final = "index.html"
 
-FORMATS: dict[str, dict[str, Any]] = {
-    "svg": {"Date": None},
-    "pdf": {"CreationDate": None},
-    "png": {},
-}
-COLUMN_INCHES = 3.5
-PAGE_INCHES = 7.16
-# The palette of Okabe and Ito, which stays distinct under color blindness.
-COLORS = ("#0072B2", "#D55E00", "#009E73", "#CC79A7", "#E69F00", "#56B4E9", "#000000")
-MARKERS = "osD^vPX*<>h"
-DASHES = ("-", "--", "-.", ":")
-STYLE: dict[Any, Any] = {
-    "font.size": 8,
-    "axes.titlesize": 8,
-    "axes.titleweight": "bold",
-    "axes.titlelocation": "left",
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.linewidth": 0.6,
-    "grid.color": "0.9",
-    "grid.linewidth": 0.5,
-    "xtick.labelsize": 7,
-    "ytick.labelsize": 7,
-    "legend.frameon": False,
-    "legend.fontsize": 7,
-    "lines.linewidth": 1.0,
-    "lines.markersize": 3.5,
-    "savefig.dpi": 300,
-    "pdf.fonttype": 42,
-    "svg.hashsalt": "gridsieve",
-    "text.parse_math": False,  # a $ in a user's name is a $
-}
-NOTE: dict[str, Any] = {"fontsize": 6, "color": "0.35"}
+_WIDTH: Final = 280
+_MOST_DRAWN: Final = 24  # variants with a curve or a matrix of their own
+_RAREST: Final = 1e-6  # the false positive rate that is drawn for none
 
 
 class Panel(NamedTuple):
@@ -64,159 +31,316 @@ class Panel(NamedTuple):
     column: str
     title: str
     unit: str
-    absent: str  # why a variant may have no value
-    limit: float | None = None
+    absent: str = "no verdict"  # why a variant may have no value
 
 
-PANELS = (
-    Panel("isolation", "isolation_median", "Isolation time", "rounds", "none isolated"),
-    Panel("uncaught", "uncaught", "Liars not isolated", "per run", "no verdict"),
-    Panel("false-isolations", "false_isolations", "False isolations", "per run", "no verdict"),
-    Panel("settling", "settling_median", "Settling time", "rounds", "no step settled"),
-    Panel("voltage", "voltage_deviation", "Worst voltage error", "per unit", "no verdict", 0.05),
-    Panel("share", "share_max", "Peak current", "per unit of rating", "no verdict", 1.0),
+PANELS: Final = (
+    Panel("isolation", "isolation_s", "Isolation time", "seconds", "none isolated"),
+    Panel("uncaught", "uncaught", "Liars not isolated", "per run"),
+    Panel("false-isolations", "false_isolations", "False isolations", "per run"),
+    Panel("false-alarms", "false_alarms", "False alarms", "per run"),
+    Panel("settling", "settling_s", "Settling time", "seconds", "no step settled"),
+    Panel("judged", "judged_range", "Inside the assumptions", "share of rounds"),
+    Panel("voltage", "voltage_deviation_v", "Worst voltage error", "volts"),
+    Panel("share", "share_max", "Peak current", "per unit of rating"),
+    Panel("unsafe", "unsafe_s", "Time outside the limits", "seconds"),
 )
 
 
 class Layout:
-    """How the variants are arranged in a panel."""
+    """How the variants are named, and arranged in a panel."""
 
     def __init__(self, means: pa.Table, keys: list[str], name: str) -> None:
-        numeric = [key for key in keys if not pa.types.is_string(means[key].type)]
-        self.along = next((key for key in numeric if len(means[key].unique()) > 1), None)
-        self.seeds = means["runs"][0].as_py()
-        self.series: dict[str, list[Row]] = {}
-        for row in means.to_pylist():
-            words = [
-                f"{key.rpartition('.')[2]} = {row[key]}" if key in numeric else row[key]
-                for key in keys
-                if key != self.along
-            ]
-            self.series.setdefault(", ".join(words) or name, []).append(row)
-        self.labels = _labels(list(self.series))
-        self.looks: list[dict[str, Any]] = [
-            {"color": color, "marker": marker, "linestyle": dash}
-            for _, color, marker, dash in zip(
-                self.series, cycle(COLORS), cycle(MARKERS), cycle(DASHES)
-            )
+        self._keys, self._name = keys, name
+        self._numeric = [key for key in keys if not pa.types.is_string(means[key].type)]
+        self.along = next((key for key in self._numeric if len(means[key].unique()) > 1), None)
+        self.means = means.to_pylist()
+        words = {row[key] for row in self.means for key in keys if key not in self._numeric}
+        # A plug-in goes by its class, if that is unambiguous.
+        self._short = {word: re.sub(r"^.*\.py:", "", word) for word in words}
+        if len(set(self._short.values())) < len(words):
+            self._short = {}
+        self.drawn = [self.label(row) for row in self.means[:_MOST_DRAWN]]
+
+    def label(self, row: Row, without: str | None = None) -> str:
+        words = [
+            f"{key.rpartition('.')[2]} = {row[key]}"
+            if key in self._numeric
+            else str(self._short.get(row[key], row[key]))
+            for key in self._keys
+            if key != without
         ]
-        self.inches = 1.9 if self.along else 0.85 + 0.2 * len(self.series)
+        return ", ".join(words) or self._name
 
-    def plot(self, axes: Axes, panel: Panel, title: str) -> None:
-        axes.set_title(title)
-        if self.along is None:
-            self._rows(axes, panel)
-        else:
-            self._lines(axes, panel, self.along)
-
-    def _rows(self, axes: Axes, panel: Panel) -> None:
-        for place, ((row,), look) in enumerate(zip(self.series.values(), self.looks, strict=True)):
-            mean = row[panel.column]
-            if mean is None:
-                where = axes.get_yaxis_transform()
-                axes.text(0.04, place, panel.absent, transform=where, va="center", **NOTE)
-                continue
-            axes.errorbar([mean], [place], xerr=_whiskers([row], panel), capsize=2, **look)
-            _mark_count(axes, row, panel, (mean, place))
-        if panel.limit is not None:
-            axes.axvline(panel.limit, color="0.4", linestyle=":", linewidth=0.8)
-        axes.set_yticks(range(len(self.series)), self.labels)
-        axes.set(xlabel=panel.unit, xlim=_from_zero(axes.get_xlim()))
-        axes.set_ylim(len(self.series) - 0.5, -0.7)
-        axes.xaxis.set_major_locator(MaxNLocator(4, steps=[1, 2, 5, 10]))
-        axes.grid(axis="x")
-
-    def _lines(self, axes: Axes, panel: Panel, key: str) -> None:
-        everywhere = sorted({row[key] for rows in self.series.values() for row in rows})
-        span = everywhere[-1] - everywhere[0]
-        nudge = span * min(0.015, 0.1 / len(self.series))  # so that equal points stay visible
-        for place, (rows, look) in enumerate(zip(self.series.values(), self.looks, strict=True)):
-            rows = sorted(rows, key=lambda row: row[key])
-            x = [row[key] + nudge * (place - (len(self.series) - 1) / 2) for row in rows]
-            y = [float("nan") if row[panel.column] is None else row[panel.column] for row in rows]
-            axes.errorbar(x, y, yerr=_whiskers(rows, panel), capsize=1.5, elinewidth=0.7, **look)
-            for row, point in zip(rows, zip(x, y, strict=True), strict=True):
-                _mark_count(axes, row, panel, point)
-        named = zip(self.labels, self.series.values(), strict=True)
-        if none := [name for name, rows in named if all(row[panel.column] is None for row in rows)]:
-            words = textwrap.fill(f"{panel.absent}: {'; '.join(none)}", 40, max_lines=3)
-            axes.text(0.03, 0.07, words, transform=axes.transAxes, **NOTE)
-        if panel.limit is not None:
-            axes.axhline(panel.limit, color="0.4", linestyle=":", linewidth=0.8)
-        axes.set(xlabel=key, ylabel=panel.unit, ylim=_from_zero(axes.get_ylim()))
-        axes.set_xlim(everywhere[0] - 0.08 * span, everywhere[-1] + 0.08 * span)
-        axes.xaxis.set_major_locator(MaxNLocator(5, integer=isinstance(span, int)))
-        axes.grid(axis="y")
-
-    def add_legend(self, figure: Figure) -> None:
-        if self.along is not None and len(self.series) > 1:
-            widest = 0.5 + 0.06 * max(map(len, self.labels))  # inches
-            columns = max(1, int(figure.get_figwidth() / widest))
-            handles = [Line2D([], [], **look) for look in self.looks]
-            figure.legend(handles, self.labels, loc="outside upper center", ncols=columns)
-            figure.set_figheight(figure.get_figheight() + 0.17 * -(-len(handles) // columns))
+    def points(self, **columns: str) -> list[Row]:
+        """A row for each variant, with these columns of the means and their intervals."""
+        return [
+            {
+                "series": self.label(row, self.along),
+                "along": row[self.along] if self.along else 0,
+                "variant": self.label(row),
+                **{to + end: row[name + end] for to, name in columns.items() for end in ENDS},
+            }
+            for row in self.means
+        ]
 
 
-def draw(layout: Layout, folder: Path, cores: int | None) -> list[Path]:
-    """Write ``overview`` with every panel, then each panel by itself."""
-    folder.mkdir(exist_ok=True)
-    saved = workers.each(partial(_save, layout, folder), [None, *PANELS], cores)
-    return [path for paths in saved for path in paths]
-
-
-def _save(layout: Layout, folder: Path, panel: Panel | None) -> list[Path]:
-    paths = [folder / f"{panel.file if panel else 'overview'}.{format}" for format in FORMATS]
-    with matplotlib.rc_context(STYLE):
-        figure = _single(layout, panel) if panel else _overview(layout)
-        for path, metadata in zip(paths, FORMATS.values(), strict=True):
-            figure.savefig(path, metadata=metadata)
-            figure.set_layout_engine(None)  # laid out once, for every format
-    return paths
-
-
-def _overview(layout: Layout) -> Figure:
-    figure = Figure(figsize=(PAGE_INCHES, 2 * layout.inches + 0.2), layout="constrained")
-    grid = figure.subplots(2, 3, sharey=layout.along is None)
-    for axes, panel, letter in zip(grid.flat, PANELS, "abcdef", strict=True):
-        layout.plot(axes, panel, f"({letter}) {panel.title}")
-    layout.add_legend(figure)
+def build(layout: Layout, roc: pa.Table, confusion: pa.Table) -> dict[str, Figure]:
+    panels = {panel.file: _panel(layout, panel) for panel in PANELS}
     caption = (
-        f"Means over {layout.seeds} seeds, with {CONFIDENCE:.0%} bootstrap intervals. "
-        "n: runs that gave a value, where not all did. Dotted gray: the safe limit."
+        f"Means over {pages.counted(layout.means[0]['runs'], 'seed')}, with {CONFIDENCE:.0%} "
+        "bootstrap intervals. n: runs that gave a value, where not all did."
     )
-    figure.supxlabel(caption, **NOTE)
-    return figure
+    specs = {
+        "overview": {
+            "title": {"text": caption, "orient": "bottom", "fontWeight": "normal", "color": SOFT},
+            "concat": [panel | {"width": 200} for panel in panels.values()],
+            "columns": 3,
+        },
+        "delay": _delay(layout),
+        **_curves(layout, roc),
+        "confusion": _confusion(layout, confusion),
+        **panels,
+    }
+    return {name: Figure(styled(spec)) for name, spec in specs.items()}
 
 
-def _single(layout: Layout, panel: Panel) -> Figure:
-    figure = Figure(figsize=(COLUMN_INCHES, layout.inches + 0.2), layout="constrained")
-    layout.plot(figure.subplots(), panel, panel.title)
-    layout.add_legend(figure)
-    return figure
+def save(figures: dict[str, Figure], folder: Path, title: str) -> list[Path]:
+    """Write a page with all of them and, where vl-convert is installed, each in every format."""
+    folder.mkdir(exist_ok=True)
+    alone = {panel.file for panel in PANELS}  # the overview has these
+    packed = {name: pages.pack(one.spec) for name, one in figures.items() if name not in alone}
+    page = pages.render("charts/gallery.html", title=title, subtitle="Sweep", figures=packed)
+    (folder / PAGE).write_bytes(page)
+    files = [
+        figure.save(folder / f"{name}.{format}")
+        for name, figure in figures.items()
+        for format in (FORMATS if can_save() else ())
+    ]
+    return [*files, folder / PAGE]
 
 
-def _labels(names: list[str]) -> list[str]:
-    """Labels that leave room for the plot. A plug-in goes by its class, if that is unambiguous."""
-    bare = [re.sub(r"[^,\s][^,]*\.py:", "", name) for name in names]
-    chosen = bare if len(set(bare)) == len(names) else names
-    return [label if len(label) <= 40 else f"{label[:18]}...{label[-19:]}" for label in chosen]
+def _amount(field: str, title: str | None, **more: object) -> Spec:
+    return {"field": field, "type": "quantitative", "title": title, **more}
 
 
-def _whiskers(rows: list[Row], panel: Panel) -> list[list[float]]:
-    def reach(row: Row, end: str) -> float:
-        bound = row[f"{panel.column}_{end}"]
-        return 0.0 if bound is None else float(abs(bound - row[panel.column]))
+def _series(rows: list[Row], legend: bool = True) -> Spec:
+    """Color and shape, in the order of the rows."""
+    names = list(dict.fromkeys(row["series"] for row in rows))
+    columns = max(50 // (max(map(len, names), default=0) + 4), 1)
+    key = {"orient": "bottom", "columns": columns, "labelLimit": _WIDTH, "symbolOpacity": 1}
+    look = {
+        "field": "series",
+        "scale": {"domain": names},
+        "legend": key if legend and names else None,
+    }
+    return {"color": look, "shape": look}
 
-    return [[reach(row, end) for row in rows] for end in ("low", "high")]
+
+def _from_zero(rows: list[Row], field: str) -> Spec:
+    top = max((row[f"{field}_high"] or row[field] or 0 for row in rows), default=0) or 1
+    scale = {"domain": [-0.04 * top, 1.1 * top], "nice": False}
+    return {"scale": scale, "axis": {"tickCount": 4, "format": "~g"}}
 
 
-def _mark_count(axes: Axes, row: Row, panel: Panel, point: tuple[float, float]) -> None:
-    """A mean over only the runs that went well would flatter, so it says how many those were."""
-    if 0 < (count := row[f"{panel.column}_runs"]) < row["runs"]:
-        axes.annotate(f"n={count}", point, (2, 3), textcoords="offset points", **NOTE)
+def _title(text: str, absent: str, names: list[str]) -> Spec:
+    """Whoever has no point is named under the title."""
+    lines = textwrap.wrap(f"{absent}: {'; '.join(names)}", 44, max_lines=3) if names else []
+    note = {"subtitle": lines, "subtitleFontSize": 9, "subtitleColor": SOFT}
+    return {"text": text} | (note if lines else {})
 
 
-def _from_zero(limits: tuple[float, float]) -> tuple[float, float]:
-    low, high = limits
-    top = 1.0 if low == -high else 1.05 * high  # Matplotlib centers an axis on all zeros
-    return -0.04 * top, top
+def _whisker(channel: str, color: Spec) -> Spec:
+    ends = {channel: {"field": f"{channel}_low"}, f"{channel}2": {"field": f"{channel}_high"}}
+    return {"mark": "rule", "encoding": ends | {"color": color}}
+
+
+def _dots(series: Spec) -> Spec:
+    mark = {"type": "point", "filled": True, "size": 55, "opacity": 1}
+    return {"mark": mark | {"tooltip": {"content": "data"}}, "encoding": series}
+
+
+def _panel(layout: Layout, panel: Panel) -> Spec:
+    value = "y" if layout.along else "x"
+    rows = layout.points(**{value: panel.column})
+    for row, mean in zip(rows, layout.means, strict=True):
+        # A mean over only the runs that went well would flatter, so it says how many those were.
+        count = mean[f"{panel.column}_runs"]
+        row["note"] = f"n={count}" if 0 < count < mean["runs"] else ""
+        row["absent"] = "" if count else panel.absent
+    names = list(dict.fromkeys(row["series"] for row in rows))
+    series = _series(rows, legend=bool(layout.along) and len(names) > 1)
+    amount = _amount(value, panel.unit, **_from_zero(rows, value))
+    note = {"type": "text", "align": "left", "fontSize": 9, "color": SOFT}
+    layers = [
+        _whisker(value, series["color"]),
+        _dots(series),
+        {"mark": note | {"dx": 5, "dy": -7}, "encoding": {"text": {"field": "note"}}},
+    ]
+    title = _title(panel.title, "", [])
+    if layout.along:
+        low, high = (end(row["along"] for row in rows) for end in (min, max))
+        nudge = (high - low) * min(0.02, 0.1 / len(names))  # so that equal points stay visible
+        for row in rows:
+            row["x"] = row["along"] + nudge * (names.index(row["series"]) - (len(names) - 1) / 2)
+        scale = {"domain": [low - (high - low) / 12, high + (high - low) / 12], "nice": False}
+        axis = {"grid": False, "tickCount": 4, "format": "~g"}
+        across = _amount("x", layout.along, scale=scale | {"zero": False}, axis=axis)
+        encoding = {"x": across, "y": amount}
+        line = {"type": "line", "strokeWidth": 1.3}
+        layers.insert(0, {"mark": line, "encoding": {"color": series["color"]}})
+        valued = {row["series"] for row in rows if not row["absent"]}
+        title = _title(panel.title, panel.absent, [name for name in names if name not in valued])
+    else:
+        down = {"field": "series", "scale": {"domain": names}, "title": None}
+        encoding = {"x": amount, "y": down}
+        absent = {"x": {"value": 8}, "text": {"field": "absent"}}
+        layers.append({"mark": note, "encoding": absent})
+    return {
+        "title": title,
+        "data": {"values": rows},
+        "width": _WIDTH,
+        "height": 150 if layout.along else 22 * len(names),
+        "encoding": encoding,
+        "layer": layers,
+    }
+
+
+def _delay(layout: Layout) -> Spec:
+    rows = layout.points(x="false_alarms", y="detection_s")
+    for row, mean in zip(rows, layout.means, strict=True):
+        missed = mean["undetected"] and f"{mean['undetected'] / mean['liars']:.0%} missed"
+        row["note"] = ", ".join(filter(None, [layout.along and f"{row['along']:g}", missed]))
+    series = _series(rows)
+    line = {"color": series["color"], "order": {"field": "along"}}
+    note = {"type": "text", "align": "left", "dx": 6, "dy": -7, "fontSize": 9, "color": SOFT}
+    none = [row["variant"] for row in rows if row["y"] is None]
+    return {
+        "title": _title("Detection delay against false alarms", "none detected", none),
+        "data": {"values": [row for row in rows if row["y"] is not None]},
+        "width": _WIDTH,
+        "height": 220,
+        "encoding": {
+            "x": _amount("x", "false alarms per run", **_from_zero(rows, "x")),
+            "y": _amount("y", "seconds to the first alarm", **_from_zero(rows, "y")),
+        },
+        "layer": [
+            {"mark": {"type": "line", "strokeWidth": 1}, "encoding": line},
+            _whisker("x", series["color"]),
+            _whisker("y", series["color"]),
+            _dots(series),
+            {"mark": note, "encoding": {"text": {"field": "note"}}},
+        ],
+    }
+
+
+def _curves(layout: Layout, roc: pa.Table) -> dict[str, Spec]:
+    """A score is a curve over its thresholds, and a policy's own verdicts are one point."""
+    rows = [row for row in roc.to_pylist() if layout.label(row) in layout.drawn]
+
+    def curve(title: str, column: str, unit: str, across: Spec, up: Spec) -> Spec:
+        points = [
+            {
+                "series": f"{layout.label(row)}: {row['score']}"
+                + ("" if row["auc"] is None else f", AUC {row['auc']:.3f}"),
+                "place": place,
+                "threshold": row["threshold"],
+                "decided": row["score"] == BY_VERDICT and row["threshold"] is None,
+                "detected": row["detected"],
+                **{f"x{end}": row[f"false_positive_rate{end}"] for end in ENDS},
+                **{f"y{end}": row[column + end] for end in ENDS},
+            }
+            for place, row in enumerate(rows)
+            if row[column] is not None and row["false_positive_rate"] is not None
+        ]
+        series = _series(points)
+        color = series["color"]
+        along = {"color": color, "order": {"field": "place"}}
+        band = {"y": {"field": "y_low"}, "y2": {"field": "y_high"}, "color": color}
+        scored = {"transform": [{"filter": "!datum.decided"}]}
+        decided = {"transform": [{"filter": "datum.decided"}]}
+        return {
+            "title": title,
+            "data": {"values": points},
+            "width": _WIDTH,
+            "height": 220,
+            "encoding": {
+                "x": _amount("x", "false positive rate", **across),
+                "y": _amount("y", unit, **up),
+            },
+            "layer": [
+                scored | {"mark": {"type": "area", "opacity": 0.18}, "encoding": band},
+                scored | {"mark": {"type": "line", "strokeWidth": 1.5}, "encoding": along},
+                decided | _whisker("x", color),
+                decided | _whisker("y", color),
+                decided | _dots(series),
+            ],
+        }
+
+    whole = {"scale": {"domain": [-0.03, 1.03], "nice": False}, "axis": {"tickCount": 5}}
+    rare = {
+        "scale": {"type": "symlog", "constant": _RAREST, "domain": [-_RAREST / 2, 1]},
+        "axis": {
+            "values": [0, *(10**-power for power in range(6))],
+            "labelExpr": "datum.value % 1 ? format(datum.value, '.0e') : datum.value",
+        },
+    }
+    longest = max((row["delay_rounds_high"] or row["delay_rounds"] or 0 for row in rows), default=0)
+    waits = {
+        "scale": {"type": "symlog", "domain": [-0.1, 1.3 * max(longest, 3)], "nice": False},
+        "axis": {"values": [0, 1, 3, 10, 30, 100, 300, 1000, 10_000], "format": "~g"},
+    }
+    return {
+        "roc": curve("ROC curve", "true_positive_rate", "true positive rate", whole, whole),
+        "delay-by-threshold": curve(
+            "Detection delay, by threshold", "delay_rounds", "rounds, if detected", rare, waits
+        ),
+    }
+
+
+def _confusion(layout: Layout, confusion: pa.Table) -> Spec:
+    rows = [
+        {
+            **{key: row[key] for key in ("cause", "verdict", "nodes", "fraction")},
+            "variant": layout.label(row),
+            "interval": f"{100 * row['fraction_low']:.0f} to {100 * row['fraction_high']:.0f}",
+        }
+        for row in confusion.to_pylist()
+        if layout.label(row) in layout.drawn
+    ]
+    ink = {"condition": {"test": "datum.fraction > 0.5", "value": "#fff"}, "value": INK}
+    shade = {"scale": {"domain": [0, 1], "range": ["#f7f9fc", "#0a5a96"]}, "legend": None}
+    top = {"orient": "top", "labelAngle": 0, "ticks": False, "labelPadding": 4}
+    return {
+        "title": f"Worst verdict by cause: % of nodes, with {CONFIDENCE:.0%} intervals",
+        "data": {"values": rows},
+        "facet": {
+            "field": "variant",
+            "sort": layout.drawn,
+            "header": {"title": None, "labelFontSize": 12, "labelColor": INK, "labelPadding": 4},
+        },
+        "columns": 3,
+        "resolve": {"axis": {"x": "independent"}},
+        "spec": {
+            "width": {"step": 54},
+            "height": {"step": 36},
+            "encoding": {
+                "x": {"field": "verdict", "sort": list(VERDICTS), "title": None, "axis": top},
+                "y": {"field": "cause", "sort": CAUSES[::-1], "title": "cause"},
+            },
+            "layer": [
+                {
+                    "mark": {"type": "rect", "stroke": "#fff", "tooltip": {"content": "data"}},
+                    "encoding": {"fill": _amount("fraction", None, **shade)},
+                },
+                {
+                    "mark": {"type": "text", "dy": -5, "fontSize": 12, "fontWeight": "bold"},
+                    "encoding": {"text": _amount("fraction", None, format=".0%"), "color": ink},
+                },
+                {
+                    "mark": {"type": "text", "dy": 8, "fontSize": 9, "opacity": 0.8},
+                    "encoding": {"text": {"field": "interval"}, "color": ink},
+                },
+            ],
+        },
+    }

@@ -37,6 +37,7 @@ class Ledger:
     def add(self, cell: Cell, outcome: Outcome) -> None:
         if self._file is None:
             self._file = self._files.enter_context(self._path.open("ab"))
+            folders.sync_path(self._path.parent)
         # The line break comes first, to part this entry from a torn one before it.
         self._file.write(b"\n" + msgspec.json.encode(_Entry(cell, outcome)))
         self._file.flush()

@@ -3,23 +3,28 @@
 import hashlib
 import itertools
 import math
+import os
 import shlex
-from collections.abc import Callable, Iterable, Mapping
+import tomllib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
-from gridsieve import api, settings
+from gridsieve import api, notebook, settings
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import Scenario
-from gridsieve.scenario.place import read_bytes
+from gridsieve.scenario.model import Settings
+from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.tools.sweep.trial import Job, build, plug_in_files
 
-FORMAT = 1
+FORMAT = 2
 MOST_VARIANTS = 1_000
 MOST_RUNS = 1_000_000
+
+_SEEDS_TRIED = 10
 
 
 class Cell(NamedTuple):
@@ -56,25 +61,25 @@ class Plan:
         ]
         self._source = source
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
+        self._inputs = _Inputs(source, [self._overrides, self.vary])
         self._plug_ins: dict[str, bytes] = {}
-        digest = hashlib.sha256()
         notes: list[str] = []
         for variant in self.variants:
-            scenario = self._load(variant, notes.append)
-            api.precheck(scenario, str(source) if self._is_file else scenario.name, plug_ins=True)
-            digest.update(scenarios.dumps(scenario).encode())
+            scenario = self._first_that_runs(variant, seeds, notes.append)
             for file in plug_in_files(scenario):
-                digest.update(self._plug_ins.setdefault(file, read_bytes(Path(file))))
+                self._plug_ins.setdefault(file, read_bytes(Path(file)))
         for note in dict.fromkeys(notes):
             notify(note)
-        self._watched = dict(self._plug_ins)
-        if isinstance(source, str | Path):
-            path = scenarios.locate(source)
-            self._watched[str(path)] = read_bytes(path)
+        self._inputs.check()
         self.name = scenario.name
-        self.seeds = range(scenario.seed, scenario.seed + seeds)
-        spelled = [(key, list(map(settings.spell, values))) for key, values in self.vary.items()]
-        self.identity = Identity(FORMAT, build(), spelled, scenario.seed, digest.hexdigest())
+        first = self._first_seed
+        self.seeds = range(first, first + seeds)
+        spelled = [(key, list(map(_spell, values))) for key, values in self.vary.items()]
+        self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256)
+
+    @property
+    def _first_seed(self) -> Any:
+        return self._overrides.get("seed", self._inputs.tables.get("seed", Settings().seed))
 
     @property
     def _is_file(self) -> bool:
@@ -84,12 +89,21 @@ class Plan:
         """Seed by seed, so that the variants advance together."""
         return [Cell(index, seed) for seed in self.seeds for index in range(len(self.variants))]
 
+    def columns(self) -> dict[str, list[Any]]:
+        """Each varied key's value by variant: as numbers if all of them are, else as text."""
+        columns = {}
+        for key in self.vary:
+            values: list[Any] = [variant[key] for variant in self.variants]
+            numeric = all(type(value) in (int, float) and abs(value) < 2**53 for value in values)
+            columns[key] = values if numeric else list(map(_spell, values))
+        return columns
+
     def job(self, cell: Cell) -> Job:
         """The run, resolved here: a worker on another machine has none of the user's files."""
-        for file, content in self._watched.items():
-            if Path(file).read_bytes() != content:
-                raise SimulatorError(f"{file} changed during the sweep, so the runs would differ")
-        scenario = self._load(self.variants[cell.variant] | {"seed": cell.seed})
+        try:
+            scenario = self._load(self.variants[cell.variant] | {"seed": cell.seed})
+        finally:
+            self._inputs.check()
         sources = {file: self._plug_ins[file] for file in plug_in_files(scenario)}
         return Job(scenario, sources, self.identity.version)
 
@@ -109,12 +123,81 @@ class Plan:
     ) -> Scenario:
         return api.resolve(self._source, overrides={**self._overrides, **changes}, notify=notify)
 
+    def _first_that_runs(
+        self, variant: Mapping[str, object], seeds: int, notify: Callable[[str], None]
+    ) -> Scenario:
+        """One seed may draw a grid that cannot be run. If several do, the input is wrong."""
+        errors = []
+        for step in range(min(seeds, _SEEDS_TRIED) if type(self._first_seed) is int else 1):
+            try:
+                seed = {"seed": self._first_seed + step} if step else {}
+                scenario = self._load({**variant, **seed}, notify)
+                name = str(self._source) if self._is_file else scenario.name
+                api.precheck(scenario, name, plug_ins=True)
+                return scenario
+            except InputError as error:
+                errors.append(error)
+        raise errors[0]
 
-def _plain(key: str, value: object) -> object:
-    """Python's own types in place of NumPy's, which a notebook is likely to pass."""
+
+class _Inputs:
+    """The scenario as the user wrote it, the options, and every file that these name.
+
+    A digest of the first seed's runs would miss a change in what other seeds draw.
+    """
+
+    def __init__(self, source: api.Source, options: object) -> None:
+        self.tables: Mapping[str, Any]
+        folders, self._files = [Path.cwd()], {}
+        if isinstance(source, str | Path):
+            path = scenarios.locate(source)
+            self._files[path] = _version(path)
+            folders.insert(0, path.parent)
+            try:
+                self.tables = tomllib.loads(read_text(path))
+            except (ValueError, RecursionError):
+                self.tables = {}  # loading it says what is wrong
+        else:
+            tables = scenarios.to_dict(source) if isinstance(source, Scenario) else source
+            self.tables = _plain("scenario", tables)
+        given = [self.tables, options]
+        digest = hashlib.sha256(repr(given).encode())
+        for word in dict.fromkeys(_words(given)):
+            name = os.path.expanduser(word.rpartition(":")[0] if ".py:" in word else word)
+            for path in dict.fromkeys(folder / name for folder in folders):
+                if os.path.isfile(path):
+                    self._files[path] = _version(path)
+                    digest.update(read_bytes(path))
+        self.sha256 = digest.hexdigest()
+
+    def check(self) -> None:
+        for path, version in self._files.items():
+            if _version(path) != version:
+                raise SimulatorError(f"{path} changed during the sweep, so the runs would differ")
+
+
+def _version(path: Path) -> tuple[int, ...]:
+    found = path.stat()
+    return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+
+
+def _words(value: object) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, Mapping | list | tuple):
+        for item in value.values() if isinstance(value, Mapping) else value:
+            yield from _words(item)
+
+
+def _spell(value: object) -> str:
+    return notebook.without_file(settings.spell(value))
+
+
+def _plain(key: str, value: object) -> Any:
+    """Python's own types in place of NumPy's and of classes, which a notebook is likely to pass."""
     try:
-        return msgspec.to_builtins(value, enc_hook=lambda number: number.tolist())
-    except AttributeError:
+        return msgspec.to_builtins(value, enc_hook=notebook.plain)
+    except TypeError:
         raise InputError(f"{key}: a scenario cannot hold {value!r}") from None
 
 

@@ -1,5 +1,6 @@
-"""A sweep's table of runs, and the means over seeds with their confidence intervals."""
+"""A sweep's tables: its runs, and what they give for each variant over the seeds."""
 
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -7,36 +8,48 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from scipy import stats
 
-from gridsieve import settings
 from gridsieve.judge.verdict import PROMISES
+from gridsieve.runfolder import folders
 from gridsieve.tools import export
+from gridsieve.tools.sweep import curves, intervals
+from gridsieve.tools.sweep.detection import Detection
 from gridsieve.tools.sweep.plan import Cell, Plan
 from gridsieve.tools.sweep.trial import Outcome
 
-CONFIDENCE = 0.95
-RESAMPLES = 2000
-
 _ARROW = {int | None: pa.int64(), float | None: pa.float64()}
-FIGURES = {
+_MEASURED = {
     field.name: _ARROW[field.type]
     for field in msgspec.structs.fields(Outcome)
     if field.type in _ARROW
 }
+FIGURES = [*(f"judged_{promise}" for promise in PROMISES), *_MEASURED]
+
+
+def _estimates(*names: str) -> dict[str, pa.DataType]:
+    return {name + end: pa.float64() for name in names for end in intervals.ENDS}
+
+
+_ROC = {"score": pa.string(), "threshold": pa.float64()} | _estimates(
+    "true_positive_rate", "false_positive_rate", "detected", "delay_rounds", "auc"
+)
+_CONFUSION = {"cause": pa.string(), "verdict": pa.string(), "nodes": pa.int64()} | _estimates(
+    "fraction"
+)
 
 
 def runs(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     """A row for each run, by variant and then by seed."""
     cells = sorted(outcomes)
     rows = [outcomes[cell] for cell in cells]
-    variants = pa.array([cell.variant for cell in cells])
-    columns: dict[str, Any] = {key: values.take(variants) for key, values in _keys(plan).items()}
+    columns = _keys(plan, [cell.variant for cell in cells])
     columns["seed"] = pa.array([cell.seed for cell in cells], pa.int64())
     columns["status"] = [row.status for row in rows]
     for promise in PROMISES:
         columns[promise] = [row.promises.get(promise, "inconclusive") for row in rows]
-    for name, kind in FIGURES.items():
+        judged = [row.judged.get(promise) for row in rows]
+        columns[f"judged_{promise}"] = pa.array(judged, pa.float64())
+    for name, kind in _MEASURED.items():
         columns[name] = pa.array([getattr(row, name) for row in rows], kind)
     columns["error"] = pa.array([row.error for row in rows], pa.string())
     columns["replay"] = pa.array([plan.replay(cell) for cell in cells], pa.string())
@@ -45,50 +58,59 @@ def runs(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
 
 def means(plan: Plan, table: pa.Table) -> pa.Table:
     """A row for each variant. Each figure's mean is over the runs that have that figure."""
-    size = len(plan.seeds)
-    groups = [table.slice(start, size) for start in range(0, len(table), size)]
-    columns: dict[str, Any] = {**_keys(plan), "runs": [size] * len(groups)}
-    for status in ("held", "broken", "inconclusive"):
-        columns[status] = [group["status"].to_pylist().count(status) for group in groups]
-    for name in FIGURES:
-        samples = [group[name].drop_null().to_numpy().astype(float) for group in groups]
-        estimates = zip(*map(interval, samples), strict=True)
-        for suffix, values in zip(("", "_low", "_high"), estimates, strict=True):
-            columns[name + suffix] = pa.array(values, pa.float64())
-        columns[f"{name}_runs"] = [len(sample) for sample in samples]
+    shape = len(plan.variants), len(plan.seeds)
+    columns = _keys(plan, list(range(shape[0]))) | {"runs": [shape[1]] * shape[0]}
+    status = np.reshape(table["status"].to_numpy(), shape)
+    for word in ("held", "broken", "inconclusive"):
+        columns[word] = (status == word).sum(axis=1)
+    outside = np.reshape(table["islands_outside_assumptions"].to_numpy(), shape) > 0
+    columns["excused"] = (outside & (status == "held")).sum(axis=1)
+    values = np.stack([table[name].to_numpy() for name in FIGURES], axis=1).reshape(*shape, -1)
+    given = ~np.isnan(values)
+    by_run = np.stack([np.where(given, values, 0), given], axis=2)
+    estimates = np.array([intervals.ratio(variant) for variant in by_run])
+    counts = given.sum(axis=1)
+    estimates[:, 1:] = np.where(counts[:, None] > 1, estimates[:, 1:], np.nan)
+    for place, name in enumerate(FIGURES):
+        for end, column in zip(intervals.ENDS, estimates[..., place].T, strict=True):
+            columns[name + end] = pa.array(column, mask=np.isnan(column))
+        columns[f"{name}_runs"] = counts[:, place]
     return pa.table(columns)
 
 
-def interval(sample: np.ndarray) -> tuple[float | None, float | None, float | None]:
-    """The mean and its percentile bootstrap interval, which stays inside the sample's range."""
-    if len(sample) == 0:
-        return None, None, None
-    if len(sample) == 1:
-        return float(sample[0]), None, None
-    if np.ptp(sample) == 0:
-        return float(sample[0]), float(sample[0]), float(sample[0])
-    low, high = stats.bootstrap(
-        (sample,),
-        np.mean,
-        n_resamples=RESAMPLES,
-        batch=max(1, 1_000_000 // len(sample)),
-        confidence_level=CONFIDENCE,
-        method="percentile",
-        rng=np.random.default_rng(0),
-    ).confidence_interval
-    return float(sample.mean()), float(low), float(high)
+def roc(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+    return _pooled(plan, outcomes, curves.roc, _ROC)
+
+
+def confusion(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+    return _pooled(plan, outcomes, curves.confusion, _CONFUSION)
 
 
 def save(table: pa.Table, stem: Path) -> None:
-    pq.write_table(table, stem.with_suffix(".parquet"))
+    with stem.with_suffix(".parquet").open("wb") as file:
+        pq.write_table(table, file)
     export.write_csv(table, stem.with_suffix(".csv"))
+    for path in (stem.with_suffix(".parquet"), stem.with_suffix(".csv"), stem.parent):
+        folders.sync_path(path)
 
 
-def _keys(plan: Plan) -> dict[str, Any]:
-    """Each varied key's value by variant: as numbers if all of them are, else as text."""
-    columns = {}
-    for key in plan.vary:
-        values: list[Any] = [variant[key] for variant in plan.variants]
-        numeric = all(type(value) in (int, float) and abs(value) < 2**53 for value in values)
-        columns[key] = pa.array(values if numeric else list(map(settings.spell, values)))
-    return columns
+def _pooled(
+    plan: Plan,
+    outcomes: dict[Cell, Outcome],
+    pool: Callable[[list[Detection]], Iterator[curves.Row]],
+    schema: dict[str, pa.DataType],
+) -> pa.Table:
+    rows = []
+    for variant in range(len(plan.variants)):
+        found = [own for seed in plan.seeds if (own := outcomes[Cell(variant, seed)].detection)]
+        rows += [(variant, row) for row in pool(found)] if found else []
+    columns = _keys(plan, [variant for variant, _ in rows])
+    for name, kind in schema.items():
+        columns[name] = pa.array([row.get(name) for _, row in rows], kind)
+    return pa.table(columns)
+
+
+def _keys(plan: Plan, variants: list[int]) -> dict[str, Any]:
+    """Each varied key's value in these variants."""
+    places = pa.array(variants, pa.int64())
+    return {key: pa.array(values).take(places) for key, values in plan.columns().items()}

@@ -5,17 +5,17 @@ import hashlib
 import tempfile
 from functools import cache
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from statistics import median
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from gridsieve import __version__, api
+from gridsieve import __version__, api, plugins
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.judge.verdict import Verdict
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
-
-if TYPE_CHECKING:
-    from gridsieve.judge.verdict import Verdict
+from gridsieve.tools.sweep.detection import Detection, measure
 
 
 class Job(NamedTuple):
@@ -29,40 +29,78 @@ class Outcome(Struct, kw_only=True):
 
     status: str = "inconclusive"
     promises: dict[str, str] = {}
+    judged: dict[str, float] = {}
     liars: int | None = None
     uncaught: int | None = None
+    undetected: int | None = None
     false_isolations: int | None = None
+    false_alarms: int | None = None
+    detection_median: float | None = None
+    detection_s: float | None = None
     isolation_median: float | None = None
     isolation_max: float | None = None
+    isolation_s: float | None = None
     settling_median: float | None = None
     settling_max: float | None = None
+    settling_s: float | None = None
     unsettled: int | None = None
     voltage_deviation: float | None = None
+    voltage_deviation_v: float | None = None
     share_max: float | None = None
+    incidents: int | None = None
+    overload_a: float | None = None
+    unsafe_s: float | None = None
     range_excursion: float | None = None
     islands_outside_assumptions: int | None = None
     error: str | None = None
+    detection: Detection | None = None
 
     @classmethod
-    def of(cls, verdict: "Verdict") -> "Outcome":
-        harm, settling = verdict.harm, verdict.settling
-        extremes = [volts for volts in (harm.voltage_min, harm.voltage_max) if volts is not None]
+    def of(cls, verdict: Verdict, scenario: Scenario, detection: Detection) -> "Outcome":
+        def seconds(rounds: float | None) -> float | None:
+            return None if rounds is None else rounds * scenario.round_ms / 1000
+
+        settling = verdict.settling
+        errors = [
+            (abs(extreme - 1), island.volts)
+            for judged, island in zip(verdict.islands, scenario.islands, strict=True)
+            for extreme in (judged.harm.voltage_min, judged.harm.voltage_max)
+            if extreme is not None
+        ]
+        overloads = [
+            abs(incident.amperes * (1 - incident.limit / incident.worst))
+            for incident in verdict.incidents
+            if incident.amperes
+        ]
+        delays = [delay for delay in detection.delays if delay is not None]
+        delay = float(median(delays)) if delays else None
         return cls(
             status=verdict.status,
             promises=dict(verdict.promises),
+            judged=verdict.judged,
             liars=len(verdict.liars),
             uncaught=verdict.uncaught,
+            undetected=len(detection.delays) - len(delays),
             false_isolations=verdict.false_isolations,
+            false_alarms=verdict.false_alarms,
+            detection_median=delay,
+            detection_s=seconds(delay),
             isolation_median=verdict.isolation_rounds.median,
             isolation_max=verdict.isolation_rounds.max,
+            isolation_s=seconds(verdict.isolation_rounds.median),
             settling_median=settling.estimates_agree.median,
             settling_max=settling.estimates_agree.max,
+            settling_s=seconds(settling.estimates_agree.median),
             unsettled=settling.unsettled,
-            voltage_deviation=max((abs(volts - 1) for volts in extremes), default=None),
-            share_max=harm.share_max,
+            voltage_deviation=max((error for error, _ in errors), default=None),
+            voltage_deviation_v=max((error * volts for error, volts in errors), default=None),
+            share_max=verdict.harm.share_max,
+            incidents=len(verdict.incidents),
+            overload_a=max(overloads, default=0.0),
+            unsafe_s=seconds(verdict.harm.unsafe_rounds),
             range_excursion=verdict.excursion.window_200,
             islands_outside_assumptions=sum(bool(i.assumptions_left) for i in verdict.islands),
-            error="; ".join(verdict.inconclusive) or None,
+            detection=detection,
         )
 
 
@@ -77,18 +115,23 @@ def build() -> str:
 
 
 def plug_in_files(scenario: Scenario) -> list[str]:
-    specs = [scenario.control.policy, *(event.attack or "" for event in scenario.events)]
-    return sorted({spec.rpartition(":")[0] for spec in specs if ":" in spec})
+    return sorted({spec.rpartition(":")[0] for spec in plugins.specs(scenario)})
 
 
 def attempt(job: Job, scratch: Path) -> Outcome:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
-            run = api.run(job.scenario, folder, engine="virtual", workers=1, report=False)
-        except SimulatorError as error:
+            api.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)
+            run = api.open_run(folder, workers=1)
+        except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
             return Outcome(error=str(error))
-    return Outcome.of(run.verdict)
+        if run.verdict.inconclusive:
+            words = "; ".join(run.verdict.inconclusive)
+            return Outcome(
+                status=run.verdict.status, promises=dict(run.verdict.promises), error=words
+            )
+        return Outcome.of(run.verdict, job.scenario, measure(run))
 
 
 def attempt_elsewhere(job: Job, scratch: Path) -> Outcome:
@@ -108,6 +151,8 @@ def attempt_elsewhere(job: Job, scratch: Path) -> Outcome:
 
     scenario = copy.deepcopy(job.scenario)
     scenario.control.policy = moved(scenario.control.policy)
+    for island in scenario.islands:
+        island.policy = island.policy and moved(island.policy)
     for event in scenario.events:
         event.attack = event.attack and moved(event.attack)
     return attempt(job._replace(scenario=scenario), scratch)

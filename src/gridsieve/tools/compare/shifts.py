@@ -1,0 +1,56 @@
+"""How far one run's grid lay from another's, round by round."""
+
+import numpy as np
+from msgspec import Struct
+
+from gridsieve.judge import chunks
+from gridsieve.judge.case import Case
+from gridsieve.judge.setting import Setting
+from gridsieve.judge.terms import Array
+from gridsieve.tools.report.traces import rated_amperes
+
+
+class Shift(Struct, kw_only=True):
+    """The greatest difference: the first run's value less the second's."""
+
+    node: str = ""
+    round: int = 0
+    per_unit: float = 0.0
+    real: float = 0.0  # in volts or amperes
+
+    @property
+    def size(self) -> float:
+        return abs(self.per_unit)
+
+
+class IslandShifts(Struct, kw_only=True):
+    name: str
+    voltage: Shift  # of any bus
+    current: Shift  # of a converter that is honest in both runs
+
+    @property
+    def size(self) -> float:
+        return max(self.voltage.size, self.current.size)
+
+
+def measure(cases: tuple[Case, Case]) -> IslandShifts:
+    island = cases[0].island
+    names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
+
+    def greater(known: Shift, differences: Array, start: int, bases: list[float]) -> Shift:
+        differences = np.nan_to_num(differences)
+        row, bus = np.unravel_index(np.abs(differences).argmax(), differences.shape)
+        value = float(differences[row, bus])
+        found = Shift(
+            node=names[bus], round=start + int(row), per_unit=value, real=value * bases[bus]
+        )
+        return found if found.size > known.size else known
+
+    voltage, current = Shift(), Shift()
+    for one, other in zip(*(chunks.read(Setting(case), []) for case in cases), strict=False):
+        both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
+        volts = one.bus_voltage[both] - other.bus_voltage[both]
+        shares = (one.share[both] - other.share[both]) * (one.honest[both] & other.honest[both])
+        voltage = greater(voltage, volts, one.start, [island.volts] * len(names))
+        current = greater(current, shares, one.start, rated_amperes(island))
+    return IslandShifts(name=island.name, voltage=voltage, current=current)

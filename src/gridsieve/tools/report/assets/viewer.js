@@ -1,0 +1,150 @@
+// An island's ring and charts, of one run or of two side by side, under one set of controls.
+// Dragging over a chart zooms in, the pointer picks the round, and a click picks a node.
+class Viewer {
+  units = "real";
+  picked = "";
+  #sides = [];
+  #showing = Promise.resolve();
+
+  constructor(element) {
+    this.element = element;
+    element.querySelectorAll(".plots").forEach((plots, side) => this.#follow(plots, side));
+    $("[name=node]", element).onchange = (event) => this.pick(event.target.value);
+    $("[name=units]", element).onchange = (event) => {
+      this.units = event.target.value;
+      this.redraw();
+    };
+    $("[name=whole]", element)?.addEventListener("click", () => this.zoom(0, Infinity));
+    $("[name=now]", element)?.addEventListener("input", (event) => this.seek(+event.target.value));
+    let width = innerWidth;
+    addEventListener("resize", () => {
+      clearTimeout(this.resizing);
+      if (width !== innerWidth) this.resizing = setTimeout(() => this.redraw(), 150);
+      width = innerWidth;
+    });
+  }
+
+  show(island, picked = "") {
+    this.island = island;
+    this.span = island.span ?? [0, Math.max(island.rounds - 1, 1)];
+    this.now = island.rounds - 1;
+    this.picked = picked;
+    const names = island.sides[0].datasets.buses.map((bus) => new Option(bus.label || bus.node, bus.node));
+    $("[name=node]", this.element).replaceChildren(new Option("all", ""), ...names);
+    return this.redraw();
+  }
+
+  redraw() {
+    return (this.#showing = this.#showing.then(() => this.island && this.#draw()));
+  }
+
+  async #draw() {
+    const { island } = this;
+    const sides = [];
+    for (const [number, element] of this.element.querySelectorAll(".side").entries()) {
+      const side = island.sides[number];
+      const filled = (spec) => ({ ...spec, datasets: structuredClone(side.datasets) });
+      const width = $(".plots", element).clientWidth - 66;
+      const ring = await draw($(".ring", element), filled(side.ring), { renderer: "svg" });
+      const charts = await draw($(".charts", element), filled(side[this.units]), { width });
+      for (const view of [ring, charts]) {
+        view.addEventListener("click", (_, item) => {
+          const node = item?.datum?.node;
+          if (node?.includes("/")) this.pick(node === this.picked ? "" : node);
+        });
+      }
+      sides.push({ ...side, element, ring, charts, width });
+    }
+    this.#sides = sides;
+    this.update();
+    this.element.dataset.island = island.sides[0].datasets.buses[0].node.split("/")[0];
+  }
+
+  // Moves a live run's charts on.
+  feed(rows, span, now) {
+    const [side] = this.#sides;
+    Object.assign(side.datasets, rows);
+    Object.assign(this, { span, now });
+    for (const name of ["held", "events"]) side.ring.data(name, structuredClone(rows[name]));
+    for (const name of ["events", "worst", "voltage", "share"]) side.charts.data(name, structuredClone(rows[name]));
+    this.update();
+  }
+
+  pick(node) {
+    this.picked = node;
+    this.update();
+    this.onpick?.(node);
+  }
+
+  zoom(first, last) {
+    const end = this.island.rounds - 1;
+    first = Math.max(Math.min(Math.floor(first), end - 4), 0);
+    this.span = [first, Math.max(Math.min(Math.ceil(last), end), first + 4)];
+    this.seek(this.now);
+  }
+
+  seek(round) {
+    this.now = Math.min(Math.max(Math.round(round), this.span[0]), this.span[1], this.island.rounds - 1);
+    this.update();
+  }
+
+  update() {
+    const [first, last] = this.span;
+    $("[name=node]", this.element).value = this.picked;
+    Object.assign($("[name=now]", this.element) ?? {}, { min: first, max: last, value: this.now });
+    Object.assign($("[name=whole]", this.element) ?? {}, { disabled: last - first >= this.island.rounds - 1 });
+    for (const side of this.#sides) {
+      side.ring.signal("now", this.now).signal("picked", this.picked).runAsync();
+      side.charts.signal("span", this.span).signal("picked", this.picked).runAsync();
+      $(".cursor", side.element).style.left = `${this.#pixel(side, this.now)}px`;
+      $("output", side.element).value = this.#reading(side);
+    }
+  }
+
+  #pixel(side, round) {
+    const part = (round - this.span[0]) / (this.span[1] - this.span[0]);
+    return side.charts.origin()[0] + side.charts.padding().left + part * side.width;
+  }
+
+  #follow(plots, number) {
+    const brush = $(".brush", plots);
+    let from = null;
+    const round = (event) => {
+      const side = this.#sides[number];
+      const pixel = event.clientX - plots.getBoundingClientRect().left - this.#pixel(side, this.span[0]);
+      return this.span[0] + Math.min(Math.max(pixel / side.width, 0), 1) * (this.span[1] - this.span[0]);
+    };
+    if (!brush) return;
+    plots.onpointerdown = (event) => (from = this.#sides[number] ? round(event) : null);
+    plots.onpointermove = (event) => {
+      if (!this.#sides[number]) return;
+      this.seek(round(event));
+      if (from === null) return;
+      const [left, right] = [from, round(event)].map((at) => this.#pixel(this.#sides[number], at));
+      brush.hidden = Math.abs(right - left) < 6;
+      brush.style.cssText = `left: ${Math.min(left, right)}px; width: ${Math.abs(right - left)}px`;
+    };
+    plots.onpointerup = plots.onpointerleave = (event) => {
+      if (!brush.hidden) this.zoom(Math.min(from, round(event)), Math.max(from, round(event)));
+      [from, brush.hidden] = [null, true];
+    };
+    plots.ondblclick = () => this.zoom(0, Infinity);
+  }
+
+  #reading(side) {
+    const at = (quantity) => {
+      for (const line of side.datasets[quantity].filter((line) => line.node === this.picked)) {
+        const next = line.round.findIndex((round) => round >= this.now);
+        const before = line.round[next] === this.now ? next : next - 1;
+        const [a, b] = [line.value[before], line.value[next]];
+        const part = (this.now - line.round[before]) / (line.round[next] - line.round[before] || 1);
+        if (a != null && b != null) return { ...line, value: a + (b - a) * part };
+      }
+    };
+    const [voltage, share] = [at("voltage"), at("share")];
+    const words = [`${((this.now * side.round_ms) / 1000).toFixed(2)} s, round ${this.now.toLocaleString("en")}`];
+    if (voltage) words.push(`${this.picked}: ${(voltage.value * side.volts).toFixed(1)} V`);
+    if (share) words.push(`${(share.value * share.rated_a).toFixed(1)} A, ${Math.round(100 * share.value)}% of rating`);
+    return words.join(" · ");
+  }
+}

@@ -1,0 +1,280 @@
+"""The charts of an island over time. They name their data, which history.py or a live run gives.
+
+The parameter ``span`` is the stretch of rounds that they show, and ``picked`` a node to stand out.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, Final, NamedTuple
+
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
+from gridsieve.scenario.model import Island, Settings
+from gridsieve.tools.charts import Spec
+from gridsieve.tools.charts.figure import INK, styled
+from gridsieve.tools.report.ring import DOUBTS, colors
+
+Rows = list[dict[str, Any]]
+Domains = Mapping[str, tuple[float, float]]  # per unit, by quantity
+
+HEALTH: Final = {
+    "healthy": "#1f63b8",
+    "broken sensor": "#e88c0c",
+    "hijacked": "#d92d3e",
+    "no converter": "#8a7340",
+}
+UNITS: Final = ("real", "pu")
+FIGURES: Final = {
+    "timeline": ("timeline",),
+    "grid": ("voltage", "share", "current"),
+    "estimates": ("est_voltage", "est_share", "gap"),
+}
+
+_EVENTS: Final = {"malware": "#fbdadd", "broken sensor": "#fde9c6", "load": "#1f63b8"}
+_LIMIT: Final = "#c92a3a"
+_WIDTH: Final = 720
+
+
+class Panel(NamedTuple):
+    title: str
+    height: int
+    data: str
+    real_unit: str
+
+
+_PANELS: Final = {
+    "voltage": Panel("Bus voltage", 125, "voltage", "V"),
+    "share": Panel("Share", 125, "share", "% of rating"),
+    "current": Panel("Converter current", 85, "share", "A"),
+    "est_voltage": Panel("Estimated mean voltage, as sent", 95, "est_voltage", "V"),
+    "est_share": Panel("Estimated share, as sent", 95, "est_share", "% of rating"),
+    "gap": Panel("Widest gap between connected healthy nodes' estimates", 60, "gap", "per unit"),
+}
+
+
+def rated_amperes(island: Island) -> list[float]:
+    return [(bus.rating_kw or 0) * 1000 / island.volts for bus in island.bus_order]
+
+
+class Traces:
+    def __init__(
+        self,
+        island: Island,
+        settings: Settings,
+        units: str,
+        domains: Domains,
+        lanes: Iterable[str],
+    ) -> None:
+        self._island, self._real, self._domains = island, units == "real", domains
+        named = set(lanes)
+        buses = (f"{island.name}/{bus.name}" for bus in island.buses)
+        self._lanes = [name for name in ("loads", *buses) if name in named]
+        self._tick = settings.round_ms / 1000 if self._real else 1
+        limits = settings.limits
+        self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
+
+    def spec(self, panels: Iterable[str], rounds: int) -> Spec:
+        names = [name for name in panels if self._real or name != "current"]
+        charts = [self._timeline() if name == "timeline" else self._chart(name) for name in names]
+        for chart in charts:
+            last = chart is charts[-1]
+            title = ("seconds" if self._real else "round") if last else None
+            chart["encoding"]["x"] = {
+                "field": "time",
+                "type": "quantitative",
+                "scale": {"domain": {"expr": "[span[0] * tick, span[1] * tick]"}, "nice": False},
+                "axis": {"title": title, "tickCount": 10, "labelFlush": True},
+            }
+        values = {"span": [0, max(rounds - 1, 1)], "tick": self._tick, "picked": ""}
+        spec = styled({"vconcat": charts, "spacing": 8})
+        return spec | {
+            "params": [{"name": name, "value": value} for name, value in values.items()],
+            "resolve": {"scale": dict.fromkeys(("color", "fill", "stroke"), "independent")},
+            "config": spec["config"]
+            | {"view": spec["config"]["view"] | {"continuousWidth": _WIDTH}}
+            | {"axisY": {"minExtent": 46, "maxExtent": 46, "labelLimit": 42, "title": None}},
+        }
+
+    def _chart(self, name: str) -> Spec:
+        panel = _PANELS[name]
+        factor = self._island.volts if panel.real_unit == "V" else 100
+        factor = factor if self._real and name != "gap" else 1
+        factor = max(rated_amperes(self._island)) if name == "current" else factor
+        scale = {
+            "domain": [end * factor for end in self._domains[panel.data]],
+            "nice": False,
+            "zero": False,
+        }
+        y: Spec = {"field": "y", "type": "quantitative", "scale": scale, "axis": {"tickCount": 4}}
+        if name == "gap":
+            y["axis"] = {"tickMinStep": 1, "labelExpr": "format(pow(10, datum.value), '~g')"}
+            layers = [*self._gap(), _marks(name)]
+        elif name == "current":
+            layers = _lines(panel.data, "datum.rated_a")
+        else:
+            ground = _range(name, factor) if name.startswith("est") else self._beyond(name, factor)
+            keyed = name.endswith("voltage")
+            layers = [*ground, *_lines(name, str(factor), keyed), _marks(name)]
+        unit = panel.real_unit if self._real else "per unit"
+        return {
+            "title": _title(f"{panel.title}, {unit}", keyed=name.endswith("voltage")),
+            "height": panel.height,
+            "encoding": {},
+            "layer": [_with_y(layer, y) for layer in layers],
+        }
+
+    def _beyond(self, name: str, factor: float) -> list[Spec]:
+        """Each limit, and the ground past it. A share of -1 is on the scale only if it matters."""
+        layers: list[Spec] = []
+        for limit, edge in zip(self._limits[name], ("height", 0), strict=True):
+            if limit >= 0 or self._domains[name][0] < limit:
+                row = {"data": {"values": [{"y": limit * factor}]}}
+                whole = {"x": {"value": 0}, "x2": {"value": "width"}}
+                shade = {"mark": {"type": "rect", "color": "#fbe9e9"}}
+                rule = {"mark": {"type": "rule", "color": _LIMIT, "strokeDash": [5, 4]}}
+                layers += [
+                    row | shade | {"encoding": whole | {"y2": {"value": edge}}},
+                    row | rule | {"encoding": whole},
+                ]
+        return layers
+
+    def _gap(self) -> list[Spec]:
+        return [
+            {
+                "data": {"values": [{}]},
+                "transform": [{"calculate": f"log({ESTIMATE_LIMIT}) / LN10", "as": "y"}],
+                "mark": {"type": "rule", "color": _LIMIT, "strokeDash": [5, 4]},
+                "encoding": {"x": {"value": 0}, "x2": {"value": "width"}},
+            },
+            {
+                "data": {"name": "gap"},
+                "transform": _points("1"),
+                "mark": _line(color=HEALTH["healthy"]),
+            },
+        ]
+
+    def _timeline(self) -> Spec:
+        """For each node, what was done to it, above the worst that its honest neighbors held."""
+        lane = {
+            "field": "node",
+            "type": "nominal",
+            "scale": {"domain": self._lanes},
+            "axis": {
+                "labelExpr": "peek(split(datum.value, '/'))",
+                "ticks": False,
+                "labelPadding": 6,
+            },
+        }
+        height = 24 if len(self._lanes) <= 16 else max(400 // len(self._lanes), 3)
+        bar = {"type": "bar", "clip": True}
+        events = colors("cause", _EVENTS, None) | {"legend": None}
+        words = {"type": "text", "align": "left", "dx": 4, "dy": -3, "fontSize": 10, "color": INK}
+        room = "(min(datum.room, span[1]) - max(datum.round, span[0])) / (span[1] - span[0]) * 560"
+        plain = {"test": f"indexof({list(_EVENTS)}, datum.cause) < 0", "value": "#dfe4ec"}
+        layers = [
+            _spans("events", bar | {"height": height * 0.56, "yOffset": -height * 0.14})
+            | {"encoding": _told("what") | {"fill": events | {"condition": plain}}},
+            _spans("worst", bar | {"height": height * 0.26, "yOffset": height * 0.3})
+            | {"encoding": _told("verdict") | {"color": colors("verdict", DOUBTS, _KEY)}},
+            {
+                "data": {"name": "events"},
+                "transform": [
+                    {"calculate": room, "as": "pixels"},
+                    {"filter": f"datum.pixels > 30 && {height} > 20"},
+                    {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
+                ],
+                "mark": words | {"limit": {"expr": "datum.pixels"}},
+                "encoding": {"text": {"field": "what"}},
+            },
+        ]
+        return {
+            "title": _title(
+                "Events and verdicts" if self._lanes else "No event, and no doubt", keyed=True
+            ),
+            "height": height * len(self._lanes) or 4,
+            "encoding": {"y": lane},
+            "layer": layers,
+        }
+
+
+_KEY: Final = {"orient": "none", "direction": "horizontal", "legendX": 245, "legendY": -18}
+
+
+def _title(text: str, keyed: bool) -> Spec:
+    """A key shares the title's line."""
+    return {"text": text, "offset": -12} if keyed else {"text": text}
+
+
+def _with_y(layer: Spec, y: Spec) -> Spec:
+    return layer | {"encoding": {"y": y} | layer.get("encoding", {})}
+
+
+def _told(field: str) -> Spec:
+    fields = ["node", field, "round", "until"]
+    return {"x2": {"field": "end"}, "tooltip": [{"field": name} for name in fields]}
+
+
+def _points(factor: str, fields: tuple[str, ...] = ("value",)) -> list[Spec]:
+    """A row of the data is a whole line."""
+    scaled = zip(fields, ("y", "y2"), strict=False)
+    return [
+        {"flatten": ["round", *fields]},
+        {"calculate": "datum.round * tick", "as": "time"},
+        *(
+            {"calculate": f"isValid(datum.{name}) ? datum.{name} * {factor} : null", "as": to}
+            for name, to in scaled
+        ),
+    ]
+
+
+def _line(**more: object) -> Spec:
+    plain = {"type": "line", "clip": True, "order": False, "strokeJoin": "round", "aria": False}
+    return plain | {"strokeWidth": 1} | more
+
+
+def _lines(data: str, factor: str, keyed: bool = False) -> list[Spec]:
+    encoding = {"detail": {"field": "node"}, "color": colors("health", HEALTH, None)}
+    strength = {"condition": {"test": "datum.health == 'healthy'", "value": 0.9}, "value": 1.7}
+    return [
+        {
+            "data": {"name": data},
+            "transform": _points(factor),
+            "mark": _line(opacity={"expr": "picked ? 0.16 : 0.75"}),
+            "encoding": encoding
+            | {"strokeWidth": strength, "color": colors("health", HEALTH, _KEY if keyed else None)},
+        },
+        {
+            "data": {"name": data},
+            "transform": [{"filter": "datum.node == picked"}, *_points(factor)],
+            "mark": _line(strokeWidth=2),
+            "encoding": encoding | {"color": colors("health", HEALTH, _KEY if keyed else None)},
+        },
+    ]
+
+
+def _range(name: str, factor: float) -> list[Spec]:
+    return [
+        {
+            "data": {"name": f"{name}_range"},
+            "transform": _points(str(factor), ("low", "high")),
+            "mark": {"type": "area", "color": "#d5eee2", "clip": True, "aria": False},
+            "encoding": {"y2": {"field": "y2"}},
+        }
+    ]
+
+
+def _spans(data: str, mark: Spec) -> Spec:
+    """A span of one round stays two pixels wide."""
+    end = "max(datum.until, datum.round + (span[1] - span[0]) / 400) * tick"
+    return {
+        "data": {"name": data},
+        "transform": [
+            {"calculate": "datum.round * tick", "as": "time"},
+            {"calculate": end, "as": "end"},
+        ],
+        "mark": mark,
+    }
+
+
+def _marks(name: str) -> Spec:
+    place = {"x2": {"field": "end"}, "y": {"value": 0}, "y2": {"value": 5}}
+    mark = {"type": "rect", "color": "#7a0f2b", "clip": True}
+    return _spans(f"{name}_outside", mark) | {"encoding": place}
