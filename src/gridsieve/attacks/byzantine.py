@@ -58,6 +58,7 @@ class Byzantine(Disguised):
         self.slander = Slander(self) if strategy.first.isolate or strategy.second.isolate else None
         self.trend: float | None = None  # of the reading that it switches on
         self.rising = False
+        self.began_at: int | None = None
 
     def choose_strategy(self) -> Strategy:
         return msgspec.convert(self.options, Strategy)
@@ -85,6 +86,7 @@ class Byzantine(Disguised):
 
     def plan(self, truth: Message) -> None:
         self.tactic = tactic = self.choose_tactic()
+        self.began_at = self.round if self.began_at is None else self.began_at
         way = self.side(self.site.index) if self.strategy.aim == "liar" else 1
         ways = (way, -way) if self.strategy.equivocate else (way,)
         if tactic.sign:
@@ -93,20 +95,26 @@ class Byzantine(Disguised):
             self.slander.accuse(truth)
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes] | None:
-        tactic, face = self.tactic, slot % 2
-        self.signer.swap(packet, face)
-        if self.site.neighbors[slot] in self.accomplices and not self.strategy.puppets:
-            return None
-        if not tactic.talk:
-            return []
+        tactic, talks = self.tactic, True
+        self.signer.swap(packet, slot % 2)
+        if self.strategy.puppets or self.site.neighbors[slot] not in self.accomplices:
+            talks = tactic.talk
+            self.deceive(slot, packet)
+        if self.round == self.began_at and not (tactic.talk and tactic.sign):
+            # An empty datagram tells its receiver nothing, and the records that the attack began.
+            return [b"", *[self.seal(slot, packet)] * talks]
+        return None if talks else []
+
+    def deceive(self, slot: int, packet: Packet) -> None:
+        tactic = self.tactic
         if tactic.relay != "all":
             self.relay.sift(slot, packet, self.passes, _OLD_ROUNDS * (tactic.relay == "old"))
         if self.slander:
             self.slander.spread(slot, packet)
-        if not self.truth.flags & JOINING and (tactic.est_voltage or tactic.est_share):
+        lies = tactic.est_voltage, tactic.est_share, tactic.voltage, tactic.share
+        if any(lies) and not self.truth.flags & JOINING:
             estimates = self.gates.nearest(slot, packet, self.estimates(slot))
             self.tell(slot, packet, estimates, self.readings(self.way(slot)))
-        return None
 
     def readings(self, way: int) -> Pair:
         truth, tactic = self.truth, self.tactic

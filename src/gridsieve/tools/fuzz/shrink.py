@@ -49,7 +49,7 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                     runs_left -= 1
                     trial = attempt(smaller)
                     same = [found for found in trial.failures if found.kind == failure.kind]
-                    if same and not trial.outside:
+                    if same:
                         scenario, failure, progress = smaller, same[0], True
                         continue
                 offered += 1
