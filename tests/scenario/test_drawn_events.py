@@ -152,10 +152,10 @@ def test_gauntlet_is_tarnvale_but_for_the_attacks_that_know_the_screen():
     for event in plain.events + hard.events:
         event.nodes.sort()
     added = [event.attack for event in hard.events if event not in plain.events]
-    assert sorted(added) == ["forge", "frame", "stealth"]
+    assert sorted(added) == ["forge", "frame", "spoof", "stealth"]
     [colluders] = [event for event in plain.events if event not in hard.events]
     assert (colluders.attack, len(colluders.nodes)) == ("offset", 3)
-    assert sum(len(event.nodes) for event in plain.events if event.do == "hijack") == 14
+    assert sum(len(event.nodes) for event in plain.events if event.do == "hijack") == 17
 
 
 def lines_run(events):
