@@ -7,7 +7,7 @@ import pytest
 
 from gridsieve import scenario
 from gridsieve.plant import Plant
-from gridsieve.scenario.model import Bus, Control, Event, Island, Line, Scenario
+from gridsieve.scenario.model import Bus, Control, Event, Island, Limits, Line, Scenario
 from gridsieve.tools import check
 
 LADDER = nx.circular_ladder_graph(8)  # rungs join i and i + 8
@@ -195,3 +195,51 @@ def test_a_controller_without_any_link_is_outside_the_assumptions():
     assert [one.assumption for one in found.departures] == ["unlinked"]
     assert "isle/0 must be held" in text
     assert analysed(island_of(nx.path_graph(2)))[0].departures == []
+
+
+@pytest.mark.parametrize("f", [0, 1, 2])
+def test_two_controllers_bear_no_hijack_at_any_f(f):
+    found, text = analysed(island_of(nx.path_graph(2)), control=Control(f=f))
+    assert found.largest_f == 0
+    assert "1 hijack is half of the island or more, which voids range, agreement and caught" in text
+    assert "stays inside" not in text
+
+
+def test_a_tree_names_each_node_that_splits_it_and_the_f_that_more_links_need():
+    tree = nx.Graph([(0, 1), (0, 2), (0, 3), (1, 4), (3, 5)])
+    found, text = analysed(island_of(tree))
+    assert found.splitting_nodes == ["isle/0", "isle/1", "isle/3"]
+    assert "at any of isle/0, isle/1, isle/3" in text
+    one, two = found.mends
+    assert (one.needs_f, two.needs_f) == (None, 2)
+    assert (two.exposure.sets, two.exposure.before) == (15, 5) and two.exposure.after > 5
+    assert "only with f = 2" in text
+
+
+@pytest.mark.parametrize(
+    ("network", "largest"), [(LADDER, 2), (nx.complete_graph(6), 2), (nx.cycle_graph(9), 1)]
+)
+def test_the_largest_f_leaves_the_healthy_connected_and_over_half(network, largest):
+    assert analysed(island_of(network))[0].largest_f == largest
+
+
+def test_a_false_voltage_can_be_named_only_between_two_lines():
+    found, text = analysed(island_of(nx.complete_graph(5)))
+    assert [each.voltage for each in found.naming] == [False, True, True, True, False]
+    assert all(each.plain and each.spoof for each in found.naming)
+    assert "could not be named at isle/0, isle/4." in text
+
+
+def test_a_load_that_the_droop_cannot_hold_is_called_unstable():
+    assert analysed(island_of(LADDER))[0].stability.radius < 1
+    soft = msgspec.structs.replace(island_of(LADDER, load_kw=60.0), droop=0.9)
+    found, text = analysed(soft)
+    assert found.stability.radius > 1 and "NOT stable" in text
+
+
+def test_the_margin_is_to_the_scenarios_own_limits():
+    plain, wide = (
+        analysed(island_of(LADDER), limits=Limits(voltage=band))[0].stages[0].steady
+        for band in ((0.95, 1.05), (0.85, 1.15))
+    )
+    assert wide.voltage_margin == pytest.approx(plain.voltage_margin + 0.1)

@@ -242,7 +242,7 @@ def test_a_damaged_file_is_named(attacked, tmp_path):
     (table, *_) = (folder / "rounds.parquet").iterdir()
     table.write_bytes(table.read_bytes()[:-1])
     found = explain(folder, LIAR)
-    assert not found.intact
+    assert found.exit_code == 3 and "does NOT stand" not in found.text
     assert f"rounds.parquet/{table.name} is damaged" in found.text
 
 

@@ -19,12 +19,12 @@ def explain(folder: Path, node: str) -> Answer:
     """Say who isolated a node, when, and on what evidence.
 
     Checks that evidence again, and exits with status 1 if it does not stand, or 3 if the
-    run has not ended.
+    run has not ended or its folder is damaged.
     """
     from gridsieve.tools import explain
 
     result = explain.explain(folder, node)
-    return Answer(result, result.text, 1 if not result.intact else 3 if result.unfinished else 0)
+    return Answer(result, result.text, result.exit_code)
 
 
 @shell.command

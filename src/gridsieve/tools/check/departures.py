@@ -4,8 +4,7 @@ from collections.abc import Iterator
 
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import Hit, Standing, compromised, turning_points
-from gridsieve.scenario.model import Event, Island, Settings
-from gridsieve.tools.check.margins import SHARE_LIMIT, VOLTAGE_BAND
+from gridsieve.scenario.model import Event, Island, Limits, Settings
 from gridsieve.tools.check.result import Assumption, Departure, Stage
 from gridsieve.tools.check.words import listing
 
@@ -61,7 +60,7 @@ def _event_states(
         yield round, state
 
 
-def _load_state(stage: Stage) -> State:
+def _load_state(stage: Stage, limits: Limits) -> State:
     state: State = {}
     steady = stage.steady
     if abs(stage.load) > MOST_LOAD + 1e-9:
@@ -69,13 +68,13 @@ def _load_state(stage: Stage) -> State:
     if steady is None:
         state["steady_state"] = "the lines are too weak for any steady state with equal shares"
     elif steady.voltage_margin < 0:
-        worst = max(steady.lowest, steady.highest, key=lambda level: abs(level.voltage - 1))
+        low, high = limits.voltage
+        worst = steady.lowest_bus if steady.lowest_bus.voltage < low else steady.highest_bus
         state["steady_state"] = (
-            f"equal shares put {worst.bus} at {worst.voltage:.4f}, "
-            f"more than {VOLTAGE_BAND} from nominal"
+            f"equal shares put {worst.bus} at {worst.voltage:.4f}, outside {low:g} to {high:g}"
         )
     elif steady.share_margin < 0:
-        state["steady_state"] = f"the equal share is {steady.share:.3f}, beyond {SHARE_LIMIT}"
+        state["steady_state"] = f"the equal share is {steady.share:.3f}, beyond {limits.share:g}"
     return state
 
 
@@ -109,7 +108,7 @@ def departures(
         shape["unlinked"] = f"without any link, the setpoint of {listing(lone)} must be held"
     timelines = [
         [(0, shape)],
-        [(stage.round, _load_state(stage)) for stage in stages],
+        [(stage.round, _load_state(stage, settings.limits)) for stage in stages],
         list(_event_states(island, events, settings)),
     ]
     found = [one for states in timelines for one in _stretches(states, settings.rounds)]

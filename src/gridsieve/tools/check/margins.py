@@ -4,20 +4,17 @@ from collections.abc import Sequence
 
 from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario.conditions import telling_rounds
-from gridsieve.scenario.model import Event, Island, Scenario, Series
+from gridsieve.scenario.model import Event, Island, Limits, Scenario, Series
 from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.check.result import Level, Operation, Stage
 
-VOLTAGE_BAND = 0.05
-SHARE_LIMIT = 1.0
+
+def _voltage_margin(state: SteadyState, limits: Limits) -> float:
+    levels, (low, high) = state.circuit.voltage, limits.voltage
+    return min(high - max(levels), min(levels) - low)
 
 
-def _voltage_margin(state: SteadyState) -> float:
-    levels = state.circuit.voltage[: len(state.circuit.rating)]
-    return VOLTAGE_BAND - max(max(levels) - 1.0, 1.0 - min(levels))
-
-
-def _operation(stated: SteadyState, hot: SteadyState) -> Operation | None:
+def _operation(stated: SteadyState, hot: SteadyState, limits: Limits) -> Operation | None:
     share = stated.find()
     if share is None:
         return None
@@ -35,14 +32,19 @@ def _operation(stated: SteadyState, hot: SteadyState) -> Operation | None:
         lowest=level(min(converters)),
         highest=level(max(converters)),
         lowest_bus=level(min(levels)),
-        share_margin=SHARE_LIMIT - abs(share),
-        voltage_margin=_voltage_margin(stated),
-        hot_voltage_margin=None if hot.find() is None else _voltage_margin(hot),
+        highest_bus=level(max(levels)),
+        share_margin=limits.share - abs(share),
+        voltage_margin=_voltage_margin(stated, limits),
+        hot_voltage_margin=None if hot.find() is None else _voltage_margin(hot, limits),
     )
 
 
 def stages(
-    island: Island, events: list[Event], line_error: float, series: Sequence[Series] = ()
+    island: Island,
+    events: list[Event],
+    line_error: float,
+    series: Sequence[Series] = (),
+    limits: Limits | None = None,
 ) -> list[Stage]:
     part = Scenario(islands=[island], events=events, series=list(series))
     schedule = Schedule(part, island)
@@ -52,7 +54,9 @@ def stages(
     for round in telling_rounds(part):
         schedule.advance(round)
         load = stated.circuit.nominal_load()
-        found.append(Stage(round=round, load=load, steady=_operation(stated, hot)))
+        found.append(
+            Stage(round=round, load=load, steady=_operation(stated, hot, limits or part.limits))
+        )
     return found
 
 

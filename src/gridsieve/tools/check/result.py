@@ -4,7 +4,7 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
-FORMAT: Final = 1
+FORMAT: Final = 2
 
 Assumption = Literal[
     "neighbors", "minority", "connected", "disk", "unlinked", "size", "span", "load", "steady_state"
@@ -34,8 +34,9 @@ class Operation(Struct, kw_only=True):
     lowest: Level  # of the converter buses
     highest: Level
     lowest_bus: Level  # of all buses
-    share_margin: float  # to 1.0; negative is outside
-    voltage_margin: float  # of the converter buses, to 0.95 and 1.05
+    highest_bus: Level
+    share_margin: float  # to `[limits]`; negative is outside
+    voltage_margin: float  # of all buses
     hot_voltage_margin: float | None  # with every line at the top of `line_error`
 
 
@@ -56,6 +57,30 @@ class Departure(Struct, kw_only=True):
     words: str
 
 
+class Exposure(Struct, kw_only=True):
+    """How many sets of hijacks give a healthy node more than `f` compromised neighbors."""
+
+    sets: int
+    before: int
+    after: int  # with the links added
+
+
+class Naming(Struct, kw_only=True):
+    """Which lies would get a node left out by its whole island, if it were the only liar."""
+
+    node: str
+    plain: bool  # one that is proof: over `f` neighbors can isolate it
+    spoof: bool  # false readings in its messages, which its neighbors doubt
+    voltage: bool  # a false voltage in its signed readings alone, which its lines' far ends doubt
+
+
+class Stability(Struct, kw_only=True):
+    """The law's loop, linearized at the starting loads."""
+
+    radius: float  # what is left of the slowest disturbance after a round; under 1 is stable
+    half_life_rounds: float | None  # None if it does not die away
+
+
 class Mend(Struct, kw_only=True):
     """Links to add. They are the fewest possible if there are `at_least` of them."""
 
@@ -63,6 +88,8 @@ class Mend(Struct, kw_only=True):
     target: int
     links: list[tuple[str, str]]
     at_least: int  # fewer links cannot reach the target
+    needs_f: int | None = None  # if the hijacks that they are meant for are more than `f`
+    exposure: Exposure | None = None  # then: what they do at the present `f`
 
 
 class IslandAnalysis(Struct, kw_only=True):
@@ -74,7 +101,11 @@ class IslandAnalysis(Struct, kw_only=True):
     connectivity: int
     splitting_set: list[str] | None  # a smallest one; None if all are linked to all
     split_into: list[list[str]]  # the pieces that it leaves, smallest first
+    splitting_nodes: list[str]  # each splits the rest by itself
+    largest_f: int  # so many hijacks, anywhere, leave the healthy connected and over half
     robustness: Robustness
+    naming: list[Naming]  # empty, like `stability`, under a baseline policy
+    stability: Stability | None  # None above 64 controllers, too
     unchecked: list[str]  # converters with no line to another converter's bus
     stages: list[Stage]
     departures: list[Departure]
@@ -88,4 +119,5 @@ class Analysis(Struct, kw_only=True):
     f: int
     rounds: int
     events: int
+    voltage_limits: tuple[float, float]
     islands: list[IslandAnalysis]

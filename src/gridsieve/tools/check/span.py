@@ -2,7 +2,6 @@
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.sparse.csgraph import shortest_path
 
 from gridsieve.scenario.graph import Edge, Graph
 from gridsieve.scenario.limits import LINKS_PER_NODE
@@ -16,7 +15,10 @@ TRY_ALL_UP_TO = 64  # nodes; trying every link costs their number to the fourth 
 
 
 def hops(graph: Graph) -> Hops:
-    distances: Hops = np.minimum(shortest_path(adjacency(graph)), NO_PATH).astype(np.int16)
+    distances: Hops = np.where(adjacency(graph), 1, NO_PATH).astype(np.int16)
+    np.fill_diagonal(distances, 0)
+    for via in range(len(graph)):  # Floyd and Warshall
+        np.minimum(distances, distances[:, via, None] + distances[via], out=distances)
     return distances
 
 

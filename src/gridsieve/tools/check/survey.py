@@ -3,9 +3,9 @@
 from gridsieve import workers
 from gridsieve.scenario import graph, split
 from gridsieve.scenario.model import Scenario, Settings
-from gridsieve.tools.check import cuts, margins, mending, robustness, span
-from gridsieve.tools.check.departures import MOST_HOPS, departures
-from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness
+from gridsieve.tools.check import cuts, liars, margins, mending, robustness, span, stability
+from gridsieve.tools.check.departures import MOST_CONTROLLERS, MOST_HOPS, departures
+from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness, Stability
 
 BATCH = 256  # controllers handed to a worker at a time
 
@@ -24,16 +24,27 @@ def _mends(
     r = 2 * f + 1
     if settings.control.policy == "trim" and found.robustness.at_most < r <= (size + 1) // 2:
         additions.append(("robustness", r, mending.for_robustness(links, r)))
-    return [
-        Mend(
-            goal=goal,
-            target=target,
-            links=[(names[a], names[b]) for a, b in addition.links],
-            at_least=addition.at_least,
+    mends = []
+    for goal, target, addition in additions:
+        if addition is None:
+            continue
+        pairs = [(names[a], names[b]) for a, b in addition.links]
+        mends.append(
+            mend := Mend(goal=goal, target=target, links=pairs, at_least=addition.at_least)
         )
-        for goal, target, addition in additions
-        if addition is not None
-    ]
+        if goal == "connectivity" and target - 1 > f:
+            mended = mending.with_links(links, addition.links)
+            mend.needs_f, mend.exposure = target - 1, liars.exposure(links, mended, target - 1, f)
+    return mends
+
+
+def _stability(part: Scenario) -> Stability | None:
+    (island,) = part.islands
+    if part.control.policy != "screened" or len(island.converters) > MOST_CONTROLLERS:
+        return None
+    radius = stability.spectral_radius(part, island)
+    half_life = stability.half_life_rounds(radius) if 0 < radius < 1 else None
+    return Stability(radius=radius, half_life_rounds=half_life)
 
 
 def analyse_island(settings: Scenario) -> IslandAnalysis:
@@ -52,7 +63,9 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
     at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
     longest = int(span.hops(links).max())
     hops = None if longest == span.NO_PATH else longest
-    stages = margins.stages(island, events, settings.sensors.line_error, settings.series)
+    stages = margins.stages(
+        island, events, settings.sensors.line_error, settings.series, settings.limits
+    )
     found = IslandAnalysis(
         name=island.name,
         controllers=len(links),
@@ -62,6 +75,10 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
         connectivity=connectivity,
         splitting_set=named(weakest.cut) if weakest else None,
         split_into=[named(piece) for piece in sorted(left, key=int.bit_count)],
+        splitting_nodes=named(liars.splitting_nodes(links)) if connectivity == 1 else [],
+        largest_f=max(0, min((len(links) - 1) // 2, connectivity - 1 if weakest else len(links))),
+        naming=liars.naming(settings),
+        stability=_stability(settings),
         robustness=Robustness(
             at_least=at_least, at_most=at_most, groups=[named(group) for group in groups or ()]
         ),
@@ -95,5 +112,6 @@ def analyse(scenario: Scenario) -> Analysis:
         f=scenario.control.f,
         rounds=scenario.rounds,
         events=len(scenario.events),
+        voltage_limits=scenario.limits.voltage,
         islands=[island for batch in done for island in batch],
     )

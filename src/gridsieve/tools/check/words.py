@@ -13,15 +13,17 @@ HEADINGS = (
     "hops",
     "connectivity",
     "robustness",
+    "largest f",
+    "nameable",
     "peak load",
     "voltage margin",
     "split by hijacking",
 )
 
 AT_STAKE: dict[Assumption, str] = {
-    "neighbors": "range, agreement, caught and safe",
-    "minority": "range, agreement, caught and safe",
-    "connected": "safe, and agreement between the pieces",
+    "neighbors": "range, agreement and caught, and safe for the buses",
+    "minority": "range, agreement and caught, and safe for the buses",
+    "connected": "agreement between the pieces",
     "disk": "safe, and the grid's part of agreement",
     "unlinked": "safe, and the grid's part of agreement",
     "size": "agreement",
@@ -52,6 +54,11 @@ def _margin(stage: Stage) -> float:
     return -1.0 if stage.steady is None else stage.steady.voltage_margin
 
 
+def _nameable(island: IslandAnalysis) -> str:
+    spoof = sum(each.spoof for each in island.naming)
+    return f"{spoof}, {sum(each.voltage for each in island.naming)}" if island.naming else "-"
+
+
 def _row(island: IslandAnalysis) -> tuple[str, ...]:
     tightest = min(island.stages, key=_margin).steady
     if island.splitting_set is None:
@@ -65,6 +72,8 @@ def _row(island: IslandAnalysis) -> tuple[str, ...]:
         "-" if island.span is None else str(island.span),
         str(island.connectivity),
         _range(island.robustness.at_least, island.robustness.at_most),
+        str(island.largest_f),
+        _nameable(island),
         f"{max((stage.load for stage in island.stages), key=abs):.2f}",
         "none" if tightest is None else f"{tightest.voltage_margin:.4f}",
         split,
@@ -77,7 +86,7 @@ def _table(rows: list[tuple[str, ...]]) -> Iterator[str]:
         yield "  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip()
 
 
-def _mend(mend: Mend) -> str:
+def _mend(mend: Mend, f: int) -> Iterator[str]:
     goal = {
         "connectivity": f"stay connected under any {_count(mend.target - 1, 'hijack')}",
         "span": f"span at most {mend.target} hops",
@@ -91,17 +100,60 @@ def _mend(mend: Mend) -> str:
         else f"fewer may do, down to {mend.at_least}"
     )
     links = ", ".join(f'["{_bus(a)}", "{_bus(b)}"]' for a, b in mend.links)
-    return f"To {goal}, add {_count(len(mend.links), 'link')} ({proof}): {links}"
+    yield f"To {goal}, add {_count(len(mend.links), 'link')} ({proof}): {links}"
+    if mend.needs_f is not None:
+        yield f"  The promises cover that many only with f = {mend.needs_f} as well."
+    if (sets := mend.exposure) is not None:
+        yield (
+            f"  At f = {f}, {sets.after} of the {sets.sets} sets of {mend.needs_f} hijacks would "
+            f"then void range, agreement and caught, against {sets.before} now."
+        )
+
+
+def _liars(island: IslandAnalysis, f: int) -> Iterator[str]:
+    half = (island.controllers + 1) // 2
+    if half <= max(f, 1):
+        verb = "is" if half == 1 else "are"
+        yield (
+            f"{_count(half, 'hijack')} {verb} half of the island or more, which voids range, "
+            "agreement and caught."
+        )
+    if island.largest_f < max(f, 1):
+        yield (
+            f"The largest f that it bears is {island.largest_f}: more hijacks than that can split "
+            "the healthy nodes, or leave them no majority."
+        )
+    if few := [each.node for each in island.naming if not each.plain]:
+        yield f"Too few links for the whole island to leave out a proven liar: {listing(few)}."
+    if few := [each.node for each in island.naming if not each.spoof]:
+        yield f"Too few links for false readings in its messages to be named: {listing(few)}."
+
+
+def _details(island: IslandAnalysis) -> Iterator[str]:
+    """What is told only of a few islands."""
+    if few := [each.node for each in island.naming if not each.voltage]:
+        yield f"A false voltage in signed readings alone could not be named at {listing(few)}."
+    if island.stability and (half_life := island.stability.half_life_rounds) is not None:
+        yield f"The loop is stable: its slowest disturbance halves in {half_life:.0f} rounds."
+    yield from _stages(island)
 
 
 def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     f = analysis.f
     if island.splitting_set == []:
         yield f"Its links are in {len(island.split_into)} pieces, which cannot agree."
-    elif island.splitting_set and island.connectivity <= 2 * f:
+    elif len(island.splitting_nodes) > 1:
+        yield f"1 hijack would split it, at any of {listing(island.splitting_nodes)}."
+    elif island.splitting_set and island.connectivity <= max(2 * f, 1):
         yield (
             f"{_count(island.connectivity, 'hijack')} ({listing(island.splitting_set)}) would cut "
             f"off {listing(island.split_into[0])}."
+        )
+    yield from _liars(island, f)
+    if island.stability and island.stability.half_life_rounds is None:
+        yield (
+            "The loop is NOT stable at the starting loads: a small disturbance is "
+            f"{island.stability.radius:.4f} times as large after each round."
         )
     if analysis.policy == "trim" and island.robustness.at_least <= 2 * f:
         doubt = "is not" if island.robustness.at_most <= 2 * f else "may not be"
@@ -116,9 +168,10 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         if steady is None or steady.voltage_margin < 0:
             continue
         if steady.hot_voltage_margin is None or steady.hot_voltage_margin < 0:
+            low, high = analysis.voltage_limits
             yield (
-                f"From round {stage.round}, lines at the top of line_error would take a converter "
-                "outside 0.95 to 1.05."
+                f"From round {stage.round}, lines at the top of line_error would take a bus "
+                f"outside {low:g} to {high:g}."
             )
             break
     for one in island.departures[:SHOWN]:
@@ -128,7 +181,8 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         )
     if len(island.departures) > SHOWN:
         yield f"It leaves an assumption {_count(len(island.departures) - SHOWN, 'more time')}."
-    yield from map(_mend, island.mends)
+    for mend in island.mends:
+        yield from _mend(mend, f)
 
 
 def _stages(island: IslandAnalysis) -> Iterator[str]:
@@ -166,9 +220,12 @@ def _summary(analysis: Analysis) -> Iterator[str]:
         for island in islands
         if any(one.assumption != "connected" for one in island.departures)
     ]
+    small = [each.name for each in islands if each.controllers <= 2 * max(analysis.f, 1)]
+    if small:
+        yield f"Too small for {_count(max(analysis.f, 1), 'hijack')}: {listing(small)}."
     if outside:
         yield f"Outside an assumption of the promises at some time: {listing(outside)}."
-    else:
+    elif not small:
         yield "Every island stays inside the promises' assumptions."
 
 
@@ -185,7 +242,7 @@ def describe(analysis: Analysis) -> str:
     for island in islands:
         notes = list(_weak_spots(island, analysis))
         if len(islands) <= SHOWN:
-            notes += _stages(island)
+            notes += _details(island)
         if notes:
             lines += ["", island.name, *(f"  {note}" for note in notes)]
     return "\n".join([*lines, "", *_summary(analysis)])

@@ -69,12 +69,17 @@ class Explanation(Struct, kw_only=True):
     intact: bool  # no evidence was altered, and none is missing without a cause
     unfinished: str | None  # why there are only stores to go by: the run goes on, or was cut short
     problems: list[str]
+    damaged: list[str]  # other files that are not as the run wrote them
     isolations: list[Isolation]
     reinstatements: list[Reinstatement]
     doubts: list[Doubt]
     neighbors: list[View]
     events: list[Hit]  # the simulator's truth, which no controller saw
     text: str
+
+    @property
+    def exit_code(self) -> int:
+        return 1 if self.problems else 3 if self.unfinished or self.damaged else 0
 
 
 def explain(folder: Path | str, node: str) -> Explanation:
@@ -90,8 +95,9 @@ def explain(folder: Path | str, node: str) -> Explanation:
     flaws = manifest.problems(folder)
     if unfinished:
         dossier = _scheduled(dossier, archive.scenario)
-    else:
-        dossier.problems += flaws
+    signed = f"state/{dossier.island.name}/", "keys.json"
+    dossier.problems += [flaw for flaw in flaws if flaw.startswith(signed)]
+    damaged = [] if unfinished else [flaw for flaw in flaws if not flaw.startswith(signed)]
     note = next(iter(flaws), "the run has only just ended") if unfinished else None
     island = dossier.island
     names = island.nodes
@@ -124,12 +130,15 @@ def explain(folder: Path | str, node: str) -> Explanation:
         () if unfinished else _truth(events, case),
         _limits(case, archive.scenario.control_of(island).policy),
         _conclusion(case),
+        ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
+        + [f"  {flaw}" for flaw in damaged],
     )
     return Explanation(
         node=node,
         intact=not case.problems,
         unfinished=note,
         problems=case.problems,
+        damaged=damaged,
         doubts=doubts,
         isolations=case.isolations,
         reinstatements=case.reinstatements,
