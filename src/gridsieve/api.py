@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     import pandas
     import pyarrow
 
-    from gridsieve.engine.live.hosts import Hosts
+    from gridsieve.engine.cluster.hosts import Hosts
     from gridsieve.engine.progress import Progress
     from gridsieve.judge.verdict import Verdict
     from gridsieve.tools.charts import Figure
@@ -212,10 +212,16 @@ def record(
 
             _check_room(scenario, out)
             virtual.run(scenario, out, workers=workers, progress=progress, sync=sync)
-        else:
-            from gridsieve.engine import live
+        elif hosts is None:
+            from gridsieve.engine.live import launcher
 
-            live.run(scenario, out, slowdown=slowdown, hosts=hosts, progress=progress)
+            launcher.run(scenario, out, slowdown=slowdown, progress=progress, workers=workers)
+        else:
+            from gridsieve.engine.cluster import commands
+
+            commands.run(
+                scenario, out, hosts, slowdown=slowdown, progress=progress, workers=workers
+            )
 
 
 def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
@@ -243,7 +249,7 @@ def _check_room(scenario: Scenario, out: Path) -> None:
     from gridsieve.engine.live import limits
 
     rows = scenario.rounds * sum(len(island.converters) for island in scenario.islands)
-    limits.check(members=0, descriptors=0, folder=out, disk_bytes=rows * _LOG_AND_TABLE_ROW_BYTES)
+    limits.check(workers=0, descriptors=0, folder=out, disk_bytes=rows * _LOG_AND_TABLE_ROW_BYTES)
 
 
 def _claim(

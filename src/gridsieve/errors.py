@@ -7,3 +7,7 @@ class InputError(Exception):
 
 class SimulatorError(Exception):
     """The simulator could not carry a run through. Commands exit with status 3."""
+
+
+class Superseded(SimulatorError):
+    """Another machine has taken this one's place in the run, which goes on."""

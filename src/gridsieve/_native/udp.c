@@ -1,6 +1,6 @@
 /* A UDP socket that sleeps, receives and sends in batches.
  *
- * A member wakes with cold caches, so its cost follows the memory that it touches. Hence the
+ * A worker wakes with cold caches, so its cost follows the memory that it touches. Hence the
  * first HEAD bytes of each datagram land on the stack, and only longer ones reach `tails`.
  */
 
@@ -135,6 +135,8 @@ static PyObject *port_send(Port *port, PyObject *datagrams) {
     }
     struct iovec parts[BATCH];
     struct mmsghdr messages[BATCH];
+    int failure = 0;
+    struct in_addr failed;
     for (Py_ssize_t done = 0, size = PyList_GET_SIZE(datagrams); done < size;) {
         int count = size - done < BATCH ? size - done : BATCH;
         for (int i = 0; i < count; i++) {
@@ -142,9 +144,17 @@ static PyObject *port_send(Port *port, PyObject *datagrams) {
             if (address(port, pair, &messages[i], &parts[i]) < 0) return NULL;
         }
         int sent = sendmmsg(port->descriptor, messages, count, MSG_DONTWAIT);
+        if (sent < 0 && errno != EAGAIN && errno != ENOBUFS && errno != ENOMEM) {
+            failure = errno;
+            failed = ((struct sockaddr_in *)messages[0].msg_hdr.msg_name)->sin_addr;
+        }
         done += sent > 0 ? sent : 1; /* an error is about the first one alone */
     }
-    Py_RETURN_NONE;
+    if (failure == 0) Py_RETURN_NONE;
+    char host[INET_ADDRSTRLEN];
+    inet_ntop(AF_INET, &failed, host, sizeof host);
+    errno = failure;
+    return PyErr_SetFromErrnoWithFilename(PyExc_OSError, host);
 }
 
 static PyMethodDef port_methods[] = {

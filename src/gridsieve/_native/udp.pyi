@@ -1,4 +1,4 @@
-"""A member's UDP socket, with one system call for each direction. See ``udp.c``."""
+"""A worker's UDP socket, with one system call for each direction. See ``udp.c``."""
 
 class Port:
     """Sends to a fixed list of addresses, and takes datagrams from anywhere. It owns the socket."""
@@ -8,4 +8,7 @@ class Port:
         """Sleep until this time on the monotonic clock, then take what has arrived."""
 
     def send(self, datagrams: list[tuple[int, bytes]], /) -> None:
-        """Send each datagram to the address with its index. One that cannot leave now is lost."""
+        """Send each datagram to the address with its index. One that finds no room is lost.
+
+        Any other error is raised once the rest are out, with the address as its file name.
+        """

@@ -7,7 +7,7 @@ import sys
 import click
 
 from gridsieve import __version__
-from gridsieve.cli import records, runs, scenarios, searches, sweeps, terminal
+from gridsieve.cli import operator, records, runs, scenarios, searches, sweeps, terminal
 
 
 @click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
@@ -28,6 +28,8 @@ for command in (
     scenarios.check,
     runs.run,
     runs.verify,
+    operator.inject,
+    operator.stop,
     runs.gather,
     records.explain,
     records.report,

@@ -1,4 +1,4 @@
-"""The options of ``run`` for a live run over several machines."""
+"""The options of ``run`` and ``gather`` for a live run over several machines."""
 
 from __future__ import annotations
 
@@ -11,28 +11,46 @@ from gridsieve.cli import shell
 from gridsieve.errors import InputError
 
 if TYPE_CHECKING:
-    from gridsieve.engine.live.hosts import Hosts
+    from gridsieve.engine.cluster.hosts import Hosts
 
 # The option, its field in Hosts, its type, its placeholder and its help.
 _OPTIONS: list[tuple[str, str, Any, str | None, str]] = [
-    ("--hosts", "names", str, "A,B,C", "Run on these machines. The first gets the run folder."),
-    ("--host-index", "index", int, "K", "Run only this machine's part.  [default: all, by ssh]"),
+    ("--hosts", "names", str, "A,B,C", "The run's machines. The first gets the run folder."),
+    ("--host-index", "index", int, "K", "Which of them this is.  [default: 0, and ssh]"),
     ("--spread", "spread", bool, None, "Put each island's controllers on different machines."),
     ("--bind", "bind", str, "ADDRESS", "This machine's address.  [default: from its name]"),
-    ("--port", "port", int, "N", "Host 0's TCP port; the UDP ports follow it.  [default: 7400]"),
+    ("--port", "port", int, "N", "Each host's TCP port; UDP ports follow it.  [default: 7400]"),
     ("--secret-file", "secret_file", shell.PATH, "FILE", "The secret that the hosts share."),
     ("--ssh", "ssh", str, "COMMAND", "How to reach the other machines.  [default: ssh]"),
     ("--remote-python", "remote_python", str, "PATH", "Their Python.  [default: this one's path]"),
     ("--data", "data", shell.PATH, "DIR", "Other hosts' stores and logs.  [default: in --out]"),
     ("--wait", "wait_s", float, "SECONDS", "How long to wait for a missing host.  [default: 60]"),
 ]
+_OF_A_RUN = {"--spread"}
+
+Command = Callable[..., shell.Answer]
 
 
-def options(command: Callable[..., shell.Answer]) -> Callable[..., shell.Answer]:
+def options(command: Command) -> Command:
+    return _with_options(command, set())
+
+
+def gather_options(command: Command) -> Command:
+    return _with_options(command, _OF_A_RUN)
+
+
+def _with_options(command: Command, without: set[str]) -> Command:
     for flag, name, kind, metavar, help in reversed(_OPTIONS):
-        command = click.option(
-            flag, name, type=kind, metavar=metavar, help=help, is_flag=kind is bool, default=None
-        )(command)
+        if flag not in without:
+            command = click.option(
+                flag,
+                name,
+                type=kind,
+                metavar=metavar,
+                help=help,
+                is_flag=kind is bool,
+                default=None,
+            )(command)
     return command
 
 
@@ -43,7 +61,7 @@ def parse(values: dict[str, Any]) -> Hosts | None:
             flag = next(flag for flag, name, *_ in _OPTIONS if name in given)
             raise InputError(f"{flag} needs --hosts")
         return None
-    from gridsieve.engine.live.hosts import Hosts
+    from gridsieve.engine.cluster.hosts import Hosts
 
     given["names"] = [name.strip() for name in given["names"].split(",")]
     return Hosts(**given)

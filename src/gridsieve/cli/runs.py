@@ -35,6 +35,7 @@ report_option = click.option(
     metavar="X",
     help="Stretch each live round X times.  [default: the least that the machine can hold]",
 )
+@click.option("--open-ended", is_flag=True, help="Run live until Ctrl-C or `gridsieve stop`.")
 @shell.workers_option
 @report_option
 @hosts.options
@@ -44,11 +45,14 @@ def run(
     engine: str,
     overrides: dict[str, object],
     slowdown: float | None,
+    open_ended: bool,
     workers: int | None,
     report: bool,
     **host_options: Any,
 ) -> Answer:
     """Run a scenario file, or a bundled one by name, and judge it."""
+    if open_ended:
+        overrides["open_ended"] = True
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options)
     stop: BaseException | None = None
@@ -85,13 +89,23 @@ def run(
 @click.argument("parts", metavar="[PART]...", nargs=-1, type=shell.PATH)
 @shell.workers_option
 @report_option
-def gather(folder: Path, parts: tuple[Path, ...], workers: int | None, report: bool) -> Answer:
+@hosts.gather_options
+def gather(
+    folder: Path, parts: tuple[Path, ...], workers: int | None, report: bool, **host_options: Any
+) -> Answer:
     """Finish the folder of a run that was cut short, and judge it.
 
     Each PART is a copy of another host's folder, whose records are added. With one, DIR may be new.
+    With --hosts, the records come from the machines of the run.
     """
     from gridsieve.runfolder import gather
 
+    if machines := hosts.parse(host_options):
+        from gridsieve.engine.cluster import commands
+
+        for trouble in commands.collect(folder, machines):
+            terminal.note(trouble)
+        parts += (machines.folder(folder),) if machines.is_guest else ()
     gather.prepare(folder, parts)
     try:
         with folders.running(folder):

@@ -180,7 +180,11 @@ def _write_tables(
     if live:
         hits, measured_faults, failures = measured.measure(scenario, history, whole.gaps, hits)
         faults += measured_faults
-        info.failures += failures
+        for round, text in failures:
+            info.failures.append(text)
+            info.failed_round = min(
+                round, round if info.failed_round is None else info.failed_round
+            )
     tables.write(sources[0], scenario, whole.verdicts, whole.left_out, whole.lies, hits, faults)
 
 

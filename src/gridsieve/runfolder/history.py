@@ -41,7 +41,8 @@ class History:
         self.run = next((entry.head.run.hex() for entry in entries.values()), "")
         self.keys = PublicKeys()
         self.incarnations: dict[tuple[int, int], Incarnation] = {}  # by host and first round
-        self._injected: dict[int, Event] = {}
+        self.injected: dict[int, Event] = {}
+        self._rounds = 0
         self._paces: set[Pace] = set()
         self._failures: list[str] = []
         self._failed_rounds: list[int] = []
@@ -64,6 +65,7 @@ class History:
         if segment.key.number > own.segments:
             own.holes.append((own.rounds, reached))
         own.segments, own.rounds = segment.key.number + 1, reached
+        self._rounds = max(self._rounds, min(segment.rounds, reached))
         own.end = segment.end or own.end
         own.observations += [seen for seen in segment.observations if seen.round < cut]
         own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
@@ -73,21 +75,19 @@ class History:
             self.keys.nodes |= segment.start.keys.nodes
             self.keys.operators |= segment.start.keys.operators
         for injected in segment.injected:
-            self._injected.setdefault(injected.number, injected.event)
+            self.injected.setdefault(injected.number, injected.event)
         self._paces.update(segment.paces)
         self._failures += segment.failures
 
     @property
     def rounds(self) -> int:
-        """How far the run got: as far as any host's log, unless one was told to stop before."""
-        lives = self.incarnations.values()
-        stops = [seen.round for own in lives for seen in own.observations if seen.what == "stop"]
-        return min([*stops, max((own.rounds for own in lives), default=0)])
+        """How far the run got: as far as any host's log."""
+        return self._rounds
 
     def as_run(self, scenario: Scenario) -> Scenario:
         """The scenario of round 0, with the events that were injected, and with its real end."""
-        for number in sorted(self._injected):
-            scenario = extended(scenario, self._injected[number])
+        for number in sorted(self.injected):
+            scenario = extended(scenario, self.injected[number])
         if scenario.open_ended:
             rounds = max(1, self.rounds, *(event.at + 1 for event in scenario.events))
             return msgspec.structs.replace(scenario, rounds=rounds, open_ended=False)

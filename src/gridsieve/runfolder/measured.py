@@ -1,36 +1,326 @@
-"""From what the hosts of a live run observed to what happened: a pure function of their logs."""
+"""From what the hosts of a live run observed to what happened: a pure function of their logs.
 
-from gridsieve.engine.node import outfit, timeline
-from gridsieve.runfolder.history import History
-from gridsieve.runfolder.segment import Fault
-from gridsieve.runfolder.series import Gaps
+Rows can only show that something is missing. A fault also needs a witness other than the
+controller: the log itself, the parent process, the monitor, or the thread that syncs.
+docs/live.md lists the kinds. Spans of rounds are masks here, with an entry for each round.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridsieve.engine.node import timeline
+from gridsieve.runfolder.history import History, Incarnation
+from gridsieve.runfolder.segment import Fault, FaultKind, Observation
+from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
+from gridsieve.scenario import split
 from gridsieve.scenario.model import Scenario
 
+Mask = NDArray[np.bool_]
 
-def measure(
-    scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hit]
-) -> tuple[list[Hit], list[Fault], list[str]]:
-    """The scheduled hits with the rounds in which signals really went out; faults; failures."""
-    real = {
-        (seen.node, seen.until): seen.round
-        for own in history.incarnations.values()
-        for seen in own.observations
-        if seen.what == "applied"  # ``until`` holds the round for which it was planned
-    }
-    planned = {
-        (part.islands[0].nodes[step.place], step.round)
-        for part in outfit.split(scenario)
-        for step in timeline.steps(part)
-    }
-    happened = []
-    for hit in scheduled:
-        if scenario.events[hit.event].do in ("crash", "pause"):
-            if (hit.node, hit.round) in planned:
-                if (hit.node, hit.round) not in real:
+_WITNESSED_ROUNDS = TIMELY_ROUNDS // 2  # a witness may see less of a stall than its victim does
+_HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
+_UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
+_MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
+_CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
+
+
+class Measured(NamedTuple):
+    hits: list[Hit]
+    faults: list[Fault]
+    failures: list[tuple[int, str]]  # of the simulator, each with its first round
+
+
+def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hit]) -> Measured:
+    """``scheduled`` are the hits of a run that kept to its scenario."""
+    run = _Run(scenario, history, gaps)
+    faults = [fault for host in run.hosts for fault in host.faults()]
+    faults += [*run.silences(), *run.missing_plants()]
+    return Measured(list(run.hits(scheduled)), faults, sorted(run.failures.values()))
+
+
+class _Host:
+    """What one host's log says of it."""
+
+    def __init__(self, nodes: list[str], lives: list[Incarnation], gaps: Gaps, rounds: int) -> None:
+        self.nodes = nodes
+        self._lives = lives
+        self._gaps = gaps
+        self._rounds = rounds
+        self.seen: dict[str, list[Observation]] = defaultdict(list)
+        self._stops: dict[str | None, list[Span]] = defaultdict(list)  # by process
+        for life in lives:
+            self._read(life)
+        self.firsts = {life.first_round for life in lives}
+        self._holes = _mask([hole for life in lives for hole in life.holes], rounds)
+        self.logged = _mask([(own.first_round, own.rounds) for own in lives], rounds) & ~self._holes
+        absences = self.seen["monitor_gap"]
+        self.monitored = self.logged & ~_mask(map(_span, absences), rounds)
+        # Slow code starves the monitor as well, so the time that it waited for a core is taken off.
+        out = [(one.round, _span(one)[1] - round(float(one.detail))) for one in absences]
+        self._frozen = [(start, until) for start, until in out if until - start > _WITNESSED_ROUNDS]
+        others = [span for name in self._stops.keys() - set(nodes) for span in self._stops[name]]
+        self.stalled = _mask([*self._frozen, *others], rounds)  # its plants or its monitor
+
+    def _read(self, life: Incarnation) -> None:
+        stopped: dict[str | None, int] = {}
+        for seen in life.observations:
+            self.seen[seen.what].append(seen)
+            if seen.what == "stopped":
+                stopped[seen.node] = seen.round
+            elif seen.what == "continued" and seen.node in stopped:
+                self._stops[seen.node].append((stopped.pop(seen.node), seen.round))
+        for node, start in stopped.items():
+            self._stops[node].append((start, life.successor or self._rounds))
+
+    def missed(self, sender: int) -> Mask:
+        """The rounds whose heartbeat from that host did not come in time."""
+        return _mask(
+            (_span(one) for one in self.seen["missed"] if one.peer == sender), self._rounds
+        )
+
+    def faults(self) -> Iterator[Fault]:
+        rounds = self._rounds
+        for node in self.nodes:
+            yield from self._outages(node)
+            if gaps := self._gaps.rows.get(node):
+                missing = _mask(gaps, rounds)
+                stalls = [*self._frozen, *self._stops.get(node, [])]
+                witnessed = _mask((_with_waking(span) for span in stalls), rounds)
+                yield from _faults(missing & witnessed, node, None, "skipped")
+                lost = missing & _widened(self._holes, TIMELY_ROUNDS, TIMELY_ROUNDS)
+                yield from _faults(lost, node, None, "lost", "records")
+        for seen in self.seen["killed"]:
+            node, back = (
+                seen.node or "",
+                min((r for r in self.firsts if r > seen.round), default=None),
+            )
+            start = self._after_last_row(node, seen.round, back)
+            yield Fault(start, self._within(back), node, None, "lost", "killed")
+        syncs: dict[tuple[str, int], int] = {}
+        for seen in self.seen["slow_sync"]:
+            syncs[seen.node or "", seen.round] = _span(seen)[1]
+        for (node, start), until in syncs.items():
+            if start < rounds:
+                yield Fault(start, self._within(until), node, None, "slow_sync")
+
+    def _outages(self, node: str) -> Iterator[Fault]:
+        """Between one life's last row and the next one's first round, nothing is known."""
+        before: Incarnation | None = None
+        for life in self._lives:
+            if life.first_round > 0:
+                start = self._after_last_row(node, before.rounds if before else 0, life.first_round)
+                own = [seen for seen in life.observations if seen.node in (None, node)]
+                found = [f"disk={seen.detail}" for seen in own if seen.what == "disk"]
+                found += [seen.detail for seen in own if seen.what == "found"]
+                until = self._within(life.first_round)
+                yield Fault(start, until, node, None, "restart", " ".join(found))
+            before = life
+        if before is None or before.end is None or before.rounds < self._rounds:
+            start = self._after_last_row(node, before.rounds if before else 0, None)
+            yield Fault(start, None, node, None, "lost", "host")
+
+    def _after_last_row(self, node: str, logged: int, until: int | None) -> int:
+        """A gap that began well before the log ended needs a witness of its own."""
+        end = self._rounds if until is None else min(until, self._rounds)
+        gaps = self._gaps.rows.get(node, [])
+        start = next((first for first, stop in gaps if first < end <= stop), logged)
+        return max(0, min(max(start, logged - TIMELY_ROUNDS), end - 1))
+
+    def _within(self, until: int | None) -> int | None:
+        return until if until is not None and until < self._rounds else None
+
+
+class _Run:
+    def __init__(self, scenario: Scenario, history: History, gaps: Gaps) -> None:
+        self.failures: dict[str, tuple[int, str]] = {}  # by island
+        self._scenario = scenario
+        self._gaps = gaps
+        self._rounds = history.rounds
+        self._injected = history.injected.keys()
+        placed = history.start.hosts if history.start else []
+        lives = defaultdict(list)
+        for life in history.incarnations.values():
+            lives[life.host].append(life)
+        self.hosts = [_Host(h.nodes, lives[at], gaps, self._rounds) for at, h in enumerate(placed)]
+        self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
+        self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
+        self._silences: dict[tuple[int, int], _Silence] = {}
+
+    def _silence(self, receiver: int, sender: int) -> "_Silence":
+        if (receiver, sender) not in self._silences:
+            near, far = self.hosts[receiver], self.hosts[sender]
+            judged = ~_widened(~near.monitored, _HEARTBEAT_ROUNDS, 0)
+            judged &= ~_widened(~far.monitored, 1, 0)
+            judged[-_HEARTBEAT_ROUNDS:] = False
+            self._silences[receiver, sender] = _Silence(near.missed(sender), judged)
+        return self._silences[receiver, sender]
+
+    def silences(self) -> Iterator[Fault]:
+        for island in self._scenario.islands if len(self.hosts) > 1 else []:
+            for a, b in ((f"{island.name}/{a}", f"{island.name}/{b}") for a, b in island.links):
+                for node, peer in ((a, b), (b, a)):
+                    if self._host_of[node] != self._host_of[peer]:
+                        spans = self._silence(self._host_of[node], self._host_of[peer]).spans
+                        yield from _from_spans(spans, self._rounds, node, peer, "silence", "")
+
+    def missing_plants(self) -> Iterator[Fault]:
+        for island in self._scenario.islands if self.hosts else []:
+            plant = self._plant_of[island.name]
+            unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
+            unlogged &= _widened(~self.hosts[plant].logged, TIMELY_ROUNDS, TIMELY_ROUNDS)
+            spans = _spans(unlogged)
+            for node in island.nodes:
+                yield from _from_spans(spans, self._rounds, node, None, "no_plant", "rows")
+                if (apart := self._without_plant(island.name, node, plant)) is not None:
+                    yield from _faults(apart & ~unlogged, node, None, "no_plant")
+
+    def _without_plant(self, island: str, node: str, plant: int) -> Mask | None:
+        """When its samples were old for a known cause, or its setpoints could not arrive."""
+        host, rounds = self._host_of[node], self._rounds
+        unheard = self._silence(plant, host).long if host != plant else []
+        old = [
+            (start, until)
+            for start, until in self._gaps.samples.get(node, [])
+            if until - start > TIMELY_ROUNDS or not self._is_starting(host, start)
+        ]
+        if not old and not unheard:
+            return None
+        causes = np.zeros(rounds, bool)
+        for one in (self.hosts[host], self.hosts[plant]):
+            causes |= one.stalled | _widened(~one.logged, _UNTOLD_ROUNDS, 0)
+        if host != plant:
+            causes |= _mask(self._silence(host, plant).suspect, rounds)
+        witnessed = _mask((_with_catching_up(span) for span in _spans(causes)), rounds)
+        late = _mask(old, rounds)
+        for start, _ in _spans(late & ~witnessed)[:1]:
+            text = (
+                f"the plant of {island} gave {node} no sample in the {TIMELY_ROUNDS} rounds before "
+                f"round {start}, and no fault accounts for that"
+            )
+            self.failures[island] = min((start, text), self.failures.get(island, (start, text)))
+        return _widened(late & witnessed, TIMELY_ROUNDS, 0) | _mask(unheard, rounds)
+
+    def _is_starting(self, host: int, round: int) -> bool:
+        """A controller's first rounds come before its first sample can."""
+        return any(0 <= round - first <= TIMELY_ROUNDS for first in self.hosts[host].firsts)
+
+    def hits(self, scheduled: list[Hit]) -> Iterator[Hit]:
+        """With the rounds in which signals really went out, and orders were really obeyed."""
+        steps: dict[tuple[str | None, int], int] = {}  # by node and planned round
+        for seen in (seen for host in self.hosts for seen in host.seen["step"]):
+            steps.setdefault((seen.node, int(seen.detail)), seen.round)
+        planned = {
+            (part.islands[0].nodes[step.place], step.round)
+            for part in split(self._scenario)
+            for step in timeline.steps(part)
+        }
+        for hit in scheduled:
+            target = self._scenario.events[hit.event].kind.target
+            if target == "process":
+                if (hit.node, hit.round) in planned and (hit.node, hit.round) not in steps:
                     continue
-                hit.round = real[hit.node, hit.round]
-            if hit.until is not None:
-                hit.until = max(real.get((hit.node, hit.until), hit.until), hit.round)
-        happened.append(hit)
-    return happened, [], []
+                hit.round = steps.get((hit.node, hit.round), hit.round)
+                if hit.until is not None:
+                    hit.until = max(steps.get((hit.node, hit.until), hit.until), hit.round)
+            elif target != "operator" and not self._reached(hit, target):
+                continue
+            yield hit
+
+    def _reached(self, hit: Hit, target: str) -> bool:
+        """Whether the event may have had an effect. Where a log is missing, it may."""
+        island = hit.node.rpartition("/")[0]
+        index = self._plant_of[island] if target == "plant" else self._host_of[hit.node]
+        host = self.hosts[index]
+        if hit.event in self._injected and host.logged[hit.round]:
+            obeyed = [seen.round for seen in host.seen["obeyed"] if seen.detail == str(hit.event)]
+            unlogged = np.flatnonzero(~host.logged[hit.round :])[:1] + hit.round
+            hit.round = int(min([*obeyed, *unlogged, self._rounds]))
+            if hit.round >= (self._rounds if hit.until is None else hit.until):
+                return False
+        span = slice(hit.round, hit.until)
+        return target != "malware" or bool(host.logged[span].any()) or self._was_heard(index, span)
+
+    def _was_heard(self, sender: int, span: slice) -> bool:
+        """Whether any host may have heard this one in these rounds."""
+        peers = [
+            host for host in self.hosts if any(one.peer == sender for one in host.seen["missed"])
+        ]
+        for peer in peers:
+            told = ~_widened(~peer.logged, _UNTOLD_ROUNDS, 0)
+            told[-_UNTOLD_ROUNDS:] = False
+            if _widened(told & ~peer.missed(sender), 0, TIMELY_ROUNDS)[span].any():
+                return True
+        return not peers
+
+
+class _Silence:
+    """One direction between two hosts, going by the rounds in which both monitors ran."""
+
+    def __init__(self, missed: Mask, judged: Mask) -> None:
+        rounds = np.flatnonzero(judged)
+        runs = _spans(missed[judged])
+        long = [(start, until) for start, until in runs if until - start > TIMELY_ROUNDS]
+        lost = np.flatnonzero(missed[judged] & ~_mask(long, len(rounds)))
+        firsts, lasts = lost[:-_MOST_LOST], lost[_MOST_LOST:]
+        dense = lasts - firsts < _LOSS_WINDOW
+        lossy = list(zip(firsts[dense].tolist(), (lasts[dense] + 1).tolist(), strict=True))
+
+        def in_rounds(spans: list[Span]) -> list[Span]:
+            """An end that nobody could judge reaches as far as the next heartbeat that came."""
+            edges = np.concatenate([[-1], rounds, [len(judged)]])
+            wide = ((int(edges[start]) + 1, int(edges[until + 1])) for start, until in spans)
+            return _spans(_mask(wide, len(judged)))
+
+        self.long = in_rounds(long)
+        self.spans = in_rounds(long + lossy)
+        self.suspect = in_rounds(
+            lossy + [run for run in runs if run[1] - run[0] > _WITNESSED_ROUNDS]
+        )
+
+
+def _with_waking(span: Span) -> Span:
+    start, until = span
+    return start - _WITNESSED_ROUNDS, until + min(until - start, TIMELY_ROUNDS)
+
+
+def _with_catching_up(span: Span) -> Span:
+    start, until = span
+    return start, until + TIMELY_ROUNDS + int((until - start) * _CATCHING_UP)
+
+
+def _span(seen: Observation) -> Span:
+    return seen.round, seen.round if seen.until is None else seen.until
+
+
+def _mask(spans: Iterable[Span], rounds: int) -> Mask:
+    mask = np.zeros(rounds, bool)
+    for start, until in spans:
+        mask[max(start, 0) : max(until, 0)] = True
+    return mask
+
+
+def _spans(mask: Mask) -> list[Span]:
+    edges = np.flatnonzero(np.diff(mask, prepend=False, append=False)).tolist()
+    return list(zip(edges[::2], edges[1::2], strict=True))
+
+
+def _widened(mask: Mask, before: int, after: int) -> Mask:
+    return _mask(((start - before, until + after) for start, until in _spans(mask)), len(mask))
+
+
+def _faults(
+    mask: Mask, node: str, peer: str | None, kind: FaultKind, detail: str = ""
+) -> Iterator[Fault]:
+    return _from_spans(_spans(mask), len(mask), node, peer, kind, detail)
+
+
+def _from_spans(
+    spans: list[Span], rounds: int, node: str, peer: str | None, kind: FaultKind, detail: str
+) -> Iterator[Fault]:
+    for start, until in spans:
+        yield Fault(start, until if until < rounds else None, node, peer, kind, detail)

@@ -1,23 +1,8 @@
-"""One OS process for each controller, on the wall clock, on one machine or many.
+"""One OS process for each controller, on the wall clock, on one machine.
 
-A machine runs a ``launcher``, which starts a ``nursery``, which forks the ``members``: the
-controllers and the plants. The members keep time by themselves and talk only to each other.
+The ``launcher`` starts a ``forkserver``, which forks the workers: the controllers, the plant
+processes and the monitor. The workers keep time by themselves and talk only to each other. The
+launcher turns what they record into the machine's log. ``engine.cluster`` joins several machines.
+
+Every worker imports this package, so it imports nothing.
 """
-
-from typing import TYPE_CHECKING
-
-from gridsieve.engine.live.hosts import Hosts
-
-if TYPE_CHECKING:
-    from gridsieve.engine.live.launcher import run
-
-__all__ = ["Hosts", "run"]
-
-
-def __getattr__(name: str) -> object:
-    # Every member imports this package, and must not pay for the launcher's NumPy and PyArrow.
-    if name != "run":
-        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    from gridsieve.engine.live.launcher import run
-
-    return run

@@ -1,57 +1,92 @@
-"""The run's clock: this machine's monotonic clock plus an offset. No wall clock can move it.
+"""Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-Host 0's first offset is zero, and the others measure theirs from the quickest of several round
-trips. After that a clock only moves forward, to any later time that it hears from another host.
-A message cannot arrive before it was sent, so that never overshoots. It keeps a slow crystal, or
-a virtual machine that was frozen, within one network delay of the rest.
+The launcher sets it going. After that only the monitor changes the time, and only the launcher
+the rest. Controllers and plants cannot write to it.
 """
 
-import math
+from __future__ import annotations
+
+import mmap
+import struct
 import time
-from pathlib import Path
-from threading import Lock
+from collections.abc import Callable
+from typing import Any, Final, final
 
-from gridsieve.engine.live.part import Saved
+from librt.strings import read_f64_le, read_i64_le
+from mypy_extensions import i64
 
-_NOTICEABLE_S = 0.0005
+_TIME: Final = struct.Struct("<3d")  # epoch, period, and their sum to show a torn read
+_FIRST: Final = 24
+_END: Final = 32
+_ORDERS: Final = 40
+SIZE: Final = 48
+_ALL: Final = slice(0, SIZE)
+_now: Final = time.monotonic
 
 
-class RunClock:
-    def __init__(self, sure: bool) -> None:
-        self.offset = 0.0
-        self.sure = sure  # else the offset is a guess, and nobody is to follow it
-        self._lock = Lock()
+@final
+class SharedClock:
+    """Its fields are as of the last call. Rounds are fractions here, so that they hold a phase."""
 
-    def now(self) -> float:
-        return time.monotonic() + self.offset
+    def __init__(self, descriptor: int, writable: bool = False) -> None:
+        access = mmap.ACCESS_WRITE if writable else mmap.ACCESS_READ
+        self._memory: Any = mmap.mmap(descriptor, SIZE, access=access)
+        self.epoch = 0.0  # when round 0 would have been due at this pace, on the monotonic clock
+        self.period = 0.0  # seconds
+        self.first: i64 = 0  # the first round of this start of the host
+        self.end: i64 = 0  # the first round that is not to be run
+        self.orders: i64 = 0  # how many bytes the file of orders holds
+        self.reached = 0.0  # the position at which the last wait ended
 
-    def told(self) -> float | None:
-        """The time to put into a message."""
-        return self.now() if self.sure else None
+    def set(self, epoch: float, period: float) -> None:
+        self._memory[: _TIME.size] = _TIME.pack(epoch, period, epoch + period)
+        self.read()
 
-    def hear(self, told: float | None) -> None:
-        """Take in the time from another host's message."""
-        with self._lock:
-            if told is None or not math.isfinite(told):
+    def set_first(self, round: int) -> None:
+        self._store(_FIRST, round)
+
+    def set_end(self, round: int) -> None:
+        self._store(_END, round)
+
+    def set_orders(self, size: int) -> None:
+        self._store(_ORDERS, size)
+
+    def _store(self, offset: int, value: int) -> None:
+        """One aligned word, which no reader can see half written."""
+        with memoryview(self._memory).cast("q") as words:
+            words[offset // 8] = value
+        self.read()
+
+    def position(self) -> float:
+        """The round that it is now. It is negative before the start."""
+        now: float = _now()  # first, or a stall in between would pass for rounds
+        self.read()
+        return (now - self.epoch) / self.period
+
+    def due(self, round: float) -> float:
+        """When to expect a round, on the monotonic clock."""
+        self.read()
+        return self.epoch + round * self.period
+
+    def wait(self, round: float, receive: Callable[[float], list[bytes]]) -> list[bytes]:
+        """Sleep until a round has come, whatever the pace does. Returns the datagrams received.
+
+        The first sleep goes by the last reading, so a loop begins with ``read``.
+        """
+        datagrams = receive(self.epoch + round * self.period)
+        while (position := self.position()) < round:
+            datagrams += receive(self.due(round))
+        self.reached = position
+        return datagrams
+
+    def close(self) -> None:
+        self._memory.close()
+
+    def read(self) -> None:
+        while True:
+            page: bytes = self._memory[_ALL]
+            self.epoch, self.period = read_f64_le(page, 0), read_f64_le(page, 8)
+            if self.epoch + self.period == read_f64_le(page, 16):
+                self.first, self.end = read_i64_le(page, _FIRST), read_i64_le(page, _END)
+                self.orders = read_i64_le(page, _ORDERS)
                 return
-            if not self.sure or told > self.now() + _NOTICEABLE_S:
-                self.offset, self.sure = told - time.monotonic(), True
-
-    def measure(self, trips: list[tuple[float, float, float]]) -> None:
-        """Set the clock from round trips: when sent, the far time, and when received."""
-        sent, far, received = min(trips, key=lambda trip: trip[2] - trip[0])
-        with self._lock:
-            self.offset, self.sure = far - (sent + received) / 2, True
-
-    def recall(self, saved: Saved) -> None:
-        """Go on from before a crash. After a reboot, only the wall clock is left to guess from."""
-        self.sure = saved.boot == boot_id()
-        guess = saved.terms.epoch + time.time() - saved.started_unix - time.monotonic()
-        self.offset = saved.offset if self.sure else guess
-
-    def unix(self, moment: float) -> float:
-        return time.time() + moment - self.now()
-
-
-def boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

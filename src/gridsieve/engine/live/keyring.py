@@ -1,14 +1,14 @@
-"""The tables that make signature checks cheap, once for the machine and read-only to its members.
+"""The tables that make signature checks cheap, once for the machine and read-only to its workers.
 
 They follow from public keys alone. Each controller still makes every check itself.
 """
 
 import mmap
-import os
 from typing import NamedTuple
 
 from gridsieve._native import curve
 from gridsieve.control import seal
+from gridsieve.engine.live.spool import memory_file
 
 
 class Keyring(NamedTuple):
@@ -17,12 +17,11 @@ class Keyring(NamedTuple):
 
     @classmethod
     def create(cls, public_keys: list[bytes]) -> "Keyring":
-        descriptor = os.memfd_create("gridsieve-keyring")
-        os.ftruncate(descriptor, max(1, len(public_keys)) * curve.TABLE_BYTES)
+        descriptor = memory_file("gridsieve-keyring", max(1, len(public_keys)) * curve.TABLE_BYTES)
         return cls(descriptor, public_keys)
 
     def fill(self) -> None:
-        """This may go on while the members start, but must be done before they run a round."""
+        """This may go on while the workers start, but must be done before they run a round."""
         with open(self.descriptor, "wb", closefd=False) as file:
             for key in self.public_keys:
                 table = curve.tabulate(key)

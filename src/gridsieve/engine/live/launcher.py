@@ -1,328 +1,393 @@
-"""A machine's part of a run, from the roll call to the last record. Every host does the same."""
+"""A host's part of a run, from the roll call to the last segment. Every host does the same."""
 
 import math
-import shutil
+import os
 import time
-from contextlib import ExitStack, suppress
-from itertools import count
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from threading import Event, Thread
-from typing import TYPE_CHECKING
+from typing import NamedTuple
 
-from gridsieve.engine.live import limits, news, pace
-from gridsieve.engine.live.board import Board
-from gridsieve.engine.live.briefs import Briefs
-from gridsieve.engine.live.clock import boot_id
-from gridsieve.engine.live.courier import Courier
-from gridsieve.engine.live.crew import Crew
-from gridsieve.engine.live.hosts import Hosts
-from gridsieve.engine.live.lookout import Lookout
-from gridsieve.engine.live.members import MOST_REHEARSALS, REHEARSED_ROUNDS, WARM_ROUNDS
-from gridsieve.engine.live.panel import CALM_COST, COST, LATE, READY, SET, SPENT
-from gridsieve.engine.live.part import Part, Saved, Terms, sync_disk
-from gridsieve.engine.live.patience import Patience
-from gridsieve.engine.live.protocol import Met
-from gridsieve.engine.live.remote import Remotes
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import limits, pacing
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.dispatcher import Dispatcher, Running
+from gridsieve.engine.live.group import ProcessGroup
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.interrupts import Interrupts
+from gridsieve.engine.live.operator import Desk
+from gridsieve.engine.live.part import Part, Terms
+from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
+from gridsieve.engine.live.status import CALM_COST, FORKED, MEAN_COST, WARM
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runfolder import folders, log
+from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.info import Pace, RunInfo
+from gridsieve.runfolder.segment import PLANT, End, Observation, SegmentKey, Start
 from gridsieve.scenario.model import Scenario
 
-if TYPE_CHECKING:
-    from gridsieve.engine.live.archive import Archive
+TICK_S = 0.05
+_WARM_UP_ROUND_S = 0.01
+_WARM_UP_WORKER_S = 250e-6  # more than a worker is likely to need in a round
+_LEAD_S = 0.1  # from opening a gate until the first round
+_NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
+_ENDING_S = 1.0  # for the last round of a run that is cut short
 
-TICK_S = 0.1
-STALL_S = 0.5
-SYNC_S = 1.0
-FLUSH_S = 0.5
-SETTLING_S = 0.3  # a row is written within this time of its round, or a round later, or never
-_REHEARSAL_ROUND_S = 0.01
-_REHEARSAL_MEMBER_S = 250e-6  # more than a member is likely to need in a round
-_NETWORK_LEAD_S = 0.8  # for word of an agreed time to reach every host, through some loss
+
+class Joined(NamedTuple):
+    nonce: str
+    terms: Terms | None = None  # if the run has started
+    epoch: float = 0.0  # then, of the shared clock; minus infinity if the run is over
+
+
+class Met(NamedTuple):
+    values: list[list[float]]  # by host
+    moment: float  # when the last host came, on the monotonic clock
+
+
+class Peers:
+    """What a launcher needs of the other hosts. One machine has none."""
+
+    def join(self, held: HostLog, dispatcher: Dispatcher, interrupts: Interrupts) -> Joined:
+        return Joined(os.urandom(16).hex())
+
+    def meet(self, values: list[float]) -> Met:
+        """Wait until every host has come this far in the start."""
+        return Met([values], time.monotonic())
+
+    def abandon(self, reason: str) -> None:
+        """There will be no round 0."""
+
+    def fetch_own(self) -> None:
+        """Get the newest segments of this host's earlier log, if others have any."""
+
+    def begin(self, terms: Terms, group: ProcessGroup) -> None:
+        """The workers have been started."""
+
+    def exchange(self, seen: list[Observation]) -> list[Observation]:
+        """Give what is worth showing here, and take what is from elsewhere."""
+        return []
+
+    def follow(self) -> None:
+        """From now on, add every other host's segments to this one's log as they are cut."""
+
+    def finish(self, leaving: bool) -> None:
+        """The last segment is cut. ``leaving``: the run goes on without this host."""
+
+    def close(self) -> None:
+        pass
 
 
 def run(
     scenario: Scenario,
     out: Path,
     *,
-    slowdown: float | None = None,
-    hosts: Hosts | None = None,
+    slowdown: float | None,
     progress: Progress | None = None,
+    workers: int | None = None,
 ) -> None:
-    """Run this machine's part. On host 0, that fills ``out`` with the records of all.
-
-    Ctrl-C and a ``SimulatorError`` end the run early, and are raised once the folder is readable.
-    """
-    Launcher(Part(scenario, out, hosts or Hosts(["127.0.0.1"]), slowdown), progress).run()
+    """Run on this machine alone, and fill ``out``."""
+    with gathering(out, workers):
+        Launcher(Part(scenario, out, slowdown), Peers(), progress).run()
 
 
-def _archive(part: Part) -> "Archive":
-    # Only host 0 needs PyArrow and pandas, which would keep a rejoining guest away for longer.
-    from gridsieve.engine.live.archive import Archive
+@contextmanager
+def gathering(out: Path, workers: int | None) -> Iterator[None]:
+    """Hold the run folder, and make its tables afterwards, from however much was logged."""
+    with folders.running(out):
+        try:
+            yield
+        except (SimulatorError, OSError, KeyboardInterrupt) as error:
+            # A host that has failed to rejoin may try again, so its folder is left open.
+            if log.files(out) and not isinstance(error, NotRejoined):
+                with suppress(OSError):  # the first error is the one to tell
+                    gather(out, workers=workers)
+            raise
+        gather(out, workers=workers)
 
-    return Archive(part)
+
+class NotRejoined(SimulatorError):
+    """This start of a host has failed, and the run has not."""
 
 
 class Launcher:
-    def __init__(self, part: Part, progress: Progress | None) -> None:
+    def __init__(self, part: Part, peers: Peers, progress: Progress | None) -> None:
         self._part = part
+        self._peers = peers
         self._progress = progress or Silent()
-        self._patience = Patience()
-        self._peers = (Courier if part.hosts.is_guest else Board)(part, self._patience)
-        self._clock = self._peers.clock
-        self._remotes = Remotes(part)
-        self._journal = news.journal(part.folder, part.host)
-        self._crew: Crew | None = None
-        self._archive: Archive | None = None
+        self._interrupts = Interrupts()
+        self._dispatcher = Dispatcher(part.scenario)
+        self._nodes = part.own_nodes()
         self._failure: str | None = None
-        self._shown: set[news.News] = set()
-        self._stages = count()
-        self._rejoining = False
-        self._cpu_before = 0.0
-        self._spent: dict[str, float] = {}  # CPU seconds, by nursery
+        self._superseded = False
+        self._shown: set[str] = set()
+        self._epoch = self._slowdown = 0.0  # at the start
+        self._sound = 0  # the rounds that are known to have been run before any failure
 
     def run(self) -> None:
-        part = self._part
-        with self._patience.listening(), ExitStack() as exits:
-            exits.enter_context(part.locked())
-            saved = part.saved()
-            exits.callback(self._remotes.close)
+        """Ctrl-C and a failure end the run early, and are raised once the log is complete."""
+        with self._interrupts.listening(), ExitStack() as exits:
+            self._held = held = HostLog(self._part.folder, self._part.host)
+            exits.callback(held.close)
             exits.callback(self._peers.close)
+            joined = None
             try:
-                crew, terms = self._start(exits, saved)
-            except (InputError, SimulatorError, KeyboardInterrupt) as error:
-                if not self._rejoining:  # else only this attempt has failed, and not the run
-                    self._give_up(error)
+                joined = self._peers.join(held, self._dispatcher, self._interrupts)
+                running = self._start(exits, joined)
+            except (InputError, SimulatorError, OSError, KeyboardInterrupt) as error:
+                if not held.keys and (joined is None or joined.terms is None):
+                    self._give_up(error, joined)
+                elif not isinstance(error, InputError):
+                    raise NotRejoined(str(error) or "interrupted") from error
                 raise
-            self._finish(crew, self._watch(crew, terms))
-        if self._failure is not None:
-            raise SimulatorError(self._failure)
-        if self._patience.interrupted:
+            self._peers.finish(running is not None and self._record(running))
+            held.sync()
+        stop = self._dispatcher.orders.stop
+        if failure := self._failure or (stop and stop.failure):
+            raise SimulatorError(failure)
+        if self._interrupts.interrupted and not self._part.scenario.open_ended:
             raise KeyboardInterrupt
 
-    def _start(self, exits: ExitStack, saved: Saved | None) -> tuple[Crew, Terms]:
-        """Start every process, and set the clock going. A rejoining host finds it going."""
-        part, peers = self._part, self._peers
-        self._rejoining = saved is not None
-        nonce, terms = peers.join(saved)
-        self._rejoining = rejoining = terms is not None
-        part.check_limits(rejoining)
-        self._remotes.start()
-        if not rejoining:
-            self._patience.meanwhile = self._look_around
+    def _start(self, exits: ExitStack, joined: Joined) -> Running | None:
+        """Start every process, and set the clock going. None: the run is over."""
+        part, held, terms = self._part, self._held, joined.terms
+        if terms is not None and self._is_over(joined, terms):
+            return None
+        part.check_limits(rejoining=terms is not None)
+        disk = "keep" if held.of_host(part.host) else "empty"
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
-        briefs = Briefs(part, nonce, ports)
-        crew = self._crew = Crew(part, briefs, sockets, self._absence() if rejoining else None)
-        exits.callback(crew.close)
+        configs = Configs(part, joined.nonce, ports, self._plant_rows() if terms else {})
+        found = survey(part.folder, list(self._nodes), 0, disk) if terms else []
+        group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
+        exits.callback(group.close)
+        self._interrupts.checks.append(lambda: self._check_start(group))
         if part.host == 0:
-            self._archive = _archive(part)
-            self._archive.manifest.save(part.out)
-            briefs.public_keys().save(part.out)
+            configs.public_keys().save(part.folder)
+            RunInfo(engine="live").save(part.folder)
         if terms is None:
-            terms = Terms(nonce, ports, *self._prepare(crew))
+            slowdown, self._epoch = self._warm_up(group)
+            started_unix = time.time() + self._epoch - time.monotonic()
+            terms, first = Terms(joined.nonce, ports, slowdown, started_unix), 0
+        else:
+            self._call_roll(group, WARM)
+            self._epoch = joined.epoch
+            now = (time.monotonic() + _LEAD_S - joined.epoch) / part.period(terms.slowdown)
+            first = max(math.ceil(now) + 1, self._next_incarnation())
+        self._interrupts.checks.clear()
+        self._slowdown = terms.slowdown
 
-        self._cpu_before = time.process_time()
-        crew.start(terms.epoch - self._clock.offset, part.period(terms.slowdown))
-        if not (rejoining and part.host == 0):
-            peers.begin(terms)
-        started_unix = saved.started_unix if saved else self._clock.unix(terms.epoch)
-        if not part.alone:
-            ended = Event()
-            exits.callback(ended.set)
-            kept = Saved(part.digest, terms, boot_id(), self._clock.offset, started_unix)
-            Thread(target=self._keep_safe, args=(kept, ended), daemon=True).start()
-        if self._archive is not None:
-            self._archive.manifest.slowdown = terms.slowdown
-            self._archive.manifest.started_unix = started_unix
-            self._archive.manifest.save(part.out)
+        start = self._start_record(terms)
+        start.keys = configs.public_keys()
+        recorder = Recorder(held, terms.nonce, SegmentKey(part.host, first, 0), start)
+        recorder.add(*found)
+        group.set(self._epoch, part.period(terms.slowdown), first, part.scenario.rounds)
+        running = Running(configs, group, recorder)
+        self._dispatcher.attach(running)
+        exits.callback(self._dispatcher.detach)
+        group.start()
+        recorder.cut(min(first, group.clock.end))
+        exits.callback(self._peers.close)  # before the group, whose pages it reads
+        self._peers.begin(terms, group)
+        desk = Desk(part.host, self._dispatcher, held, self._peers.follow)
+        exits.enter_context(desk.open(part.folder))
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
-        return crew, terms
+        return running
 
-    def _look_around(self) -> None:
-        """Until round 0, any death ends the run."""
-        for item in self._crew.listen(0.0) if self._crew else []:
-            if isinstance(item, news.Failed):
-                raise SimulatorError(item.text)
-        self._remotes.check()
+    def _start_record(self, terms: Terms | None) -> Start:
+        start = Start(engine="live", hosts=self._part.hosts())
+        start.files = dict(scenarios.attachments(self._part.scenario))
+        start.files["scenario.toml"] = scenarios.dumps(self._part.scenario).encode()
+        if terms is not None:
+            start.slowdown, start.started_unix = terms.slowdown, terms.started_unix
+        return start
+
+    def _check_start(self, group: ProcessGroup) -> None:
+        """Until the first round, any death ends the start."""
+        failure = group.failure()
+        for seen in group.spool.take_observations():
+            if seen.what in ("failed", "terminated"):
+                raise SimulatorError(seen.detail)
+        if failure is not None:
+            raise SimulatorError(failure)
 
     def _swap_ports(self, mine: list[int]) -> list[list[int]]:
-        met = self._meet(list(map(float, mine)))
-        ports = [list(map(int, row)) for row in met.values]
-        if ports[self._part.host] != mine or list(map(len, ports)) != self._part.layout.members:
+        ports = [list(map(int, row)) for row in self._peers.meet(list(map(float, mine))).values]
+        if ports[self._part.host] != mine or list(map(len, ports)) != self._part.layout.workers:
             raise SimulatorError("a host was started twice during the roll call; start all again")
         return ports
 
-    def _prepare(self, crew: Crew) -> tuple[float, float]:
-        """The slowdown that every host can hold, and the time of round 0.
-
-        A cold machine is slow at first. So a rehearsal that speaks against real time is repeated,
-        and once more if that helped.
-        """
-        part = self._part
-        self._call_roll(crew, READY)
-        wanted = part.layout.members[part.host] * _REHEARSAL_MEMBER_S / limits.cores()
-        period, moment = self._agree(max(_REHEARSAL_ROUND_S, wanted))
-        lead = 0.05 + 2 * period + (_NETWORK_LEAD_S if part.networked else 0.0)
-        slowdown = math.inf
-        for take in range(MOST_REHEARSALS):
-            least, before = self._rehearse(crew, take, moment + lead, period), slowdown
-            slowdown, moment = self._agree(part.slowdown or least)
-            if part.slowdown or slowdown == 1 or slowdown > 0.8 * before:
-                break
+    def _warm_up(self, group: ProcessGroup) -> tuple[float, float]:
+        """The slowdown that every host can hold, and the time of round 0."""
+        part, scenario, cores = self._part, self._part.scenario, limits.cores()
+        lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
+        self._call_roll(group, FORKED)
+        wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
+        period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
+        group.warm_up(moment + lead_s + period, period)
+        self._call_roll(group, WARM)
+        start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
+        least = pacing.least_slowdown(start_s, calm_s, cores, scenario.round_ms, scenario.rounds)
+        slowdown, moment = self._agree(part.slowdown or least)
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
-        crew.get_set()
-        self._call_roll(crew, SET)
-        return slowdown, self._meet([]).time + lead + part.period(slowdown) / 2
-
-    def _rehearse(self, crew: Crew, take: int, start: float, period: float) -> float:
-        """The least slowdown for this machine."""
-        crew.rehearse(take, start - self._clock.offset, period)
-        self._wait_until(start + (WARM_ROUNDS + 0.5) * period)
-        meter = pace.Meter()
-        self._wait_until(start + (REHEARSED_ROUNDS + 0.5) * period)
-        meter.stop()
-        self._call_roll(crew, READY + take + 1)
-        spent, mean, calm = (sum(crew.column(cell)) for cell in (SPENT, COST, CALM_COST))
-        rehearsal = pace.Rehearsal(spent, mean, calm, crew.column(LATE))
-        scenario = self._part.scenario
-        return pace.least_slowdown(
-            rehearsal, meter, limits.cores(), scenario.round_ms, scenario.rounds
-        )
-
-    def _wait_until(self, moment: float) -> None:
-        self._patience.until(lambda: self._clock.now() > moment, moment - self._clock.now())
-
-    def _meet(self, values: list[float]) -> Met:
-        return self._peers.meet(next(self._stages), values)
+        return slowdown, moment + lead_s + part.period(slowdown)
 
     def _agree(self, value: float) -> tuple[float, float]:
         """The greatest of the hosts' values, and when the last one came."""
-        met = self._meet([value])
-        return max(values[0] for values in met.values), met.time
+        met = self._peers.meet([value])
+        return max(values[0] for values in met.values), met.moment
 
-    def _call_roll(self, crew: Crew, stage: float) -> None:
-        wait_s = self._part.hosts.wait_s
-        if not self._patience.until(lambda: not crew.missing(stage), wait_s):
-            missing = crew.missing(stage)
+    def _call_roll(self, group: ProcessGroup, stage: float) -> None:
+        wait_s = self._part.wait_s
+        if not self._interrupts.until(lambda: not group.missing(stage), wait_s):
+            missing = group.missing(stage)
             more = f" and {len(missing) - 20} more" if len(missing) > 20 else ""
             names = ", ".join(missing[:20]) + more
             raise SimulatorError(f"roll call: no answer from {names} in {wait_s:.0f} s")
 
-    def _absence(self) -> news.Absent:
-        """From the last sign of this host's earlier life. Its nursery will say until when."""
-        alive = [item.round for item in news.read(self._journal) if isinstance(item, news.Spent)]
-        return news.Absent(self._part.host, max(alive, default=0), None, "restarted")
-
-    def _keep_safe(self, saved: Saved, ended: Event) -> None:
-        """Bound what a power loss takes of the logs. A slow disk holds up only this thread."""
-        with suppress(OSError):
-            self._part.save(saved)
-            sync_disk(self._part.folder)
-            while not ended.wait(SYNC_S):
-                sync_disk(self._part.folder)
-
-    def _give_up(self, error: BaseException) -> None:
-        """There will be no round 0. Tell the other hosts, and leave a folder that says why."""
+    def _give_up(self, error: BaseException, joined: Joined | None) -> None:
+        """There will be no round 0. Tell the other hosts, and leave a log that says why."""
         interrupted = isinstance(error, KeyboardInterrupt)
-        if self._crew is not None:
-            self._crew.dismiss()
         self._peers.abandon("it was interrupted" if interrupted else str(error))
-        if self._part.hosts.is_guest:
-            shutil.rmtree(self._part.folder, ignore_errors=True)
-        elif self._archive is not None or not isinstance(error, InputError):
-            archive = self._archive or _archive(self._part)
-            archive.close(0, interrupted, [] if interrupted else [str(error)])
+        if self._part.host == 0 and not isinstance(error, InputError):
+            nonce, start = joined.nonce if joined else "", self._start_record(None)
+            recorder = Recorder(self._held, nonce, SegmentKey(0, 0, 0), start)
+            if not interrupted:
+                recorder.fail(str(error), 0)
+            recorder.close(0, "interrupted", [])
 
-    def _watch(self, crew: Crew, terms: Terms) -> int:
-        """Follow the run to its end, or until something stops it. Returns the rounds run."""
-        part, rounds = self._part, self._part.scenario.rounds
-        margin = 2 + math.ceil(SETTLING_S / part.period(terms.slowdown))
-        left_s, lookout = TICK_S, Lookout()
-        recorded, moved, accounted = 0, time.monotonic(), terms.epoch
-        on_disk, flushed = 0, moved
-        while True:
-            before = self._clock.now()
-            heard = crew.listen(min(TICK_S, max(left_s, 0.01)))
-            now = self._clock.now()
-            if not part.alone:
-                crew.set_epoch(terms.epoch - self._clock.offset)
-            round = max(0, min(math.ceil(crew.dial.position()), rounds))
-            left_s = crew.dial.due(rounds + 1) + 0.05 - time.monotonic()
-            if now > before + TICK_S + STALL_S and not part.alone:
-                heard.append(news.Absent(part.host, part.round_at(terms, before), round, "stalled"))
-                self._peers.excuse()
-            crew.dial.set_crowded(lookout.crowded())
-            plants = crew.plant_rounds()
-            if plants != recorded:
-                recorded, moved = plants or 0, time.monotonic()
-            reached = round if plants is None else min(round, plants)
-            if time.monotonic() > flushed + FLUSH_S:
-                heard += crew.flush()
-                on_disk, flushed = max(0, reached - margin), time.monotonic()
-            settled, of_others = self._peers.poll(on_disk)
-            self._record(heard + of_others)
-            if now > accounted + SYNC_S:
-                accounted = now
-                self._account(round)
-            self._progress.advanced(reached)
-            if self._archive is not None:
-                self._archive.advance(settled)
-            self._remotes.revive()
-            if left_s < 0 and reached == rounds:
-                return rounds
-            if left_s < 0 and time.monotonic() > moved + part.hosts.wait_s:
-                self._record([news.Failed(f"a plant stopped after {reached} rounds", True)])
-            if self._failure or self._patience.interrupted or self._peers.stop:
-                return min(reached, max(0, round - 1))  # a later phase has not run the newest
+    def _is_over(self, joined: Joined, terms: Terms) -> bool:
+        stop = self._dispatcher.orders.stop
+        end = self._part.scenario.rounds if stop is None else stop.round
+        return joined.epoch + end * self._part.period(terms.slowdown) < time.monotonic()
 
-    def _record(self, items: list[news.News]) -> None:
-        """Show the news, and add it to this host's journal."""
-        kept = []
-        for item in items:
-            if isinstance(item, news.Spent):
-                self._spent[item.by] = item.seconds
-                continue
-            if isinstance(item, news.Failed) and item.fatal:
-                if self._failure is not None:
-                    continue  # every controller of a broken plug-in says the same
-                self._failure = item.text
-            elif not isinstance(item, news.Applied | news.Lapse) and item not in self._shown:
-                self._shown.add(item)
-                self._show(item)
-            kept.append(news.line(item))
-        if kept:
-            news.append(self._journal, b"".join(kept))
+    def _next_incarnation(self) -> int:
+        """Later than all that this host is known to have logged."""
+        for frame in self._held.frames(self._held.of_host(self._part.host)[-1:]):
+            last = log.decode(frame, range(0))
+            return max(last.key.incarnation, last.rounds) + 1
+        return 1
 
-    def _account(self, round: int) -> None:
-        seconds = sum(self._spent.values()) + time.process_time() - self._cpu_before
-        news.append(self._journal, news.line(news.Spent(self._part.life, seconds, round)))
+    def _plant_rows(self) -> dict[int, bytes]:
+        """By island: the newest rows of the plants that this host ran before."""
+        self._peers.fetch_own()
+        wanted, rows = self._part.layout.islands_on(self._part.host), dict[int, bytes]()
+        for key in reversed(self._held.of_host(self._part.host)):
+            if len(rows) == len(wanted):
+                break
+            for found in log.decode(self._held.frames([key])[0]).rows:
+                if found.node == PLANT:
+                    rows.setdefault(found.island, found.data)
+        return rows
 
-    def _show(self, item: news.News) -> None:
-        if isinstance(item, news.Isolated):
-            self._progress.isolated(item.round, item.observer, item.subject, item.reason)
-        elif isinstance(item, news.Failed):
-            self._progress.note(item.text)
-        elif isinstance(item, news.Paced):
-            assert self._archive is not None
-            self._progress.note(self._archive.change_pace(item))
-        elif isinstance(item, news.Absent):
-            span = "since round" if item.until is None else "from round"
-            span += f" {item.round}" + ("" if item.until is None else f" to {item.until}")
-            self._progress.note(f"{self._part.hosts.label(item.host)}: {item.cause} {span}")
+    def _record(self, running: Running) -> bool:
+        """Log the run to its end. Returns whether it goes on without this host."""
+        part, (_, group, recorder) = self._part, running
+        try:
+            self._watch(running)
+        except (SimulatorError, OSError) as error:
+            self._fail(recorder, str(error))
+        end = self._end(group)
+        early = end is None
+        if early and self._failure is not None and not self._superseded:
+            self._dispatcher.stop("interrupted", f"{self._label()}{self._failure}")
+        if early:
+            group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.position(), 0))))
+            deadline = time.monotonic() + _ENDING_S
+            while self._end(group) is None and time.monotonic() < deadline:
+                time.sleep(0.005)
+        self._dispatcher.detach()
+        rounds = min(max(group.slowest()[0], group.clock.first), group.clock.end)
+        group.end()
+        self._look(running)
+        recorder.take(group.spool)
+        recorder.close(rounds, end or "interrupted", read_stores(part.folder, self._nodes))
+        return early and (self._failure is None or self._superseded)
 
-    def _finish(self, crew: Crew, rounds_run: int) -> None:
-        early = rounds_run < self._part.scenario.rounds
-        if self._archive is not None:
-            self._peers.stop = early
-        last = crew.dismiss()
-        if self._patience.interrupted:  # the same signal may have reached the members
-            last = [item for item in last if not isinstance(item, news.Failed)]
-        self._record(last + crew.flush())
-        self._account(rounds_run)
-        self._peers.finish(early, self._failure)
-        if self._archive is not None:
-            self._record(self._peers.poll(0)[1])
-            self._archive.close(rounds_run, early and self._failure is None, [])
-        elif isinstance(self._peers, Courier) and self._peers.handed_over:
-            shutil.rmtree(self._part.folder, ignore_errors=True)
+    def _watch(self, running: Running) -> None:
+        """Until the run's end, or until something ends this host's part of it."""
+        part, (_, group, recorder) = self._part, running
+        done, moved = 0, time.monotonic()
+        cut_due = moved + SEGMENT_S
+        while self._failure is None and self._end(group) is None:
+            time.sleep(max(0.0, min(TICK_S, cut_due - time.monotonic())))
+            now, (slowest, name) = time.monotonic(), group.slowest()
+            if slowest != done:
+                done, moved = slowest, now
+            rounds = min(done, math.floor(group.clock.position()) - 1)
+            rounds = min(max(rounds, group.clock.first), group.clock.end)
+            if now >= cut_due:
+                cut_due = max(cut_due + SEGMENT_S, now)
+                recorder.take(group.spool)
+                self._look(running)
+                recorder.cut(rounds)
+            else:
+                self._look(running)
+            if self._failure is None:
+                self._sound = rounds
+            self._progress.advanced(rounds)
+            if self._held.error is not None:
+                raise self._held.error
+            if failure := group.failure():
+                raise SimulatorError(failure)
+            if now > max(moved, group.clock.due(float(group.clock.end))) + part.wait_s:
+                raise SimulatorError(f"{name} stopped after {done} rounds")
+            if self._interrupts.interrupted:
+                if part.alone or part.host != 0:
+                    return
+                self._dispatcher.stop("asked" if part.scenario.open_ended else "interrupted")
+
+    def _end(self, group: ProcessGroup) -> End | None:
+        """How the run has ended, if every worker has had time for its last round."""
+        clock, stop = group.clock, self._dispatcher.orders.stop
+        if (
+            time.monotonic() < clock.due(float(clock.end + 1)) + TICK_S
+            or group.slowest()[0] < clock.end
+        ):
+            return None
+        return "finished" if stop is None or clock.end == self._part.scenario.rounds else stop.end
+
+    def _look(self, running: Running) -> None:
+        """Log what the processes have observed, and show what the user should know."""
+        recorder, shown = running.recorder, []
+        for seen in running.group.spool.take_observations():
+            if seen.what == "terminated" and self._interrupts.interrupted:
+                seen.what = "killed"  # the same signal has reached the controllers
+                recorder.add(seen)
+            elif seen.what == "superseded":
+                self._failure, self._superseded = seen.detail, True
+            elif seen.what in ("failed", "terminated"):
+                self._fail(recorder, seen.detail)
+            elif seen.what == "paced":
+                due, slowdown = map(float, seen.detail.split())
+                recorder.add_pace(Pace(0, 0.0, self._slowdown))
+                recorder.add_pace(Pace(seen.round, due - self._epoch, slowdown))
+                self._progress.note(f"round {seen.round}: the slowdown is now {slowdown:g}")
+            else:
+                if seen.what != "isolated":
+                    recorder.add(seen)
+                if seen.what in ("isolated", "killed", "note"):
+                    shown.append(seen)
+        for seen in shown + self._peers.exchange(shown):
+            self._show(seen)
+
+    def _show(self, seen: Observation) -> None:
+        if seen.what == "isolated":
+            subject, _, reason = seen.detail.partition("\n")
+            self._progress.isolated(seen.round, seen.node or "", subject, reason)
+            return
+        text = seen.detail or f"round {seen.round}: {seen.node} was killed, and stays down"
+        if text not in self._shown:
+            self._shown.add(text)
+            self._progress.note(text)
+
+    def _fail(self, recorder: Recorder, text: str) -> None:
+        if self._failure is None:  # every controller of a broken plug-in says the same
+            self._failure = text
+            recorder.fail(f"{self._label()}{text}", self._sound)
+
+    def _label(self) -> str:
+        part = self._part
+        return "" if part.alone else f"host {part.host} ({part.names[part.host]}): "

@@ -1,8 +1,8 @@
-"""Which machine runs which controller and plant, and when within a round.
+"""Which host runs which controller and plant, and when within a round.
 
-Plants are grouped into *bays* of a few islands. A bay is one process, and its islands share a
-phase. The bays' phases are spread over the round, so that every core is busy all the time
-instead of all cores at once. Every host computes the same layout from the scenario.
+One plant process serves a few islands, which share a phase. The phases are spread over the round,
+so that every core is busy all the time instead of all cores at once. Every host computes the same
+layout from the scenario. Its workers are numbered: controllers, plant processes, the monitor.
 """
 
 import heapq
@@ -12,126 +12,130 @@ from dataclasses import dataclass
 from itertools import cycle
 from typing import NamedTuple
 
-BAY_SIZE = 64  # controllers; an island that is larger has a bay to itself
+PLANT_PROCESS_SIZE = 64  # controllers; an island that is larger has a process to itself
 SHIFT_SIZE = 8  # the most controllers that wake together on one core
-TRUNK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
-GROUP_SIZE = 8  # machines over which an island is spread, or up to twice as many
+LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
+GROUP_SIZE = 8  # hosts over which an island is spread, or up to twice as many
+BACKUP_CANDIDATES = 3
 
 
-class Seat(NamedTuple):
-    """A controller's place in the run."""
+class Placement(NamedTuple):
+    """Where a controller runs."""
 
     island: int
     place: int  # its index in the island
-    bay: int
+    plant: int  # the index of its plant process
     host: int
-    member: int  # its number on that host: of its page, and of its port
+    worker: int  # its number on that host: of its status page, and of its port
 
 
 @dataclass
-class Bay:
+class PlantProcess:
     islands: list[int]
     host: int
-    member: int = 0
+    worker: int = 0
     phase: float = 0.0  # as a part of a round
 
 
-class Relay(NamedTuple):
-    """The member that serves a host's controllers whose plants are elsewhere."""
+class Route(NamedTuple):
+    """The controllers whose samples and setpoints share a plant link to their host's monitor."""
 
+    plant: PlantProcess
     host: int
-    member: int
-
-
-class Trunk(NamedTuple):
-    """The controllers whose samples and setpoints share a cable."""
-
-    bay: Bay
-    relay: Relay
-    seats: list[Seat]
+    controllers: list[Placement]
 
 
 class Layout:
     def __init__(self, sizes: list[int], hosts: int, spread: bool) -> None:
-        """Lay out islands of these sizes. A host's members are controllers, bays and a relay."""
-        spread = spread and hosts > 1
-        # A spread island's controllers would all hold if their plant were lost with host 0.
-        self.bays = _bays(sizes, range(1 if spread else 0, hosts))
-        self.seats: list[list[Seat]] = [[] for _ in sizes]  # by island and index
-        self.members = [0] * hosts  # how many each host has
-        self._local: list[list[Seat]] = [[] for _ in range(hosts)]
+        self.plants = _plant_processes(sizes, hosts)
+        self.controllers: list[list[Placement]] = [[] for _ in sizes]  # by island and place
+        self.workers = [0] * hosts  # how many each host has
+        self._local: list[list[Placement]] = [[] for _ in range(hosts)]
         groups = _groups(hosts, len(sizes))
         turns = {host: turn for group in groups for turn in [cycle(group)] for host in group}
-        for number, bay in enumerate(self.bays):
-            for island in bay.islands:
+        for number, plant in enumerate(self.plants):
+            for island in plant.islands:
                 for place in range(sizes[island]):
-                    host = next(turns[bay.host]) if spread else bay.host
-                    seat = Seat(island, place, number, host, self._join(host))
-                    self.seats[island].append(seat)
-                    self._local[host].append(seat)
-        for number, bay in enumerate(self.bays):
-            bay.member, bay.phase = self._join(bay.host), number / len(self.bays)
-        self.relays: dict[int, Relay] = {}  # by host
-        self.trunks = [trunk for bay in self.bays for trunk in self._trunks(bay)]
+                    host = next(turns[plant.host]) if spread else plant.host
+                    placement = Placement(island, place, number, host, self._join(host))
+                    self.controllers[island].append(placement)
+                    self._local[host].append(placement)
+        for number, plant in enumerate(self.plants):
+            plant.worker, plant.phase = self._join(plant.host), number / len(self.plants)
+        self.monitors = [self._join(host) for host in range(hosts)]  # their worker numbers
+        self.routes = [route for plant in self.plants for route in self._routes(plant)]
 
-    def _trunks(self, bay: Bay) -> Iterator[Trunk]:
-        seats = self.terminals(bay)
-        for host in sorted({seat.host for seat in seats} - {bay.host}):
-            if host not in self.relays:
-                self.relays[host] = Relay(host, self._join(host))
-            there = [seat for seat in seats if seat.host == host]
-            for first in range(0, len(there), TRUNK_SIZE):
-                yield Trunk(bay, self.relays[host], there[first : first + TRUNK_SIZE])
+    def _routes(self, plant: PlantProcess) -> Iterator[Route]:
+        served = self.served_by(plant)
+        for host in sorted({one.host for one in served} - {plant.host}):
+            there = [one for one in served if one.host == host]
+            for first in range(0, len(there), LINK_SIZE):
+                yield Route(plant, host, there[first : first + LINK_SIZE])
 
     def _join(self, host: int) -> int:
-        self.members[host] += 1
-        return self.members[host] - 1
+        self.workers[host] += 1
+        return self.workers[host] - 1
 
-    def seats_on(self, host: int) -> list[Seat]:
-        """A host's controllers, by member number."""
+    def controllers_on(self, host: int) -> list[Placement]:
+        """By worker number."""
         return self._local[host]
 
-    def bays_on(self, host: int) -> list[Bay]:
-        return [bay for bay in self.bays if bay.host == host]
+    def plants_on(self, host: int) -> list[PlantProcess]:
+        return [plant for plant in self.plants if plant.host == host]
 
-    def plants_on(self, host: int) -> list[int]:
+    def islands_on(self, host: int) -> list[int]:
         """The islands whose plants a host runs."""
-        return sorted(island for bay in self.bays_on(host) for island in bay.islands)
+        return sorted(island for plant in self.plants_on(host) for island in plant.islands)
 
-    def terminals(self, bay: Bay) -> list[Seat]:
-        """The controllers that a bay serves, by terminal number."""
-        return [seat for island in bay.islands for seat in self.seats[island]]
+    def served_by(self, plant: PlantProcess) -> list[Placement]:
+        return [one for island in plant.islands for one in self.controllers[island]]
+
+    def backups(self, host: int) -> list[int]:
+        """The hosts that may keep a copy of this one's log, in order of preference."""
+        count = len(self.workers)
+        return [(host + step) % count for step in range(1, min(count, BACKUP_CANDIDATES + 1))]
+
+    def peers(self, host: int) -> list[int]:
+        """The hosts with which this one shares an island or may share a log."""
+        count = len(self.workers)
+        found = {other for other in range(count) if host in self.backups(other)}
+        for plant in self.plants:
+            for island in plant.islands:
+                sharing = {plant.host, *(one.host for one in self.controllers[island])}
+                if host in sharing:
+                    found |= sharing
+        return sorted(found.union(self.backups(host)) - {host})
 
 
-def homes(controllers: int, cores: list[int]) -> list[int]:
-    """A core for each of a host's controllers, by member number.
+def deal_cores(controllers: int, cores: list[int]) -> list[int]:
+    """A core for each of a host's controllers, by worker number.
 
-    They are dealt in shifts, equally many to each core. Members next to each other mostly share
+    They are dealt in shifts, equally many to each core. Workers next to each other mostly share
     an island, and a core's shifts lie evenly over the round and over the sizes of islands.
     """
     shifts = len(cores) * math.ceil(controllers / (len(cores) * SHIFT_SIZE))
-    return [cores[member * shifts // controllers % len(cores)] for member in range(controllers)]
+    return [cores[worker * shifts // controllers % len(cores)] for worker in range(controllers)]
 
 
 def _groups(hosts: int, islands: int) -> list[range]:
-    """Machines that talk only to each other, so that a machine's peers do not grow with the run.
+    """Hosts that talk only to each other, so that a host's peers do not grow with the run.
 
-    With fewer islands than machines, groups would leave some machines idle.
+    With fewer islands than hosts, groups would leave some hosts idle.
     """
     groups = max(1, hosts // GROUP_SIZE) if islands >= hosts else 1
     return [range(first, hosts, groups) for first in range(groups)]
 
 
-def _bays(sizes: list[int], hosts: range) -> list[Bay]:
-    """Give the largest island left to the least loaded host. The hosts' bays then take turns."""
-    loads = [(0, host) for host in hosts]
-    dealt: dict[int, list[Bay]] = {host: [] for host in hosts}
+def _plant_processes(sizes: list[int], hosts: int) -> list[PlantProcess]:
+    """Give the largest island left to the least loaded host. The hosts' phases then take turns."""
+    loads = [(0, host) for host in range(hosts)]
+    dealt: list[list[PlantProcess]] = [[] for _ in range(hosts)]
     for island in sorted(range(len(sizes)), key=lambda island: -sizes[island]):
         load, host = loads[0]
         heapq.heapreplace(loads, (load + sizes[island], host))
-        bays = dealt[host]
-        if not bays or sum(sizes[other] for other in (*bays[-1].islands, island)) > BAY_SIZE:
-            bays.append(Bay([], host))
-        bays[-1].islands.append(island)
-    placed = [(turn / len(bays), bay) for bays in dealt.values() for turn, bay in enumerate(bays)]
-    return [bay for _, bay in sorted(placed, key=lambda pair: pair[0])]
+        own = dealt[host]
+        if not own or sum(sizes[n] for n in (*own[-1].islands, island)) > PLANT_PROCESS_SIZE:
+            own.append(PlantProcess([], host))
+        own[-1].islands.append(island)
+    placed = [(turn / len(own), plant) for own in dealt for turn, plant in enumerate(own)]
+    return [plant for _, plant in sorted(placed, key=lambda pair: pair[0])]

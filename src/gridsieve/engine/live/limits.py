@@ -12,8 +12,8 @@ import psutil
 
 from gridsieve.errors import InputError
 
-MEMBER_BYTES = 6 << 20
-RAW_ROW_BYTES = 88  # a controller's row and its converter's, in the logs
+WORKER_BYTES = 6 << 20
+LOG_ROW_BYTES = 50  # a controller's row and its converter's, compressed
 TABLE_ROW_BYTES = 80  # the same in Parquet
 STORE_BYTES = 64 << 10
 SPARE_DESCRIPTORS = 64
@@ -21,10 +21,10 @@ SPARE_DESCRIPTORS = 64
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
-def check(members: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
+def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
     """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough."""
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
-    threads = 2 * members + 16
+    threads = 2 * workers + 16
     if os.geteuid() != 0:
         _raise_limit(resource.RLIMIT_NPROC, threads, "processes and threads", "-u")
     room = _cgroup_room("pids", "pids.max", "pids.current")
@@ -35,9 +35,9 @@ def check(members: int, descriptors: int, folder: Path, disk_bytes: int) -> None
         )
     limits = [*_cgroup("memory", "memory.max"), *_cgroup("memory", "memory.limit_in_bytes")]
     memory = min([psutil.virtual_memory().available, *(_number(text) for text in limits)])
-    if memory < members * MEMBER_BYTES:
+    if memory < workers * WORKER_BYTES:
         raise InputError(
-            f"this run needs about {_size(members * MEMBER_BYTES)} of memory, and {_size(memory)} "
+            f"this run needs about {_size(workers * WORKER_BYTES)} of memory, and {_size(memory)} "
             "is available. Free some, add machines with --hosts, or use --engine virtual"
         )
     free = shutil.disk_usage(folder).free

@@ -1,13 +1,12 @@
 """What passes between a converter and its controller: samples one way, setpoints the other.
 
-They pass through the controller's page, and between machines through a ``Cable`` as well. The
-page holds the last two samples, even rounds first, so that a late controller can still read the
+They pass through the controller's status page, and between hosts through a ``PlantLink`` too.
+The page holds the last two samples, even rounds first, so that a late controller can still read the
 sample of the round that it is running.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from hashlib import blake2s
 from hmac import compare_digest
 from typing import TYPE_CHECKING, Final, final
@@ -21,7 +20,6 @@ from librt.strings import (
 )
 from mypy_extensions import i64
 
-from gridsieve.control.params import NEVER, TIMELY_ROUNDS
 from gridsieve.control.sample import Sample
 
 if TYPE_CHECKING:
@@ -29,9 +27,8 @@ if TYPE_CHECKING:
 
 _FIELDS: Final = 7  # round + 1, four readings, the limits, and after the line currents their sum
 COMMAND_SIZE: Final = 16
-_HEADER: Final = 24  # the cable's number, the round, and the sender's ``newest``
+_HEADER: Final = 24  # the link's number, the round, and the sender's incarnation
 _TAG: Final = 12
-_RETELL: Final = 25  # rounds between two reports of a lapse that goes on
 
 
 def frame_size(lines: i64) -> i64:
@@ -91,33 +88,30 @@ def command(setpoint: float, round: i64) -> bytes:
     return out.getvalue()
 
 
-def cable_of(datagram: bytes) -> i64:
-    """The number of the cable that a datagram names; -1 if it is too short to name one."""
+def link_of(datagram: bytes) -> i64:
+    """The number of the link that a datagram names; -1 if it is too short to name one."""
     return read_i64_le(datagram, 0) if len(datagram) >= _HEADER + _TAG else -1
 
 
 @final
-class Cable:
+class PlantLink:
     """One end of some converters' wires over UDP. Its key is known to the two ends alone.
 
     A command is shorter than any frame, so neither can be sent back as the other.
     """
 
-    def __init__(self, number: i64, key: bytes) -> None:
+    def __init__(self, number: i64, key: bytes, incarnation: i64) -> None:
         self.number = number
         self._keyed = blake2s(key=key, digest_size=_TAG)
         self.newest: i64 = -1  # the latest round received
-        self._echo: i64 = -1  # the other end's ``newest``, as of then
-
-    def sound(self) -> i64:
-        """The latest round in which the cable is known to have worked both ways."""
-        return self.newest if self.newest - self._echo <= TIMELY_ROUNDS else self._echo
+        self._incarnation = incarnation
+        self._far_incarnation: i64 = 0
 
     def seal(self, round: i64, payload: bytes) -> bytes:
         out = BytesWriter()
         write_i64_le(out, self.number)
         write_i64_le(out, round)
-        write_i64_le(out, self.newest)
+        write_i64_le(out, self._incarnation)
         out.write(payload)
         body = out.getvalue()
         return body + self._tag(body)
@@ -127,44 +121,13 @@ class Cable:
         if len(datagram) != _HEADER + size + _TAG or read_i64_le(datagram, 8) <= self.newest:
             return None
         body = datagram[:-_TAG]
-        if not compare_digest(self._tag(body), datagram[-_TAG:]):
+        superseded = read_i64_le(body, 16) < self._far_incarnation
+        if superseded or not compare_digest(self._tag(body), datagram[-_TAG:]):
             return None
-        self.newest, self._echo = read_i64_le(body, 8), read_i64_le(body, 16)
+        self.newest, self._far_incarnation = read_i64_le(body, 8), read_i64_le(body, 16)
         return body[_HEADER:]
 
     def _tag(self, body: bytes) -> bytes:
         mac = self._keyed.copy()
         mac.update(body)
         return mac.digest()
-
-
-@final
-class Watch:
-    """Reports each span of over ``TIMELY_ROUNDS`` in which a controller's wires carried nothing.
-
-    Such a lapse is the simulator's own failure, and the judge must know of it. One that goes on
-    is reported again and again, as the process may be killed at any time.
-    """
-
-    def __init__(self, report: Callable[[int, int], object]) -> None:
-        self._report = report
-        self._round: i64 = NEVER
-        self._woke: i64 = 0  # what the wires did while the controller slept is no lapse
-        self._start: i64 = -1
-        self._told: i64 = NEVER
-
-    def see(self, round: i64, sound: i64) -> None:
-        """``sound`` is the latest round in which the wires are known to have worked both ways."""
-        if round - self._round > TIMELY_ROUNDS:
-            self._woke = round
-        first = max(sound, self._woke) + 1
-        if round - first >= TIMELY_ROUNDS:
-            if self._start < 0:
-                self._start, self._told = first, NEVER
-            if round - self._told >= _RETELL:
-                self._told = round
-                self._report(self._start, round + 1)
-        elif self._start >= 0:
-            self._report(self._start, self._round + 1)
-            self._start = -1
-        self._round = round

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from gridsieve.engine.node.hook import Hook
     from gridsieve.engine.node.kit import Kit
     from gridsieve.engine.node.writers import Writer
+    from gridsieve.scenario.model import Event
 
 _UDP_LIMIT: Final = 65507
 _WRITES_A_ROUND: Final = 4
@@ -78,6 +79,22 @@ class Node:
                 self._malware = Malware(scenario, scenario.islands[0], self._controller)
             except (Exception, SystemExit) as error:
                 raise self._blame(error, self._attacks) from error
+
+    def apply(self, number: int, event: Event, orders: list[tuple[int, bytes]]) -> None:
+        """Schedule an injected event of this island, with any reinstatements that it brings."""
+        kit = self._kit
+        self._weather.apply(number, event)
+        self._writer.apply(event)
+        self._orders = sorted([*self._orders, *orders])
+        if event.attack is not None and kit.name in event.nodes:
+            self._attacks.append(event.attack)
+        try:
+            if self._attacks and self._malware is None:
+                self._malware = Malware(kit.scenario, kit.scenario.islands[0], self._controller)
+            if self._malware is not None:
+                self._malware.apply(number, event)
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, self._attacks) from error
 
     def step(
         self, round: i64, sample: Sample | None, inbox: list[bytes]

@@ -14,6 +14,7 @@ from gridsieve.errors import SimulatorError
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.kit import Kit
+    from gridsieve.scenario.model import Event
 
 
 class Writer:
@@ -35,12 +36,20 @@ class Writer:
         except OSError as error:
             raise self._failure(error) from None
         self._round_ms = kit.scenario.round_ms
-        self._slow = [event for event in kit.events() if event.fault == "slow"]
-        self._full = [event for event in kit.events() if event.fault == "full"]
+        self._slow: list[Event] = []
+        self._full: list[Event] = []
+        for event in kit.events():
+            self.apply(event)
+        self.disk_call = 0  # while a thread waits for the real disk, a number for that wait
         self._retired: list[bytes] = []
         self._written = False
         self._due = 0
         self.found = self._store.found
+
+    def apply(self, event: Event) -> None:
+        """Schedule one more event, if it is one for this disk."""
+        if event.fault in ("slow", "full") and self._name in event.nodes:
+            (self._slow if event.fault == "slow" else self._full).append(event)
 
     def submit(
         self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
@@ -118,9 +127,15 @@ class ThreadWriter(Writer):
             return None
 
     def _serve(self) -> None:
+        calls = 0
         while True:
             round, setpoint, notices, retired = self._writes.get()
+            self.disk_call = calls = calls + 1
             written = self._write(round, setpoint, notices, retired)
             if delay_ms := self._delay_ms(round):
+                self.disk_call = 0
                 time.sleep(delay_ms / self._round_ms * self._period())
-            self._results.put(written and self._sync())
+                self.disk_call = calls = calls + 1
+            synced = written and self._sync()
+            self.disk_call = 0
+            self._results.put(synced)

@@ -1,97 +1,23 @@
-"""What a guest and host 0 say to each other, over one authenticated and encrypted connection.
-
-The guest asks and host 0 answers. Every request can be repeated, so after any trouble the guest
-connects again and asks again. The messages below are all that either side accepts: none holds
-a command, a path or code.
-"""
+"""An authenticated and encrypted connection between two hosts."""
 
 import os
 import socket
 import struct
+from contextlib import suppress
 from hashlib import blake2b
-from typing import Annotated, Literal, Self
+from typing import Self
 
 import msgspec
 from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
-from gridsieve.engine.live.part import Terms
+from gridsieve.engine.cluster.messages import Answer, Request
 
-GREETING = b"gridsieve hosts 2\n"
-LONGEST = 32 << 20
+GREETING = b"gridsieve hosts 3\n"
+LONGEST = 256 << 20
 _NONCE = 32
 _LENGTH = struct.Struct("!I")
 
-Count = Annotated[int, msgspec.Meta(ge=0)]
-Stage = Annotated[int, msgspec.Meta(ge=0, le=15)]  # how many meetings came before
-
-
-class Message(msgspec.Struct, tag=True, forbid_unknown_fields=True):
-    pass
-
-
-class Hello(Message):
-    host: Count
-    digest: str
-    nonce: str | None  # of the run that it was part of before
-
-
-class Welcome(Message):
-    life: str  # of host 0's launcher
-    nonce: str
-    terms: Terms | None  # if the run has started
-
-
-class Ping(Message):
-    time: float | None
-
-
-class Pong(Message):
-    time: float | None
-
-
-class Meet(Message):
-    """A host has reached a stage of the start, and brings a list of numbers."""
-
-    stage: Stage
-    values: list[float]
-
-
-class Met(Message):
-    values: list[list[float]]  # by host; empty while one is missing
-    time: float  # when the last one came
-
-
-class Piece(msgspec.Struct, array_like=True):
-    """A stretch of a log or a store. Host 0 derives the path from the numbers."""
-
-    kind: Literal["rounds", "plant", "notes", "news", "store"]
-    island: Count
-    place: Count
-    first: Count  # the round at which rows start
-    data: bytes
-
-
-class Report(Message):
-    time: float | None
-    pieces: list[Piece] = []
-    settled: Count = 0  # all of its rows before this round have been sent
-    failure: str | None = None  # the run cannot go on
-    done: bool = False
-
-
-class Reply(Message):
-    time: float | None
-    stop: bool
-
-
-class Refused(Message):
-    text: str
-    usage: bool = False  # the guest was started wrongly
-
-
-Request = Hello | Ping | Meet | Report
-Answer = Welcome | Pong | Met | Reply | Refused
 _decoder: msgspec.msgpack.Decoder[Request | Answer] = msgspec.msgpack.Decoder(Request | Answer)
 
 
@@ -106,21 +32,23 @@ class Channel:
     forged, altered, replayed or reflected. All trouble is raised as ``OSError``.
     """
 
-    def __init__(self, connection: socket.socket, secret: bytes, guest: bool) -> None:
+    def __init__(self, connection: socket.socket, secret: bytes, client: bool) -> None:
         self._connection = connection
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError):  # at 5% loss, CUBIC carries a third of a host's log
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         mine = GREETING + os.urandom(_NONCE)
         connection.sendall(mine)
         theirs = self._read(len(mine))
         if not theirs.startswith(GREETING):
             raise WrongSecret("it is not this version of gridsieve")
-        nonces = mine + theirs if guest else theirs + mine
+        nonces = mine + theirs if client else theirs + mine
         master = blake2b(secret).digest()
         up, down = (
             SecretBox(blake2b(way + nonces, key=master, digest_size=32).digest())
             for way in (b"up", b"down")
         )
-        self._out, self._in = (up, down) if guest else (down, up)
+        self._out, self._in = (up, down) if client else (down, up)
         self._sent = self._received = 0
         connection.sendall(self._seal(b""))
         self._open(self._read(SecretBox.MACBYTES))

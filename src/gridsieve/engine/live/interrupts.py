@@ -6,25 +6,27 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-LINGER_S = 1.5  # for the other hosts, once the user has asked to stop
+LINGER_S = 2.0  # for the other hosts, once the user has asked to stop
 _LOOK_S = 0.005
 
 
-class Patience:
-    """While it is ``listening``, SIGINT and SIGTERM only set a flag, so no file is left torn."""
+class Interrupts:
+    """While it is ``listening``, Ctrl-C, SIGTERM and SIGHUP only set a flag."""
 
     def __init__(self) -> None:
         self.interrupted = False
-        self.meanwhile: Callable[[], None] = lambda: None  # may raise, to end a wait
+        self.checks: list[Callable[[], None]] = []  # each may raise, to end a wait
 
     @contextmanager
     def listening(self) -> Iterator[None]:
         def interrupt(*_: object) -> None:
             self.interrupted = True
 
+        numbers = [signal.SIGINT, signal.SIGTERM]
+        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
+            numbers.append(signal.SIGHUP)
         main = threading.current_thread() is threading.main_thread()
-        numbers = [signal.SIGINT, signal.SIGTERM] if main else []
-        before = {number: signal.signal(number, interrupt) for number in numbers}
+        before = {number: signal.signal(number, interrupt) for number in numbers if main}
         try:
             yield
         finally:
@@ -39,15 +41,19 @@ class Patience:
                 raise KeyboardInterrupt
             if condition():
                 return True
-            self.meanwhile()
+            for check in self.checks:
+                check()
             if time.monotonic() > deadline:
                 return False
             time.sleep(_LOOK_S)
 
-    def linger(self, condition: Callable[[], object]) -> None:
-        """Wait for a condition that has its own deadline. After Ctrl-C, only briefly."""
+    def linger(self, condition: Callable[[], object], headway: Callable[[], float]) -> None:
+        """Wait for a condition that has its own deadline.
+
+        After Ctrl-C, wait only a little past the last time that there was any headway.
+        """
         while not self.interrupted and not condition():
             time.sleep(_LOOK_S)
-        deadline = time.monotonic() + LINGER_S
-        while not condition() and time.monotonic() < deadline:
+        since = time.monotonic()
+        while not condition() and time.monotonic() < max(since, headway()) + LINGER_S:
             time.sleep(_LOOK_S)

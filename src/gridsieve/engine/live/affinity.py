@@ -7,16 +7,15 @@ from typing import Final, final
 from mypy_extensions import i64
 
 LATE: Final = 0.4  # of a round
-AWAY: Final = 3  # rounds; a longer stay costs more than it saves
+AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
 
 
 @final
-class Home:
+class Affinity:
     """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
 
     A core that is slower than the rest, or that serves the disk, makes some of its controllers
-    late. Those then run wherever there is room, until they have been on time again. Beside busy
-    programs all do, since the scheduler can keep one that is pinned waiting for many rounds.
+    late. Those then run wherever there is room, until they have been on time again.
     """
 
     def __init__(self, core: int | None) -> None:
@@ -25,12 +24,12 @@ class Home:
         self._away: i64 = 0  # rounds left
         self._move(self._core)
 
-    def note(self, lateness: float, crowded: bool = False) -> None:
+    def note(self, lateness: float) -> None:
         """Call this after each round, with the part of a round by which it was late."""
-        if lateness > LATE or crowded:
+        if lateness > LATE:
             if not self._away:
                 self._move(self._anywhere)
-            self._away = AWAY
+            self._away = AWAY_ROUNDS
         elif self._away:
             self._away -= 1
             if not self._away:

@@ -1,7 +1,14 @@
-"""Choose the slowdown as a run goes, from how far its members fall behind."""
+"""Choose the slowdown: at first from the warm-up, and on one machine also as the run goes."""
 
 import math
 
+# The most of the cores that a calm round and a round of the start-up may take. Real time is
+# worth a tight fit, and in a long run even some rounds missed at its start. A slowed run is not.
+_CALM_LOAD, _REAL_CALM_LOAD = 0.5, 0.6
+_START_LOAD, _LONG_START_LOAD = 0.75, 1.15
+_LONG_ROUNDS = 1000
+
+LOOK_ROUNDS = 2  # between two calls of the governor
 _FORGIVEN = 0.01  # of a round, in each
 _MOST_DEBT, _MOST_REAL_DEBT = 3.0, 10.0  # rounds; real time is worth more of them
 _DEBT_SHARE = 0.01  # of a short run
@@ -10,17 +17,33 @@ _GAP_WEIGHT = 0.5
 _MOST_AT_ONCE = 8  # rounds, so that no single mishap ends real time
 _SLOWER, _MUCH_SLOWER, _FASTER = 1.6, 2.5, 1.25
 _SOON = 30  # rounds; if slowing has not helped by then, the next is sooner and larger
-_SETTLING = 4  # rounds for which members still report the pace before
+_SETTLING = 4  # rounds for which workers still report the pace before
 _CALM_ROUNDS = 150
 _CALM_DEBT = 0.5
 _SLOWEST = 20  # times the first slowdown
 
 
+def least_slowdown(
+    start_s: float, calm_s: float, cores: float, round_ms: float, rounds: int
+) -> float:
+    """1 if so many cores can hold real time, else the least slowdown, rounded up to two digits.
+
+    The seconds are the CPU time of all workers together in a round. Waits and idle time are left
+    out, since they tell of one moment's other programs and differ from start to start.
+    """
+    capacity_s = cores * round_ms / 1000
+    calm, start = calm_s / capacity_s, start_s / capacity_s
+    most_at_start = _LONG_START_LOAD if rounds >= _LONG_ROUNDS else _START_LOAD
+    if calm <= _REAL_CALM_LOAD and start <= most_at_start:
+        return 1.0
+    return rounded_up(max(calm / _CALM_LOAD, start / _START_LOAD))
+
+
 class Governor:
     """Chooses the slowdown. It is never less than the first, which allows for the busiest rounds.
 
-    The *debt* is the rounds that the average member has lately missed. A long gap of a single
-    member adds to it too, since that alone can leave a promise in doubt.
+    The *debt* is the rounds that the average worker has lately missed. A long gap of a single
+    worker adds to it too, since that alone can leave a promise in doubt.
     """
 
     def __init__(self, slowdown: float, rounds: int) -> None:
@@ -31,7 +54,7 @@ class Governor:
         self._changed = self._slowed = -math.inf
 
     def see(self, round: float, behind: list[float]) -> None:
-        """``behind`` has the most rounds by which each member was late since the last call."""
+        """``behind`` has the most rounds by which each worker was late since the last call."""
         passed, self._round = round - self._round, round
         if round < self._changed + _SETTLING:
             return

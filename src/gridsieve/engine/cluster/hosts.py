@@ -11,14 +11,14 @@ from ipaddress import ip_address
 from pathlib import Path
 
 from gridsieve.errors import InputError
+from gridsieve.runfolder.logs import FOLDER
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
 SHORTEST_SECRET = 16
 MOST_HOSTS = 1024
-PART_FILE = "part.json"
 
 _NAME = re.compile(r"(\w[\w.-]*@)?\w[\w.-]*", re.ASCII)
-_GUEST_FOLDER = re.compile(r"host-[1-9]\d*")
+_GUEST_FOLDER = re.compile(r"(earlier-\w+-)?host-[1-9]\d*")
 
 
 @dataclass(frozen=True)
@@ -33,7 +33,7 @@ class Hosts:
     secret_file: Path | None = None
     ssh: str | None = None  # None: ``ssh``, and none for an address of this machine
     remote_python: str | None = None
-    data: Path | None = None  # stands for --out on the guests
+    data: Path | None = None  # stands for --out on the hosts other than 0
     wait_s: float = 60.0
 
     def __post_init__(self) -> None:
@@ -55,7 +55,7 @@ class Hosts:
 
     @property
     def is_guest(self) -> bool:
-        """Whether this machine hands its records to host 0 and leaves the judging to it."""
+        """Whether this machine leaves the run folder and the judging to host 0."""
         return self.here > 0
 
     def label(self, index: int) -> str:
@@ -69,7 +69,7 @@ class Hosts:
         """Whether ``out`` holds only other hosts' parts, or a run that host 0 can rejoin."""
         if not out.is_dir():
             return False
-        if (out / PART_FILE).exists():
+        if (out / FOLDER).exists():
             return not (out / "summary.json").exists()
         return all(_GUEST_FOLDER.fullmatch(entry.name) for entry in out.iterdir())
 

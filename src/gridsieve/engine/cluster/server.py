@@ -1,0 +1,142 @@
+"""The answering end: every host serves the segments that it holds, on one TCP port."""
+
+import socket
+import socketserver
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from threading import BoundedSemaphore, Thread
+
+from gridsieve.engine.cluster.channel import Channel, WrongSecret
+from gridsieve.engine.cluster.client import Caller
+from gridsieve.engine.cluster.messages import (
+    Answer,
+    Done,
+    Frames,
+    Get,
+    Hello,
+    Keys,
+    List,
+    Put,
+    Refused,
+    Release,
+    Request,
+    Tail,
+)
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.errors import InputError
+
+LONG_POLL_S = 1.0
+_HANDSHAKE_S = 5.0
+_IDLE_S = 60.0
+_MOST_REASONS = 8
+
+
+class Server:
+    """``answer`` gets the asker's index and each request that is not about segments."""
+
+    def __init__(
+        self, caller: Caller, held: HostLog, answer: Callable[[int, Request], Answer]
+    ) -> None:
+        self.turned_away: dict[str, None] = {}
+        self.released_by: set[int] = set()
+        self.collected = 0.0  # when somebody last asked for segments, on the monotonic clock
+        self._caller = caller
+        self._held = held
+        self._answer_other = answer
+        self._closed = False
+        self._server = self._listen()
+        Thread(target=self._server.serve_forever, args=(0.05,), daemon=True).start()
+
+    def close(self) -> None:
+        if not self._closed:
+            self._closed = True
+            self._server.shutdown()
+            self._server.server_close()
+
+    def _listen(self) -> socketserver.TCPServer:
+        hosts, serve = self._caller.hosts, self._serve
+        room = BoundedSemaphore(3 * len(hosts.names) + 48)
+
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                if room.acquire(blocking=False):
+                    with suppress(OSError, ValueError):
+                        serve(self.request, self.client_address[0])
+                    room.release()
+
+        class Listener(socketserver.ThreadingTCPServer):
+            allow_reuse_address = daemon_threads = True
+            request_queue_size = socket.SOMAXCONN
+
+        address = self._caller.addresses[hosts.here]
+        try:
+            return Listener((address, hosts.port), Handler)
+        except OSError as error:
+            raise InputError(
+                f"cannot listen on {address}:{hosts.port}: {error.strerror}. Choose another --port"
+            ) from None
+
+    def _serve(self, connection: socket.socket, address: str) -> None:
+        connection.settimeout(_HANDSHAKE_S)
+        try:
+            channel = Channel(connection, self._caller.secret, client=False)
+        except WrongSecret as error:
+            return self._turn_away(f"{address} ({error})")
+        connection.settimeout(_IDLE_S)
+        hello = request = channel.receive()
+        while isinstance(hello, Hello) and isinstance(request, Request) and not self._closed:
+            if refusal := self._refusal(request if isinstance(request, Hello) else hello):
+                channel.send(Refused(refusal, True))
+                return self._turn_away(f"{address} ({refusal})")
+            channel.send(self._answer(hello.host, request))
+            if isinstance(request, Release):  # only now, as it may end this process
+                self.released_by.add(hello.host)
+            request = channel.receive()
+        return None
+
+    def _refusal(self, hello: Hello) -> str | None:
+        own = self._caller
+        label = own.hosts.label(own.hosts.here)
+        if hello.host >= len(own.hosts.names) or _differ(hello.digest, own.digest):
+            return f"{label} has another scenario, --hosts, --spread or --slowdown"
+        if _differ(hello.nonce, own.nonce):
+            return f"{label} is part of another run. Name a new folder"
+        return None
+
+    def _turn_away(self, text: str) -> None:
+        if len(self.turned_away) < _MOST_REASONS:
+            self.turned_away[text] = None
+
+    def _answer(self, host: int, request: Request) -> Answer:
+        held = self._held
+        if isinstance(request, Put):
+            held.sync(held.add(request.frames))
+            return Done()
+        if isinstance(request, Tail):
+            return Frames(self._tail(request))
+        if isinstance(request, Release):
+            return Done()
+        if isinstance(request, Get) or request == List():
+            self.collected = time.monotonic()
+        if isinstance(request, Get):
+            return Frames(held.frames(request.keys))
+        if isinstance(request, List):
+            return Keys.of(held.keys if request.host is None else held.of_host(request.host))
+        return self._answer_other(host, request)
+
+    def _tail(self, request: Tail) -> list[bytes]:
+        held, host = self._held, self._caller.hosts.here
+        count = len(held.keys)
+        later = sorted(key for key in held.keys if key.host == host and key > request.after)
+        if not later:
+            with held.changed:
+                held.changed.wait_for(
+                    lambda: any(key.host == host for key in held.keys[count:]), LONG_POLL_S
+                )
+            later = [key for key in held.keys[count:] if key.host == host]
+        return held.frames(later)
+
+
+def _differ(one: str | None, other: str | None) -> bool:
+    return None not in (one, other) and one != other

@@ -1,0 +1,163 @@
+"""Start the other hosts' parts from host 0, through ssh.
+
+The scenario and the secret travel on standard input, so neither shows in a command line. Until
+round 0 a part ends when that pipe closes. From then on it needs host 0 no more than any other.
+"""
+
+import os
+import shlex
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from threading import Thread
+
+import msgspec
+
+from gridsieve.engine.cluster.hosts import Hosts, is_local
+from gridsieve.engine.live import group
+from gridsieve.engine.progress import Silent
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.scenario.model import Scenario
+
+RETRY_S = 2.0
+_ENDING_S = 2.0
+_SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
+_ALIVE_OPTIONS = ["-o", "ServerAliveInterval=2", "-o", "ServerAliveCountMax=3"]
+
+
+class Errand(msgspec.Struct):
+    out: Path
+    hosts: Hosts
+    secret: bytes
+    scenario: Scenario | None = None  # None: only offer the log
+    slowdown: float | None = None
+
+
+class _Remote:
+    def __init__(self, errand: Errand, host: int, address: str) -> None:
+        hosts = errand.hosts
+        self.label = hosts.label(host)
+        self.started = time.monotonic()
+        command = group.python(__name__, hosts.remote_python or sys.executable)
+        environment = None
+        if hosts.ssh is None and is_local(address):
+            environment = group.environment()
+        else:
+            ssh = [*shlex.split(hosts.ssh or "ssh"), *_SSH_OPTIONS, *_ALIVE_OPTIONS]
+            command = [*ssh, hosts.names[host], shlex.join(["exec", *command])]
+        self._output = tempfile.TemporaryFile()  # noqa: SIM115
+        try:
+            self.process = subprocess.Popen(
+                command,
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                stdout=self._output,
+                stderr=self._output,
+                env=environment,
+                start_new_session=True,  # Ctrl-C reaches the parts through host 0, in good order
+            )
+        except OSError as error:
+            self._output.close()
+            raise InputError(f"--ssh: cannot run {command[0]}: {error.strerror}") from None
+        data = hosts.data and hosts.data.absolute()
+        theirs = replace(hosts, index=host, bind=None, secret_file=None, data=data)
+        told = msgspec.json.encode(msgspec.structs.replace(errand, hosts=theirs), enc_hook=str)
+        Thread(target=self._send, args=(told + b"\n",), daemon=True).start()
+
+    def _send(self, line: bytes) -> None:
+        assert self.process.stdin is not None
+        with suppress(OSError, ValueError):  # its exit status tells why it does not read
+            while line:
+                line = line[self.process.stdin.write(line) :]
+
+    def complaint(self) -> str:
+        self._output.seek(0)
+        text = self._output.read()[-2000:].decode(errors="replace").strip()
+        return f"{self.label} ended with status {self.process.returncode}: {text}"
+
+    def hang_up(self) -> None:
+        assert self.process.stdin is not None
+        self.process.stdin.close()
+
+    def end(self, deadline: float) -> None:
+        with suppress(subprocess.TimeoutExpired):
+            self.process.wait(max(0.0, deadline - time.monotonic()))
+        self.process.kill()
+        self.process.wait()
+        self._output.close()
+
+
+class Remotes:
+    """The parts that this command starts. With ``--host-index`` there are none."""
+
+    def __init__(self, errand: Errand, addresses: list[str]) -> None:
+        self._errand = errand
+        self._addresses = addresses
+        self._remotes: dict[int, _Remote] = {}
+
+    def tend(self, started: bool) -> None:
+        """Before round 0, a part that ends is the end of the run. Later it is started again."""
+        for host in range(1, len(self._addresses)) if self._errand.hosts.index is None else []:
+            remote = self._remotes.get(host)
+            if remote is not None:
+                status = remote.process.poll()
+                if status is not None and not started:
+                    raise (SimulatorError if status == 3 else InputError)(remote.complaint())
+                if not status or time.monotonic() < remote.started + RETRY_S:
+                    continue
+                remote.hang_up()
+                remote.end(0.0)
+            self._remotes[host] = _Remote(self._errand, host, self._addresses[host])
+
+    def close(self) -> None:
+        deadline = time.monotonic() + _ENDING_S
+        for remote in self._remotes.values():
+            remote.hang_up()
+        for remote in self._remotes.values():
+            remote.end(deadline)
+
+
+class _Start(Silent):
+    def __init__(self) -> None:
+        self.done = False
+
+    def started(self, controllers: int, slowdown: float) -> None:
+        self.done = True
+
+
+def main() -> None:
+    """The far end: do what the first line of standard input says."""
+    from gridsieve.engine.cluster import commands
+
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    with open(0, "rb", closefd=False) as told:
+        errand = msgspec.json.decode(told.readline(), type=Errand, dec_hook=lambda to, x: to(x))
+    start = _Start()
+
+    def end_with_input() -> None:
+        while os.read(0, 4096):
+            pass
+        if not start.done:
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    Thread(target=end_with_input, daemon=True).start()
+    out, hosts, secret = errand.out, errand.hosts, errand.secret
+    try:
+        if errand.scenario is None:
+            commands.collect(out, hosts, secret, fetch=False)
+        else:
+            slowdown = errand.slowdown
+            commands.run(
+                errand.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
+            )
+    except (InputError, SimulatorError, OSError) as error:
+        with suppress(OSError):
+            print(error, file=sys.stderr, flush=True)
+        sys.exit(2 if isinstance(error, InputError) else 3)
+    except KeyboardInterrupt:
+        sys.exit(3)

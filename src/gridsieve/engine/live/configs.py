@@ -1,0 +1,192 @@
+"""What each worker of this host is told. A config holds its own worker's keys and no others."""
+
+import os
+import pickle
+import random
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+from nacl.secret import SecretBox
+
+from gridsieve import keying
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live.layout import SHIFT_SIZE, Placement, PlantProcess, deal_cores
+from gridsieve.engine.live.orders import Order
+from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.spool import Spool
+from gridsieve.engine.live.worker import (
+    Address,
+    ControllerConfig,
+    LinkConfig,
+    LinkEndConfig,
+    MonitorConfig,
+    PlantConfig,
+)
+from gridsieve.engine.node import outfit, timeline
+from gridsieve.engine.node.timeline import Step
+from gridsieve.runfolder import logs
+from gridsieve.runfolder.info import PublicKeys
+from gridsieve.scenario.model import Event, Scenario
+
+Config = ControllerConfig | PlantConfig | MonitorConfig
+
+
+class Configs:
+    """``last_rows`` has, by island, the newest rows of a plant that is to resume."""
+
+    def __init__(
+        self, part: Part, nonce: str, ports: list[list[int]], last_rows: dict[int, bytes]
+    ) -> None:
+        self._part = part
+        self._layout = part.layout
+        self._nonce = nonce
+        self._ports = ports
+        self._last_rows = last_rows
+        self._islands = scenarios.split(part.scenario)
+        self._controllers = part.layout.controllers_on(part.host)
+        here = {one.island for one in self._controllers}
+        self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
+        self._kits = {
+            number: outfit.kits(island, self._secret)
+            for number, island in enumerate(self._islands)
+            if number in here or part.host == 0
+        }
+        self._warm_up_keys = {  # the same in every island, so that they need few tables
+            number: keying.keys(warm_up, replace(part.scenario.islands[number], name=""))
+            for number in here
+        }
+
+    def public_keys(self) -> PublicKeys:
+        """Of the islands here; on host 0, of the whole fleet."""
+        return PublicKeys.of([kit for kits in self._kits.values() for kit in kits])
+
+    def checked_keys(self) -> list[bytes]:
+        """The public keys under which this host's controllers check signatures."""
+        sets = [keys[0] for keys in self._warm_up_keys.values()]
+        sets += [self._kits[number][0].keys for number in self._warm_up_keys]
+        return list(dict.fromkeys(key for keys in sets for key in (*keys.public, keys.operator)))
+
+    def policies(self) -> list[Scenario]:
+        """A bare scenario for each policy that runs here."""
+        parts = {self._islands[n].control.policy: self._islands[n] for n in self._warm_up_keys}
+        return [replace(part, islands=[], events=[], series=[]) for part in parts.values()]
+
+    def make(self, spool: Spool) -> Iterator[tuple[str, Config, list[Step]]]:
+        """By worker number: its name, its config, and its crashes and pauses."""
+        steps = {number: timeline.steps(self._islands[number]) for number in self._warm_up_keys}
+        for one, core in zip(self._controllers, self._cores(), strict=True):
+            config = self._controller(one, core, spool)
+            yield config.kit.name, config, [s for s in steps[one.island] if s.place == one.place]
+        for plant in self._layout.plants_on(self._part.host):
+            names = ", ".join(self._part.scenario.islands[n].name for n in plant.islands)
+            yield f"the plant of {names}", self._plant(plant, spool), []
+        yield "the monitor", self._monitor(), []
+
+    def order(self, scenario: Scenario, event: Event, changed: list[int]) -> Order:
+        """``scenario`` holds the injected event, and these indexes are of the events it changed."""
+        order = Order(event.at, {}, {}, {})
+        touched = {name for number in changed for name in scenario.events[number].by_island()}
+        for number, part in enumerate(scenarios.split(scenario)):
+            if part.islands[0].name not in touched:
+                continue
+            order.events[number] = [(index, part.events[index]) for index in changed]
+            here = [one for one in self._controllers if one.island == number]
+            if event.kind.target == "process":
+                steps = timeline.steps(part)
+                for one in here:
+                    if self._part.nodes[number][one.place] in event.nodes:
+                        order.steps[one.worker] = [s for s in steps if s.place == one.place]
+            elif event.kind.target == "operator" and here:
+                kits, before = outfit.kits(part, self._secret), self._kits[number]
+                for one in here:
+                    new = [o for o in kits[one.place].orders if o not in before[one.place].orders]
+                    box = SecretBox(self._order_key(one))
+                    order.reinstatements[one.worker] = bytes(box.encrypt(pickle.dumps(new)))
+                self._kits[number] = kits
+        return order
+
+    def _cores(self) -> list[int | None]:
+        """Pinning saves CPU where controllers crowd the cores, and elsewhere only costs rounds.
+
+        Traffic between hosts takes cores in bursts, which the pinned would have to wait out.
+        """
+        count, cores = len(self._controllers), sorted(os.sched_getaffinity(0))
+        if self._layout.routes or count < SHIFT_SIZE * len(cores):
+            return [None] * count
+        first = random.randrange(len(cores))  # so that runs side by side differ
+        return [*deal_cores(count, cores[first:] + cores[:first])]
+
+    def _controller(self, one: Placement, core: int | None, spool: Spool) -> ControllerConfig:
+        kit = self._kits[one.island][one.place]
+        neighbors = [self._layout.controllers[one.island][other] for other in kit.neighbors]
+        return ControllerConfig(
+            kit=kit,
+            warm_up_keys=self._warm_up_keys[one.island][one.place],
+            order_key=self._order_key(one),
+            island=one.island,
+            phase=self._layout.plants[one.plant].phase,
+            core=core,
+            lines=self._lines(one),
+            addresses=[self._address(other.host, other.worker) for other in neighbors],
+            areas=spool.add_node(one.worker, one.island, one.place),
+        )
+
+    def _plant(self, plant: PlantProcess, spool: Spool) -> PlantConfig:
+        served, islands = self._layout.served_by(plant), self._part.scenario.islands
+        return PlantConfig(
+            parts={number: self._islands[number] for number in plant.islands},
+            last_rows={n: rows for n, rows in self._last_rows.items() if n in plant.islands},
+            phase=plant.phase,
+            workers=[one.worker if one.host == plant.host else -1 for one in served],
+            links=[
+                (
+                    self._link(number, route.host, self._layout.monitors[route.host]),
+                    list(map(served.index, route.controllers)),
+                )
+                for number, route in enumerate(self._layout.routes)
+                if route.plant is plant
+            ],
+            areas=[
+                spool.add_plant(plant.worker, number, logs.plant_size(islands[number]))
+                for number in plant.islands
+            ],
+        )
+
+    def _monitor(self) -> MonitorConfig:
+        part, layout = self._part, self._layout
+        return MonitorConfig(
+            host=part.host,
+            ends=[
+                LinkEndConfig(
+                    link=self._link(number, route.plant.host, route.plant.worker),
+                    phase=route.plant.phase,
+                    workers=[one.worker for one in route.controllers],
+                    lines=list(map(self._lines, route.controllers)),
+                )
+                for number, route in enumerate(layout.routes)
+                if route.host == part.host
+            ],
+            peers={at: self._address(at, layout.monitors[at]) for at in layout.peers(part.host)},
+            backups=layout.backups(part.host),
+            heartbeat_key=part.key(self._nonce, "heartbeats"),
+            round_s=part.period(1.0) if part.alone and part.slowdown is None else None,
+        )
+
+    def _lines(self, one: Placement) -> int:
+        island = self._part.scenario.islands[one.island]
+        bus = island.converters[one.place].name
+        return sum(bus in (line.start, line.end) for line in island.lines)
+
+    def _order_key(self, one: Placement) -> bytes:
+        return self._part.key(self._nonce, f"orders {one.island} {one.place}")
+
+    def _address(self, host: int, worker: int) -> Address:
+        return self._part.addresses[host], self._ports[host][worker]
+
+    def _link(self, number: int, host: int, worker: int) -> LinkConfig:
+        return LinkConfig(
+            number,
+            self._address(host, worker),
+            self._part.key(self._nonce, f"plant link {number}"),
+            self._part.key(self._nonce, f"warm-up plant link {number}"),
+        )

@@ -1,0 +1,390 @@
+"""The small, warm parent of a host's workers. It forks them, breaks them and reaps them.
+
+It has one thread, loads neither NumPy nor PyArrow, and reads no secret key: each worker reads
+its own config after the fork. It holds every worker's socket, so that a crash does not free a port.
+As their parent, it is also the witness of any signal that they get from outside.
+"""
+
+import gc
+import math
+import os
+import pickle
+import select
+import signal
+import sys
+import time
+import traceback
+from collections import deque
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from gridsieve import plugins
+from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.status import DONE, StatusPages
+from gridsieve.engine.live.worker import Birth, Shared
+from gridsieve.engine.node.timeline import Step
+from gridsieve.errors import InputError, SimulatorError, Superseded
+from gridsieve.runfolder.segment import Observation
+from gridsieve.scenario.model import Scenario
+from gridsieve.workers import die_with
+
+STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
+ACCOUNT_S = 1.0
+LOOK_S = 0.1  # for new orders
+SPARE_LEAD_S = 1.0  # a restart's process is forked between once and twice this long before it
+FORK_S = 0.005  # no spare is forked this close to a step, which it could delay
+_TOLD = 70  # the exit status of a worker that has told why it ends
+_CHANGES = os.WNOHANG | os.WUNTRACED | os.WCONTINUED
+
+
+class Child(NamedTuple):
+    name: str
+    socket: int
+    config: tuple[int, int]  # size and offset in the file of configs
+    phase: float
+    steps: list[Step]  # its crashes and pauses
+
+
+class Spare(NamedTuple):
+    """The process for a restart to come. It touches neither disk nor socket until then."""
+
+    pid: int
+    round: int
+    gate: int
+
+
+class Plan(NamedTuple):
+    """What the launcher hands to the fork servers."""
+
+    scenarios: list[Scenario]  # one for each policy, without islands or events
+    children: list[Child]  # by worker number
+    controllers: int  # the first so many of them
+    servers: int
+    shared: Shared
+    end_gate: int
+    configs: int
+    keyring: Keyring
+
+
+class ForkServer:
+    def __init__(self, plan: Plan, number: int) -> None:
+        shared, workers = plan.shared, range(number, len(plan.children), plan.servers)
+        self._plan = plan
+        self._children = {worker: plan.children[worker] for worker in workers}
+        self._clock = SharedClock(shared.clock)
+        self._pages = StatusPages(shared.pages, 0, len(plan.children))
+        self._orders = OrderReader(shared.orders)
+        self.tell = shared.observer(len(plan.children) + number).tell
+        self._agenda: deque[tuple[int, Step]] = deque()
+        self._unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
+        self._starts: deque[tuple[int, Step]] = deque()  # due, but waiting for a fork or a death
+        self._pids: dict[int, int] = {}  # by worker, until it is reaped
+        self._spares: dict[int, Spare] = {}  # by worker
+        self._killed: set[int] = set()  # workers
+        self._paused: set[int] = set()  # by the scenario
+        self._stopped: set[int] = set()  # by somebody else
+        self._started = False
+        self._spent_s = 0.0  # by the reaped, less what everybody had spent before the start
+        self._woken, alarm = os.pipe2(os.O_NONBLOCK)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(alarm, warn_on_full_buffer=False)
+
+    def serve(self) -> None:
+        plan, clock = self._plan, self._clock
+        for worker in self._children:
+            self._pids[worker] = self._fork(worker, None, plan.shared.start_gate)
+        while not (gates := self._wait([plan.shared.start_gate, plan.end_gate], LOOK_S)):
+            self._reap()
+        if plan.end_gate in gates:
+            return
+        self._started = True
+        self._spent_s -= self._total_s()
+        self._take_up()
+        accounted = time.monotonic()
+        while True:
+            self._take_orders()
+            while self._agenda and self._position(*self._agenda[0]) <= clock.position():
+                self._apply(*self._agenda.popleft())
+            self._reap()
+            if time.monotonic() > accounted + ACCOUNT_S:
+                accounted = self._account()
+            if self._wait([plan.end_gate], self._use_time()):
+                self._reap()
+                self._account()
+                return
+
+    def clear(self) -> None:
+        for pid in self._living():
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._living():
+            os.waitpid(pid, 0)
+
+    def _take_up(self) -> None:
+        """A host that rejoins skips the steps that it missed, but for a kill or pause in force."""
+        self._clock.read()
+        steps = {worker: child.steps for worker, child in self._children.items()}
+        for order in self._orders.read(self._clock.orders):
+            steps |= {worker: own for worker, own in order.steps.items() if worker in steps}
+        agenda = []
+        for worker, own in steps.items():
+            past = [step for step in own if step.round <= self._clock.first]
+            in_force = [step for step in past[-1:] if step.action in ("kill", "pause")]
+            agenda += [(worker, step) for step in in_force + own[len(past) :]]
+        self._schedule(agenda)
+
+    def _take_orders(self) -> None:
+        self._clock.read()
+        for order in self._orders.read(self._clock.orders):
+            at, changed = order.at, order.steps.keys() & self._children.keys()
+            kept = [(w, step) for w, step in self._agenda if w not in changed or step.round < at]
+            new = [(w, step) for w in changed for step in order.steps[w] if step.round >= at]
+            self._schedule(kept + new)
+            for worker in changed & self._spares.keys():  # it may be meant for another disk
+                os.kill(self._spares[worker].pid, signal.SIGKILL)
+                self._spares[worker] = self._spares[worker]._replace(round=-1)
+
+    def _schedule(self, agenda: list[tuple[int, Step]]) -> None:
+        self._agenda = deque(sorted(agenda, key=lambda item: self._position(*item)))
+        starts = [item for item in agenda if item[1].action == "start"]
+        self._unprovided = deque(sorted(starts, key=lambda item: self._fork_due(*item)))
+
+    def _use_time(self) -> float:
+        """Fork, if that is due and delays nothing. Returns how long there is nothing to do."""
+        wait_s = LOOK_S
+        if self._agenda:
+            wait_s = min(wait_s, self._due(*self._agenda[0]) - time.monotonic())
+        if self._starts:
+            return 0.0 if self._start_next() else min(wait_s, 0.001)
+        if self._unprovided and wait_s > FORK_S:
+            wait_s = min(wait_s, self._fork_due(*self._unprovided[0]) - time.monotonic())
+            if wait_s <= 0.0:
+                worker, step = self._unprovided.popleft()
+                if worker not in self._spares and time.monotonic() < self._due(worker, step):
+                    self._spares[worker] = self._spare(worker, step)
+        return wait_s
+
+    def _round(self, worker: int) -> int:
+        """The latest one that is due for it."""
+        if not self._started:
+            return 0
+        return math.floor(self._clock.position() - self._children[worker].phase)
+
+    def _position(self, worker: int, step: Step) -> float:
+        lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
+        return step.round + self._children[worker].phase - lead
+
+    def _due(self, worker: int, step: Step) -> float:
+        return self._clock.due(self._position(worker, step))
+
+    def _fork_due(self, worker: int, step: Step) -> float:
+        return self._due(worker, step) - SPARE_LEAD_S * (1 + worker / len(self._plan.children))
+
+    def _apply(self, worker: int, step: Step) -> None:
+        """Signals go out at once. Starts may need a fork, so they queue behind any signal."""
+        if worker not in self._children or step.round >= self._clock.end:
+            return
+        waiting = any(worker == other for other, _ in self._starts)
+        if waiting or step.action == "start":
+            self._starts.append((worker, step))
+        else:
+            self._signal(worker, step)
+
+    def _signal(self, worker: int, step: Step) -> None:
+        pid = self._pids[worker]
+        if step.action == "wake":
+            number, first = signal.SIGCONT, self._round(worker)
+            self._paused.discard(worker)
+        else:
+            number = signal.SIGKILL if step.action == "kill" else signal.SIGSTOP
+            first = max(int(self._pages.get(worker, DONE)), self._clock.first)
+            (self._killed if step.action == "kill" else self._paused).add(worker)
+        if step.action == "kill":
+            self._spent_s += _cpu_seconds(pid)
+        os.kill(pid, number)
+        self._tell_step(worker, step, first)
+
+    def _tell_step(self, worker: int, step: Step, first: int) -> None:
+        name, planned = self._children[worker].name, str(step.round)
+        self.tell(Observation("step", max(step.round, first), node=name, detail=planned))
+
+    def _start_next(self) -> bool:
+        """Carry out the first step in the queue, unless the process before it is still dying."""
+        worker, step = self._starts[0]
+        spare = self._spares.get(worker)
+        if worker in self._killed or (spare is not None and spare.round < 0):
+            return False
+        self._starts.popleft()
+        if step.action != "start":
+            self._signal(worker, step)
+            return True
+        if spare is not None and spare.round == step.round:
+            del self._spares[worker]
+        else:
+            spare = self._spare(worker, step)
+        os.eventfd_write(spare.gate, 1)
+        os.close(spare.gate)
+        self._pids[worker] = spare.pid
+        self._tell_step(worker, step, self._round(worker))
+        return True
+
+    def _reap(self) -> None:
+        while self._living():
+            pid, status = os.waitpid(-1, _CHANGES)
+            if pid == 0:
+                return
+            worker = next((worker for worker, known in self._pids.items() if known == pid), None)
+            if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
+                if worker is not None:
+                    self._see_stop(worker, os.WIFSTOPPED(status) and worker not in self._paused)
+            elif worker is not None:
+                self._see_exit(worker, os.waitstatus_to_exitcode(status))
+            else:  # a spare; another is forked when it is needed
+                worker = next(worker for worker, spare in self._spares.items() if spare.pid == pid)
+                os.close(self._spares.pop(worker).gate)
+
+    def _see_stop(self, worker: int, stopped: bool) -> None:
+        if stopped != (worker in self._stopped):
+            self._stopped ^= {worker}
+            what, name = "stopped" if stopped else "continued", self._children[worker].name
+            self.tell(Observation(what, self._round(worker), node=name))
+
+    def _see_exit(self, worker: int, code: int) -> None:
+        self._see_stop(worker, False)
+        self._paused.discard(worker)
+        del self._pids[worker]
+        if worker in self._killed:
+            self._killed.remove(worker)
+            return
+        round = self._round(worker)
+        name = self._children.pop(worker).name  # it stays down, whatever the scenario has planned
+        for queue in (self._agenda, self._unprovided, self._starts):
+            for item in [item for item in queue if item[0] == worker]:
+                queue.remove(item)
+        if code == -signal.SIGKILL and self._started and worker < self._plan.controllers:
+            self.tell(Observation("killed", round, node=name))
+        elif code != _TOLD:
+            how = signal.strsignal(-code) if code < 0 else f"exit status {code}"
+            text = f"{name} ended in round {round} ({how})"
+            what = "terminated" if code == -signal.SIGTERM else "failed"
+            self.tell(Observation(what, round, node=name, detail=text))
+
+    def _wait(self, gates: list[int], wait_s: float) -> list[int]:
+        """The open gates. poll counts in milliseconds, so a shorter wait is a sleep."""
+        poll = select.poll()
+        for descriptor in (*gates, self._woken):
+            poll.register(descriptor, select.POLLIN)
+        if 0.0 < wait_s < 0.001:
+            time.sleep(wait_s)
+        ready = [descriptor for descriptor, _ in poll.poll(max(0, int(wait_s * 1000)))]
+        if self._woken in ready:
+            os.read(self._woken, 1 << 16)
+        return [gate for gate in gates if gate in ready]
+
+    def _living(self) -> list[int]:
+        return [*self._pids.values(), *(spare.pid for spare in self._spares.values())]
+
+    def _total_s(self) -> float:
+        running = set(self._living()) - {self._pids[worker] for worker in self._killed}
+        return self._spent_s + time.process_time() + sum(map(_cpu_seconds, running))
+
+    def _account(self) -> float:
+        self.tell(Observation("cpu", 0, node=str(os.getpid()), detail=str(self._total_s())))
+        return time.monotonic()
+
+    def _spare(self, worker: int, step: Step) -> Spare:
+        gate = os.eventfd(0)
+        return Spare(self._fork(worker, step, gate), step.round, gate)
+
+    def _fork(self, worker: int, restart: Step | None, gate: int) -> int:
+        parent = os.getpid()
+        pid = os.fork()
+        if pid == 0:
+            self._become(parent, Birth(worker, self._children[worker].socket, gate, restart))
+        return pid
+
+    def _become(self, parent: int, birth: Birth) -> NoReturn:
+        plan, child = self._plan, self._children[birth.worker]
+        try:
+            die_with(parent)
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            if birth.worker < plan.controllers:
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            config = pickle.loads(os.pread(plan.configs, *child.config))
+            self._clock.close()
+            self._pages.close()
+            _close_all_but([child.socket, birth.gate, *plan.shared.descriptors()])
+            gc.enable()
+            config.run(birth, plan.shared)
+            while True:
+                signal.pause()  # an exit costs a millisecond, which a later phase may still need
+        except BaseException as error:
+            plan.shared.observer(birth.worker).tell(_failure(child.name, error))
+        finally:
+            os._exit(_TOLD)
+
+
+def _failure(name: str, error: BaseException) -> Observation:
+    text = str(error)
+    if not isinstance(error, InputError | SimulatorError):
+        text = f"{name} failed:\n{''.join(traceback.format_exception(error))}"
+    what = "superseded" if isinstance(error, Superseded) else "failed"
+    return Observation(what, 0, detail=text.encode(errors="replace").decode())
+
+
+def _cpu_seconds(pid: int) -> float:
+    """From the clock that clock_getcpuclockid(3) names. /proc counts in steps of 10 ms."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def _close_all_but(kept: list[int]) -> None:
+    edges = [2, *sorted(kept), os.sysconf("SC_OPEN_MAX")]
+    for low, high in zip(edges, edges[1:], strict=False):  # noqa: RUF007
+        os.closerange(low + 1, high)
+
+
+def main() -> None:
+    """The arguments are the launcher's process id and a descriptor that holds the plan.
+
+    A fork takes milliseconds, so several servers share the workers, each island's too.
+    """
+    die_with(int(sys.argv[1]))
+    gc.disable()
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
+    with open(int(sys.argv[2]), "rb") as file:
+        plan: Plan = pickle.load(file)
+    for scenario in plan.scenarios:
+        with suppress(Exception):  # to share what it imports; each worker reports its own failure
+            plugins.policy(scenario)
+    plan.keyring.lend()
+    gc.freeze()
+    parent = os.getpid()
+    for server in range(plan.servers):
+        if os.fork() == 0:
+            die_with(parent)
+            _serve(plan, server)
+    for child in plan.children:
+        os.close(child.socket)
+    for _ in range(plan.servers):
+        if os.wait()[1] != 0:
+            os._exit(1)
+    os._exit(0)
+
+
+def _serve(plan: Plan, number: int) -> NoReturn:
+    try:
+        for worker, child in enumerate(plan.children):
+            if worker % plan.servers != number:
+                os.close(child.socket)
+        server = ForkServer(plan, number)
+        server.serve()
+        server.clear()
+        os._exit(0)
+    except BaseException as error:
+        plan.shared.observer(len(plan.children) + number).tell(_failure("a fork server", error))
+    finally:
+        os._exit(1)

@@ -1,0 +1,157 @@
+"""The launcher's handle on this host's processes, and on the memory that they share."""
+
+import os
+import pickle
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import gridsieve
+from gridsieve.engine.live import clock, status
+from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.forkserver import Child, Plan
+from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.orders import Order
+from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.spool import Spool, memory_file
+from gridsieve.engine.live.status import DONE, STAGE, StatusPages
+from gridsieve.engine.live.worker import WARM_UP_ROUNDS, Shared
+from gridsieve.workers import cores
+
+ENDING_S = 10.0
+WORKERS_PER_SERVER = 32  # as long as there are cores for more fork servers
+# Workers compute little at a time, and a plug-in's NumPy would start a thread for each core.
+_ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+class ProcessGroup:
+    """Starts the fork server. It and its children die with the thread that makes this object."""
+
+    def __init__(
+        self, part: Part, configs: Configs, sockets: list[socket.socket], warm_up: bool
+    ) -> None:
+        count = len(sockets)
+        servers = max(1, min(count // WORKERS_PER_SERVER, cores()))
+        self._controllers = len(part.layout.controllers_on(part.host))
+        self.spool = Spool(count + servers)
+        self._gates = [os.eventfd(0) for _ in range(3)]
+        self._warm_up_gate, self._start_gate, self._end_gate = self._gates
+        self._orders = memory_file("gridsieve-orders")
+        with ExitStack() as handed:
+            keyring = Keyring.create(configs.checked_keys())
+            shared = Shared(
+                clock=memory_file("gridsieve-clock", clock.SIZE),
+                pages=memory_file("gridsieve-status", count * status.PAGE),
+                spool=self.spool.descriptor,
+                orders=self._orders,
+                warm_up_gate=self._warm_up_gate,
+                start_gate=self._start_gate,
+                warm_up=warm_up,
+                observers=self.spool.observers,
+                folder=part.folder,
+                address=part.addresses[part.host],
+            )
+            for descriptor in (keyring.descriptor, shared.clock, shared.pages):
+                handed.callback(os.close, descriptor)
+            self.clock = SharedClock(shared.clock, True)
+            self.pages = StatusPages(shared.pages, 0, count)
+            self.pages.wipe()
+            told, planned = (
+                handed.enter_context(open(memory_file(f"gridsieve-{name}"), "r+b"))
+                for name in ("configs", "plan")
+            )
+            children: list[Child] = []
+            for (name, config, steps), own in zip(configs.make(self.spool), sockets, strict=True):
+                offset = told.tell()
+                extent = told.write(pickle.dumps(config)), offset
+                children.append(Child(name, own.fileno(), extent, config.phase, steps))
+            self._names = [child.name for child in children]
+            plan = Plan(
+                scenarios=configs.policies(),
+                children=children,
+                controllers=self._controllers,
+                servers=servers,
+                shared=shared,
+                end_gate=self._end_gate,
+                configs=told.fileno(),
+                keyring=keyring,
+            )
+            pickle.dump(plan, planned)
+            told.flush()
+            planned.seek(0)
+            passed = [plan.end_gate, plan.configs, keyring.descriptor, planned.fileno()]
+            self._server = subprocess.Popen(
+                [*python(f"{__package__}.forkserver"), str(os.getpid()), str(planned.fileno())],
+                stdin=subprocess.DEVNULL,
+                stdout=2,  # what a plug-in prints must not spoil --json
+                pass_fds=[*passed, *shared.descriptors(), *(own.fileno() for own in sockets)],
+                env=_ONE_THREAD | environment(),
+            )
+            keyring.fill()
+        for own in sockets:
+            own.close()
+
+    def missing(self, stage: float) -> list[str]:
+        """The workers that have not come this far."""
+        reached = zip(self._names, self.pages.column(STAGE), strict=True)
+        return [name for name, at in reached if at < stage]
+
+    def slowest(self) -> tuple[int, str]:
+        """Of the plants and the monitor: the rounds that it has done, and its name."""
+        done = zip(map(int, self.pages.column(DONE)), self._names, strict=True)
+        return min(list(done)[self._controllers :])
+
+    def failure(self) -> str | None:
+        status = self._server.poll()
+        return None if status is None else f"the fork server ended early, with status {status}"
+
+    def warm_up(self, epoch: float, period: float) -> None:
+        self.clock.set(epoch, period)
+        self.clock.set_end(WARM_UP_ROUNDS)
+        os.eventfd_write(self._warm_up_gate, 1)
+
+    def set(self, epoch: float, period: float, first: int, end: int) -> None:
+        self.pages.wipe()
+        self.clock.set(epoch, period)
+        self.clock.set_first(first)
+        self.clock.set_end(end)
+
+    def start(self) -> None:
+        os.eventfd_write(self._start_gate, 1)
+
+    def post(self, order: Order) -> None:
+        with open(self._orders, "ab", closefd=False) as file:
+            pickle.dump(order, file)
+        self.clock.set_orders(os.fstat(self._orders).st_size)
+
+    def end(self) -> None:
+        """End every process."""
+        os.eventfd_write(self._end_gate, 1)
+        try:
+            self._server.wait(ENDING_S)
+        except subprocess.TimeoutExpired:
+            self._server.kill()
+            self._server.wait()
+
+    def close(self) -> None:
+        self.end()
+        self.clock.close()
+        self.pages.close()
+        self.spool.close()
+        for descriptor in (*self._gates, self._orders):
+            os.close(descriptor)
+
+
+def python(module: str, interpreter: str = sys.executable) -> list[str]:
+    """The command that runs a module's ``main``. -P keeps the user's folder off the path."""
+    return [interpreter, "-P", "-c", f"from {module} import main; main()"]
+
+
+def environment() -> dict[str, str]:
+    """This process's own, so that another interpreter finds the same modules as this one."""
+    paths = [str(Path(gridsieve.__file__).parents[1]), *filter(None, sys.path)]
+    ordered = sorted(dict.fromkeys(paths), key=lambda path: (sys.path + paths).index(path))
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(ordered)}

@@ -1,0 +1,108 @@
+"""The datagram that a monitor sends to its peers in every round.
+
+Heartbeats carry the run's time from host to host, choose the backup, and are the witness of what
+the real network did. They decide no fault: the missed ones are only logged.
+"""
+
+from __future__ import annotations
+
+import math
+import struct
+from hashlib import blake2s
+from hmac import compare_digest
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.engine.live.observer import RETELL_ROUNDS, Observer
+from gridsieve.errors import Superseded
+from gridsieve.runfolder.segment import Observation
+
+TIMELY_ROUNDS: Final = 5
+SILENT_ROUNDS: Final = 30  # after which a host is passed over as the backup
+LINK: Final = -2  # where a plant link has its number
+# LINK, the sender, its incarnation and round; the same of the receiver, as last heard; the time.
+_BODY: Final = struct.Struct("<7qd")
+_TAG: Final = 12
+
+
+@final
+class _Peer:
+    def __init__(self, host: int, slot: int, first: i64) -> None:
+        self.host = host
+        self.slot = slot
+        self.incarnation: i64 = 0
+        self.newest: i64 = first  # its latest round that was heard here
+        self.echo: i64 = first  # this host's latest round that was heard there
+        self.timely: set[int] = set()
+        self.missed_since: i64 = -1
+
+
+@final
+class Heartbeats:
+    """``slots`` has the index of each peer's address in the monitor's port, by host."""
+
+    def __init__(
+        self, host: int, first: i64, slots: dict[int, int], key: bytes, observer: Observer
+    ) -> None:
+        self._host = host
+        self._first = first
+        self._peers = {other: _Peer(other, slot, first) for other, slot in slots.items()}
+        self._keyed = blake2s(key=key, digest_size=_TAG)
+        self._observer = observer
+        self._reviewed = first
+
+    def beat(self, round: i64, position: float) -> list[tuple[int, bytes]]:
+        outgoing = []
+        for peer in self._peers.values():
+            theirs = peer.host, peer.incarnation, peer.newest
+            body = _BODY.pack(LINK, self._host, self._first, round, *theirs, position)
+            outgoing.append((peer.slot, body + self._tag(body)))
+        return outgoing
+
+    def hear(self, datagram: bytes, now: i64) -> float:
+        """The time at which it was sent; minus infinity if it is no heartbeat of this run."""
+        body = datagram[:-_TAG]
+        if len(body) != _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
+            return -math.inf
+        _, sender, incarnation, round, receiver, known_as, echo, position = _BODY.unpack(body)
+        peer = self._peers.get(sender)
+        if peer is None or receiver != self._host or incarnation < peer.incarnation:
+            return -math.inf
+        if known_as > self._first:
+            raise Superseded(f"another host {self._host} has taken over, in round {known_as}")
+        peer.incarnation = incarnation
+        peer.newest, peer.echo = max(peer.newest, round), max(peer.echo, echo)
+        if round >= max(self._reviewed, now - TIMELY_ROUNDS):
+            peer.timely.add(round)
+        return float(position)
+
+    def review(self, until: i64, last: bool) -> None:
+        """Log the heartbeats of the rounds before ``until`` that have not come in time."""
+        for peer in self._peers.values():
+            for round in range(self._reviewed, until):
+                if round in peer.timely:
+                    peer.timely.remove(round)
+                    self._tell_missed(peer, round)
+                elif peer.missed_since < 0:
+                    peer.missed_since = round
+            if last or until - peer.missed_since >= RETELL_ROUNDS:
+                self._tell_missed(peer, max(until, self._reviewed))
+        self._reviewed = max(until, self._reviewed)
+
+    def backup(self, round: i64, candidates: list[int]) -> tuple[int, int]:
+        """The first of these hosts that is not silent either way, and its incarnation."""
+        peers = [self._peers[host] for host in candidates]
+        heard = [peer for peer in peers if round - min(peer.newest, peer.echo) <= SILENT_ROUNDS]
+        chosen = (heard or peers)[0]
+        return chosen.host, chosen.incarnation
+
+    def _tell_missed(self, peer: _Peer, until: i64) -> None:
+        if peer.missed_since >= 0:
+            self._observer.tell(Observation("missed", peer.missed_since, until, peer=peer.host))
+            peer.missed_since = -1
+
+    def _tag(self, body: bytes) -> bytes:
+        mac = self._keyed.copy()
+        mac.update(body)
+        return mac.digest()

@@ -1,0 +1,254 @@
+"""The loops that run every round: a controller's, and a plant process's.
+
+Both follow the shared clock and wait for nobody. A late controller skips to the round that is
+due. A late plant steps through every round that it owes, since nobody has seen those yet.
+"""
+
+from __future__ import annotations
+
+import math
+import signal
+import time
+from collections.abc import Callable
+from typing import Any, Final, final
+
+from librt.strings import read_f64_le
+from mypy_extensions import i64
+
+from gridsieve._native import heap
+from gridsieve._native.udp import Port
+from gridsieve.control.sample import Sample
+from gridsieve.engine.live import wires
+from gridsieve.engine.live.affinity import Affinity
+from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.observer import Observer, SyncTimer
+from gridsieve.engine.live.spool import Ring
+from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, StatusPages
+from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import Writer
+from gridsieve.plant.grid import Plant
+from gridsieve.runfolder.logs import plant_row
+
+PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
+_BACKLOG: Final = 128  # the most datagrams worth reading after a pause
+_OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
+# Bound once, so that compiled callers look nothing up.
+_now: Final = time.monotonic
+_warm: Final = heap.warm
+
+
+@final
+class Lag:
+    """Tells the monitor how late a worker is, unless a start or a SIGSTOP made it so."""
+
+    def __init__(self, pages: StatusPages, worker: int) -> None:
+        self._pages = pages
+        self._worker = worker
+        self._excused = True
+
+    def note(self, rounds: i64) -> None:
+        """Call this in each round, with the whole rounds by which it begins late."""
+        if rounds <= 0:
+            self._excused = False
+        elif signal.sigtimedwait([signal.SIGCONT], 0):  # the fork server has blocked it
+            self._excused = True
+        elif not self._excused and float(rounds) > self._pages.get(self._worker, BEHIND):
+            self._pages.set(self._worker, BEHIND, float(rounds))
+
+
+@final
+class ControllerLoop:
+    """``obey`` is called with the size of the file of orders, whenever that has grown."""
+
+    def __init__(
+        self,
+        clock: SharedClock,
+        page: StatusPages,
+        port: Port,
+        observer: Observer,
+        name: str,
+        core: int | None,
+        phase: float,
+        lines: int,
+    ) -> None:
+        self._clock = clock
+        self._affinity = Affinity(core)
+        self._lag = Lag(page, 0)
+        self._observer = observer
+        self._timer = SyncTimer(observer, name)
+        self._memory = page.memory
+        self._receive = port.receive
+        self._send = port.send
+        self._phase = phase
+        self._lines: i64 = lines
+        self._size: i64 = wires.frame_size(lines)
+        self._head = slice(0, FRAMES + 2 * self._size)
+        self._command = slice(0, COMMAND_SIZE)
+
+    def run(
+        self, node: Node, writer: Writer, obey: Callable[[int], object], first: i64, end: i64
+    ) -> int:
+        """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
+        memory: Any = self._memory
+        clock, phase, timer = self._clock, self._phase, self._timer
+        clock.read()
+        sample: Sample | None = None
+        round = first
+        count: i64 = 0
+        obeyed: i64 = 0
+        while round < end:
+            inbox = clock.wait(float(round) + phase, self._receive)
+            _warm()
+            skipped = max(0, i64(clock.reached - phase) - round)
+            self._lag.note(skipped)
+            if skipped:
+                round, inbox = round + skipped, inbox[-_BACKLOG:]
+            if round >= end or round >= clock.end:
+                break
+            if clock.orders != obeyed:
+                obeyed = clock.orders
+                obey(obeyed)
+            sample = self._newest(memory[self._head], round, sample)
+
+            outgoing = node.step(round, sample, inbox)
+            try:
+                self._send(outgoing)
+            except OSError as error:
+                self._observer.unsent(round, error)
+            memory[self._command] = wires.command(node.setpoint, round)
+            period = clock.period
+            due = clock.epoch + (float(round) + phase) * period
+            late = max(0.0, _now() - due)
+            node.finish(round, late * 1000.0)
+            self._affinity.note(float(skipped) + late / period)
+            if writer.disk_call or timer.call:
+                timer.see(round, writer.disk_call)
+            if node.isolating:
+                node.confirm(round, max(0.0, due + period - _now()))
+            round += 1
+            count += 1
+        return count
+
+    def _newest(self, head: bytes, round: i64, last: Sample | None) -> Sample | None:
+        """The newest whole sample that is not from a later round."""
+        best: i64 = -1 if last is None else last.round
+        start: i64 = FRAMES + (round & 1) * self._size
+        for _ in range(2):
+            if best < wires.round_of(head, start) <= round:
+                found = wires.sample(head, start, self._lines)
+                if found is not None:
+                    last, best = found, found.round
+            start = 2 * FRAMES + self._size - start
+        return last
+
+
+@final
+class Terminal:
+    """A converter's end of its wires: a status page on this host, or a plant link to another."""
+
+    def __init__(self, plant: Plant, index: int, worker: int) -> None:
+        self.plant = plant
+        self.index: i64 = index
+        self.worker: i64 = worker  # -1: the controller is on another host
+        self.commands: list[bytes] = []  # from the plant link, by rising round
+
+    def follow(self, command: bytes, round: i64) -> bool:
+        """Take up a command for the step of this round, if it was given in an earlier one."""
+        age = round - wires.round_of(command, 8)
+        if age <= 0:
+            return False
+        setpoint = read_f64_le(command, 0)
+        if age <= _OLDEST_COMMAND and not math.isnan(setpoint):
+            self.plant.setpoints[self.index] = setpoint
+        return True
+
+
+@final
+class PlantLoop:
+    """Steps some islands' plants. A link's place in the list is also the index of its address."""
+
+    def __init__(
+        self,
+        clock: SharedClock,
+        pages: StatusPages,
+        worker: int,
+        port: Port,
+        observer: Observer,
+        phase: float,
+        plants: list[Plant],
+        terminals: list[Terminal],
+        links: list[tuple[PlantLink, list[Terminal]]],
+    ) -> None:
+        self._clock = clock
+        self._lag = Lag(pages, worker)
+        self._pages = pages
+        self._worker = worker
+        self._port = port
+        self._observer = observer
+        self._phase = phase - PLANT_LEAD
+        self._plants = plants
+        self._terminals = terminals
+        self._links = links
+        self._places = {int(link.number): place for place, (link, _) in enumerate(links)}
+
+    def run(self, logs: list[Ring], obey: Callable[[int], object], first: i64, end: i64) -> int:
+        """Step through the rounds from ``first`` up to ``end``, and return their number."""
+        clock, pages = self._clock, self._pages
+        clock.read()
+        obeyed: i64 = 0
+        for round in range(first, end):
+            due = float(round) + self._phase
+            self._take_commands(clock.wait(due, self._port.receive))
+            if round >= clock.end:
+                return round - first
+            if clock.orders != obeyed:
+                obeyed = clock.orders
+                obey(obeyed)
+            self._lag.note(i64(clock.reached - due))
+            self._follow(round)
+            for plant in self._plants:
+                plant.step(round)
+            for number, log in enumerate(logs):
+                log.append(plant_row(round, self._plants[number]))
+            if clock.position() < due + 2.0 or round & 15 == 0:
+                self._give_samples(round)  # while catching up, a few are enough
+            pages.set(self._worker, DONE, float(round + 1))
+        return end - first
+
+    def _take_commands(self, datagrams: list[bytes]) -> None:
+        for datagram in datagrams:
+            place = self._places.get(wires.link_of(datagram))
+            if place is None:
+                continue
+            link, terminals = self._links[place]
+            commands = link.open(datagram, COMMAND_SIZE * len(terminals))
+            if commands is not None:
+                for at, terminal in enumerate(terminals):
+                    terminal.commands.append(commands[at * COMMAND_SIZE : (at + 1) * COMMAND_SIZE])
+
+    def _follow(self, round: i64) -> None:
+        """A late plant finds commands from rounds that it has yet to reach. Those must wait."""
+        memory = self._pages.memory
+        for terminal in self._terminals:
+            if terminal.worker >= 0:
+                start = terminal.worker * PAGE
+                terminal.follow(memory[start : start + COMMAND_SIZE], round)
+            while terminal.commands and terminal.follow(terminal.commands[0], round):
+                terminal.commands.pop(0)
+
+    def _give_samples(self, round: i64) -> None:
+        memory = self._pages.memory
+        outgoing: list[tuple[int, bytes]] = []
+        for place, (link, terminals) in enumerate(self._links):
+            frames = [wires.frame(terminal.plant, terminal.index, round) for terminal in terminals]
+            outgoing.append((place, link.seal(round, b"".join(frames))))
+        try:
+            self._port.send(outgoing)
+        except OSError as error:
+            self._observer.unsent(round, error)
+        for terminal in self._terminals:
+            if terminal.worker >= 0:
+                frame = wires.frame(terminal.plant, terminal.index, round)
+                start = terminal.worker * PAGE + FRAMES + (round & 1) * len(frame)
+                memory[start : start + len(frame)] = frame

@@ -1,0 +1,176 @@
+"""The one worker of a host that looks after the others. It never touches the disk.
+
+It keeps the shared clock, exchanges heartbeats, and logs when it could not run itself, which is
+the witness of a frozen machine. It also ends the plant links: it puts the samples that arrive
+into its controllers' status pages, and sends on the setpoints that it finds there. So a plant
+process exchanges one datagram a round with each host, not with each controller.
+"""
+
+from __future__ import annotations
+
+import math
+import os
+import time
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve._native.udp import Port
+from gridsieve.engine.live import heartbeats, wires
+from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.heartbeats import TIMELY_ROUNDS, Heartbeats
+from gridsieve.engine.live.observer import Observer
+from gridsieve.engine.live.pacing import LOOK_ROUNDS, Governor
+from gridsieve.engine.live.status import (
+    BACKUP,
+    BACKUP_INCARNATION,
+    BEHIND,
+    DONE,
+    FRAMES,
+    PAGE,
+    StatusPages,
+)
+from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
+from gridsieve.runfolder.segment import Observation
+
+TICKS: Final = 10  # in a round, on a host with plant links; a sample waits up to one of them
+_COLLECT: Final = 0.45  # this part of a round after its controllers wake, their setpoints leave
+_NOTICEABLE_ROUNDS: Final = 0.05  # a clock that is less behind is left alone
+
+
+@final
+class LinkEnd:
+    """A plant link, and the worker number and frame size of each controller at this end."""
+
+    def __init__(self, link: PlantLink, phase: float, workers: list[int], sizes: list[int]) -> None:
+        self.link = link
+        self.tick: i64 = math.floor((phase + _COLLECT) * TICKS + 0.5) % TICKS
+        self.workers = workers
+        self.sizes = sizes
+        self.size: i64 = sum(sizes)
+
+
+@final
+class Monitor:
+    """A link end's place in the list is also the index of its plant's address.
+
+    The warm-up has neither heartbeats nor a governor, and nor has a run that needs none.
+    """
+
+    def __init__(
+        self,
+        clock: SharedClock,
+        pages: StatusPages,
+        worker: int,
+        port: Port,
+        observer: Observer,
+        ends: list[LinkEnd],
+    ) -> None:
+        self._clock = clock
+        self._pages = pages
+        self._worker = worker
+        self._port = port
+        self._observer = observer
+        self._ends = ends
+        self._by_number = {int(end.link.number): end for end in ends}
+        self._ticks: i64 = TICKS if ends else 1
+        self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
+        self._waited_s = self._waits_s()
+        self.heartbeats: Heartbeats | None = None
+        self.backups: list[int] = []
+        self.governor: Governor | None = None
+
+    def run(self, first: i64, end: i64) -> int:
+        """Serve the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
+        clock, beats = self._clock, self.heartbeats
+        clock.read()
+        round = first
+        count: i64 = 0
+        while round < min(end, clock.end):
+            for tick in range(self._ticks):
+                self._take(clock.wait(float(round) + tick / TICKS, self._port.receive))
+                outgoing = self._commands(round, tick)
+                if tick == 0 and beats is not None:
+                    outgoing += beats.beat(round, clock.position())
+                self._send(round, outgoing)
+            if beats is not None:
+                self._review(beats, round)
+            if self.governor is not None and round % LOOK_ROUNDS == 0:
+                self._govern(self.governor)
+            count += 1
+            round = self._next(round + 1)
+            if beats is not None and round >= clock.end:
+                beats.review(clock.end - TIMELY_ROUNDS - 1, True)
+            self._pages.set(self._worker, DONE, float(round))
+        return count
+
+    def _next(self, round: i64) -> i64:
+        """Skip to the present. Slow code starves a monitor too, so its wait for a core is told."""
+        now: i64 = math.floor(self._clock.position())
+        before, self._waited_s = self._waited_s, self._waits_s()
+        if now <= round:
+            return round
+        waited = (self._waited_s - before) / self._clock.period
+        self._observer.tell(Observation("monitor_gap", round, now, detail=f"{waited:.1f}"))
+        return now
+
+    def _waits_s(self) -> float:
+        return int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+
+    def _take(self, datagrams: list[bytes]) -> None:
+        clock, beats = self._clock, self.heartbeats
+        for datagram in datagrams:
+            number = wires.link_of(datagram)
+            end = self._by_number.get(number)
+            if end is not None:
+                self._deliver(end, datagram)
+            elif number == heartbeats.LINK and beats is not None:
+                # A heartbeat cannot arrive before it was sent, so this never overshoots.
+                behind = beats.hear(datagram, math.floor(clock.reached)) - clock.position()
+                if behind > _NOTICEABLE_ROUNDS:
+                    clock.set(clock.epoch - behind * clock.period, clock.period)
+
+    def _deliver(self, end: LinkEnd, datagram: bytes) -> None:
+        frames = end.link.open(datagram, end.size)
+        if frames is None:
+            return
+        memory = self._pages.memory
+        at: i64 = 0
+        for place, worker in enumerate(end.workers):
+            size: i64 = end.sizes[place]
+            start = worker * PAGE + FRAMES + (end.link.newest & 1) * size
+            memory[start : start + size] = frames[at : at + size]
+            at += size
+
+    def _commands(self, round: i64, tick: i64) -> list[tuple[int, bytes]]:
+        memory = self._pages.memory
+        outgoing: list[tuple[int, bytes]] = []
+        for place, end in enumerate(self._ends):
+            if end.tick == tick:
+                commands = [memory[at * PAGE : at * PAGE + COMMAND_SIZE] for at in end.workers]
+                outgoing.append((place, end.link.seal(round, b"".join(commands))))
+        return outgoing
+
+    def _send(self, round: i64, outgoing: list[tuple[int, bytes]]) -> None:
+        try:
+            self._port.send(outgoing)
+        except OSError as error:
+            self._observer.unsent(round, error)
+
+    def _review(self, beats: Heartbeats, round: i64) -> None:
+        beats.review(round - TIMELY_ROUNDS, False)
+        host, incarnation = beats.backup(round, self.backups)
+        self._pages.set(self._worker, BACKUP, float(host))
+        self._pages.set(self._worker, BACKUP_INCARNATION, float(incarnation))
+
+    def _govern(self, governor: Governor) -> None:
+        clock, before = self._clock, governor.slowdown
+        now = time.monotonic()
+        position = (now - clock.epoch) / clock.period
+        governor.see(max(position, 0.0), self._pages.take(BEHIND))
+        if governor.slowdown != before and position < float(clock.end):
+            period = clock.period * governor.slowdown / before
+            clock.set(now - position * period, period)
+            first = math.ceil(position)
+            detail = f"{clock.due(float(first))} {governor.slowdown}"
+            self._observer.tell(Observation("paced", first, detail=detail))

@@ -1,0 +1,58 @@
+"""What the operator has ordered during a run, as the hosts share it and as the workers read it."""
+
+import os
+import pickle
+from io import BytesIO
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from gridsieve.engine.node.timeline import Step
+from gridsieve.runfolder.segment import End
+from gridsieve.scenario.model import Event
+
+
+class Stop(Struct, frozen=True):
+    round: int  # the first that is not to be run
+    end: End
+    failure: str | None = None
+
+
+class Orders(Struct, frozen=True):
+    """Only host 0 adds events, so of two lists the longer holds the other."""
+
+    events: list[Event] = []
+    stop: Stop | None = None
+
+    def merged(self, other: "Orders") -> "Orders":
+        stops = [stop for stop in (self.stop, other.stop) if stop is not None]
+        earliest = min(stops, key=lambda stop: (stop.round, stop.end), default=None)
+        return Orders(max(self.events, other.events, key=len), earliest)
+
+
+class Order(NamedTuple):
+    """An injected event, as one host's workers need it."""
+
+    at: int
+    events: dict[int, list[tuple[int, Event]]]  # by island: the new and the changed, with indexes
+    steps: dict[int, list[Step]]  # by worker: all of its crashes and pauses, if they have changed
+    reinstatements: dict[int, bytes]  # by worker, sealed with its key: they may hold new keys
+
+
+class OrderReader:
+    """Reads a file of orders that the launcher appends to. The shared clock says how long it is."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._offset = 0
+
+    def read(self, size: int) -> list[Order]:
+        """Those that have come since the last call."""
+        if size == self._offset:
+            return []
+        new = BytesIO(os.pread(self._descriptor, size - self._offset, self._offset))
+        orders = []
+        while self._offset + new.tell() < size:
+            orders.append(pickle.load(new))
+        self._offset = size
+        return orders

@@ -1,0 +1,83 @@
+"""Cuts what a host's processes have recorded into the segments of its log."""
+
+import time
+from pathlib import Path
+from threading import Lock
+
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.spool import Spool
+from gridsieve.engine.node import store
+from gridsieve.errors import InputError
+from gridsieve.runfolder import log
+from gridsieve.runfolder.info import Pace
+from gridsieve.runfolder.segment import End, Injected, Observation, Segment, SegmentKey, Start
+
+SEGMENT_S = 0.25
+
+Stores = list[tuple[int, int, bytes]]
+
+
+class Recorder:
+    """Of one incarnation. Any thread may ``add``; the rest is for one."""
+
+    def __init__(self, held: HostLog, nonce: str, key: SegmentKey, start: Start | None) -> None:
+        self._held = held
+        self._nonce = nonce
+        self._start = start
+        self._lock = Lock()
+        self._next = Segment(key, start=start)
+        self._cpu_s = {"": -time.process_time()}  # by fork server
+
+    def add(self, *items: Observation | Injected) -> None:
+        with self._lock:
+            for item in items:
+                if isinstance(item, Injected):
+                    self._next.injected.append(item)
+                elif item.what == "cpu":
+                    self._cpu_s[item.node or ""] = float(item.detail)
+                else:
+                    self._next.observations.append(item)
+
+    def fail(self, text: str, round: int) -> None:
+        """The simulator itself has failed, and no round before this one is the worse for it."""
+        self._next.failures, self._next.failed_round = [text], round
+
+    def add_pace(self, pace: Pace) -> None:
+        self._next.paces.append(pace)
+
+    def take(self, spool: Spool) -> None:
+        self._next.rows += spool.take_rows()
+        self._next.notes += spool.take_notes()
+
+    def cut(self, rounds: int) -> None:
+        with self._lock:
+            segment, key = self._next, self._next.key
+            self._next = Segment(SegmentKey(key.host, key.incarnation, key.number + 1))
+        segment.rounds = rounds
+        segment.cpu_seconds = sum(self._cpu_s.values()) + time.process_time()
+        self._held.add([log.encode(self._nonce, segment)])
+
+    def close(self, rounds: int, end: End, stores: Stores) -> None:
+        """The last segment repeats the start, in case that the first is lost."""
+        self._next.start, self._next.end, self._next.stores = self._start, end, stores
+        self.cut(rounds)
+
+
+def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:
+    """The images that are there. ``nodes`` has each one's island and place."""
+    paths = {name: folder / "state" / name / store.FILE_NAME for name in nodes}
+    return [(*nodes[name], path.read_bytes()) for name, path in paths.items() if path.is_file()]
+
+
+def survey(folder: Path, nodes: list[str], round: int, disk: str) -> list[Observation]:
+    """What the stores hold at a restart, before any controller has opened one."""
+    seen = [Observation("disk", round, detail=disk)]
+    for node in nodes:
+        try:
+            found = store.read(folder / "state" / node)
+        except InputError:
+            continue
+        if found.setpoint is not None or found.notices:
+            detail = f"setpoint={found.setpoint!r} notices={len(found.notices)}"
+            seen.append(Observation("found", round, node=node, detail=detail))
+    return seen

@@ -1,0 +1,63 @@
+"""Shared memory: one status page for each worker of a host.
+
+A controller maps its own page and no other. Through it the launcher reads the worker's progress,
+and the plant stands in for the wires to its converter.
+"""
+
+import math
+import mmap
+from typing import Final, final
+
+PAGE: Final = mmap.ALLOCATIONGRANULARITY
+
+# The doubles at the start of a page. The worker writes them.
+SETPOINT: Final = 0  # for the converter; NaN commands nothing
+DONE: Final = 1  # its last round, plus one
+STAGE: Final = 2
+MEAN_COST: Final = 3  # CPU seconds in a round of the warm-up
+CALM_COST: Final = 4  # the same for one of its lighter rounds
+BEHIND: Final = 5  # the most rounds by which it was late, since the monitor took the cell
+BACKUP: Final = 6  # of the monitor: the host that is to keep a copy of the log
+BACKUP_INCARNATION: Final = 7
+FRAMES: Final = 64  # the byte at which the converter's last two samples lie
+
+# The stages.
+FORKED: Final = 1.0
+WARM: Final = 2.0  # it needs only the start
+
+
+@final
+class StatusPages:
+    """A run of pages, addressed by worker and cell."""
+
+    def __init__(self, descriptor: int, first: int, count: int) -> None:
+        self.memory = mmap.mmap(descriptor, count * PAGE, offset=first * PAGE)
+        self._cells = memoryview(self.memory).cast("d")
+
+    def get(self, worker: int, cell: int) -> float:
+        return self._cells[worker * (PAGE // 8) + cell]
+
+    def set(self, worker: int, cell: int, value: float) -> None:
+        self._cells[worker * (PAGE // 8) + cell] = value
+
+    def column(self, cell: int) -> list[float]:
+        return list(self._cells[cell :: PAGE // 8])
+
+    def take(self, cell: int) -> list[float]:
+        """The column, which is left blank."""
+        values = self.column(cell)
+        if any(values):
+            for worker, value in enumerate(values):
+                if value:
+                    self.set(worker, cell, 0.0)
+        return values
+
+    def wipe(self) -> None:
+        """Forget all that the workers have written."""
+        for start in range(0, len(self.memory), PAGE):
+            self.memory[start : start + PAGE] = bytes(PAGE)
+            self.set(start // PAGE, SETPOINT, math.nan)
+
+    def close(self) -> None:
+        self._cells.release()
+        self.memory.close()

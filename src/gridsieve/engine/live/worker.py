@@ -1,0 +1,304 @@
+"""The life of a forked process: read its config, answer the roll call, warm up, run.
+
+The warm-up is a few rounds with throwaway controllers, plants and keys. It takes the page faults
+that follow a fork before round 0 and not in it, and it measures what a round costs.
+"""
+
+import gc
+import math
+import os
+import pickle
+import secrets
+import select
+import time
+from collections.abc import Callable
+from copy import deepcopy
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from nacl.secret import SecretBox
+
+from gridsieve._native import heap
+from gridsieve._native.udp import Port
+from gridsieve.control.keys import Keys
+from gridsieve.control.sample import Sample
+from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
+from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.heartbeats import Heartbeats
+from gridsieve.engine.live.loops import ControllerLoop, PlantLoop, Terminal
+from gridsieve.engine.live.monitor import LinkEnd, Monitor
+from gridsieve.engine.live.observer import Observer
+from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.pacing import Governor, rounded_up
+from gridsieve.engine.live.spool import Area, Ring, SpooledRoundLog
+from gridsieve.engine.live.status import CALM_COST, FORKED, MEAN_COST, STAGE, WARM, StatusPages
+from gridsieve.engine.live.wires import PlantLink, frame_size
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.kit import Kit
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.timeline import Step
+from gridsieve.engine.node.writers import ThreadWriter, Writer
+from gridsieve.plant.grid import Plant
+from gridsieve.runfolder import logs
+from gridsieve.runfolder.segment import Observation
+from gridsieve.scenario.model import Scenario
+
+WARM_UP_ROUNDS = 32
+_COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
+
+Address = tuple[str, int]
+
+
+class Shared(NamedTuple):
+    """What every worker inherits. A gate is a descriptor that is readable once it is open."""
+
+    clock: int
+    pages: int
+    spool: int
+    orders: int
+    warm_up_gate: int
+    start_gate: int
+    warm_up: bool  # a host that rejoins has none
+    observers: list[Area]  # by worker, and then by fork server
+    folder: Path
+    address: str
+
+    def descriptors(self) -> list[int]:
+        return [self.clock, self.pages, self.spool, self.orders, self.warm_up_gate, self.start_gate]
+
+    def observer(self, writer: int) -> Observer:
+        return Observer(Ring(self.spool, self.observers[writer]).append, self.address)
+
+
+class Birth(NamedTuple):
+    """What the fork server tells a worker."""
+
+    worker: int
+    socket: int
+    gate: int  # opens when it may start; for a restart, when the process before it is gone
+    restart: Step | None  # after a crash event
+
+
+class ControllerConfig(NamedTuple):
+    kit: Kit
+    warm_up_keys: Keys
+    order_key: bytes
+    island: int
+    phase: float
+    core: int | None
+    lines: int
+    addresses: list[Address]  # of the neighbors, by slot
+    areas: list[Area]
+
+    def run(self, birth: Birth, shared: Shared) -> None:
+        pickled_keys = pickle.dumps(self.kit.keys)
+        heap.adopt()  # and move in what the rounds use: a deep copy leaves the many floats out
+        kit = self.kit._replace(site=deepcopy(self.kit.site), keys=pickle.loads(pickled_keys))
+        warm_up = shared.warm_up and birth.restart is None
+        if not warm_up:
+            self._limber_up(kit)
+        if birth.restart is not None:
+            _wait(birth.gate)
+        clock, page = SharedClock(shared.clock), StatusPages(shared.pages, birth.worker, 1)
+        os.close(shared.clock)
+        os.close(shared.pages)
+        port, observer = Port(birth.socket, self.addresses), shared.observer(birth.worker)
+        rows, notes = (Ring(shared.spool, area) for area in self.areas)
+        stem = logs.island_folder(shared.folder, self.island) / str(kit.place)
+        drive = Drive.real(shared.folder, kit.name, stem)
+        for disk, seed in birth.restart.disks if birth.restart else []:
+            drive.crash(disk, seed)
+        writer = ThreadWriter(kit, drive, lambda: clock.period)  # first, to let it use any core
+        loop = ControllerLoop(
+            clock, page, port, observer, kit.name, self.core, self.phase, self.lines
+        )
+        if warm_up:
+            _warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), int))
+            self._map_tables()
+
+        def announce(round: int, subject: int, reason: str) -> None:
+            detail = f"{kit.scenario.islands[0].nodes[subject]}\n{reason}"
+            observer.tell(Observation("isolated", round, node=kit.name, detail=detail))
+
+        gc.collect()
+        records = SpooledRoundLog(rows), logs.Notes(notes.append)
+        node = Node(kit, secrets.randbits(62), writer, *records, announce)
+        gc.freeze()
+        if birth.restart is None:
+            page.set(0, STAGE, WARM)
+            _wait(birth.gate)
+        port.receive(0.0)  # what was sent while it was down is lost
+        clock.read()
+        first = clock.first if birth.restart is None else birth.restart.round
+        obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)
+        loop.run(node, writer, obey, first, kit.scenario.rounds)
+        time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
+
+    def _obey(self, node: Node, reader: OrderReader, worker: int, size: int) -> None:
+        for order in reader.read(size):
+            sealed = order.reinstatements.get(worker)
+            signed = pickle.loads(SecretBox(self.order_key).decrypt(sealed)) if sealed else []
+            for number, event in order.events.get(self.island, []):
+                node.apply(number, event, signed if event.kind.target == "operator" else [])
+
+    def _limber_up(self, kit: Kit) -> None:
+        """Take the page faults of a start, with a controller that hears and sends nothing."""
+        node, _ = self._stand_in(kit)
+        for round in range(_COLD_ROUNDS):
+            node.step(round, Sample(round, 1.0, 0.0, 1.0, 1.0, [0.0] * self.lines), [])
+            node.finish(round, 0.0)
+        self._map_tables()
+
+    def _map_tables(self) -> None:
+        """Else the first readings would take a page fault for each controller of the island."""
+        for key in self.kit.keys.public:
+            verify_signature(key, bytes(SIGNATURE_BYTES))
+
+    def _stand_in(self, kit: Kit) -> tuple[Node, Writer]:
+        kit = kit._replace(scenario=_calm(kit.scenario), keys=self.warm_up_keys, orders=[])
+        writer = Writer(kit, Drive.simulated())
+        return Node(kit, 1, writer, logs.RoundLog(WARM_UP_ROUNDS), logs.Notes(len)), writer
+
+
+class LinkConfig(NamedTuple):
+    number: int
+    far: Address
+    key: bytes
+    warm_up_key: bytes
+
+    def link(self, incarnation: int | None) -> PlantLink:
+        """With no incarnation, for the warm-up."""
+        key = self.warm_up_key if incarnation is None else self.key
+        return PlantLink(self.number, key, incarnation or 0)
+
+
+class PlantConfig(NamedTuple):
+    parts: dict[int, Scenario]  # by island number
+    last_rows: dict[int, bytes]  # by island number: what a plant before this one left
+    phase: float
+    workers: list[int]  # by terminal number: its controller's worker number here, or -1
+    links: list[tuple[LinkConfig, list[int]]]  # each with its terminals
+    areas: list[Area]
+
+    def run(self, birth: Birth, shared: Shared) -> None:
+        clock, pages = SharedClock(shared.clock), StatusPages(shared.pages, 0, birth.worker + 1)
+        port = Port(birth.socket, [config.far for config, _ in self.links])
+        observer = shared.observer(birth.worker)
+        rings = [Ring(shared.spool, area) for area in self.areas]
+
+        def loop(plants: list[Plant], incarnation: int | None) -> PlantLoop:
+            outlets = [(plant, index) for plant in plants for index in range(len(plant.setpoints))]
+            terminals = [
+                Terminal(*outlet, at) for outlet, at in zip(outlets, self.workers, strict=True)
+            ]
+            links = [
+                (config.link(incarnation), [terminals[number] for number in numbers])
+                for config, numbers in self.links
+            ]
+            return PlantLoop(
+                clock, pages, birth.worker, port, observer, self.phase, plants, terminals, links
+            )
+
+        plants = {number: self._plant(number) for number in self.parts}
+        if shared.warm_up:
+            stand_ins = [Plant(_calm(part), part.islands[0]) for part in self.parts.values()]
+            _warm_up(pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], int))
+        pages.set(birth.worker, STAGE, WARM)
+        _wait(birth.gate)
+        clock.read()
+        obey = partial(self._obey, plants, OrderReader(shared.orders))
+        loop(list(plants.values()), clock.first).run(rings, obey, clock.first, clock.end)
+
+    def _plant(self, number: int) -> Plant:
+        part = self.parts[number]
+        plant, (island,) = Plant(part, part.islands[0]), part.islands
+        if number in self.last_rows:
+            row, count = self.last_rows[number][-logs.plant_size(island) :], len(island.converters)
+            names = "setpoint", "sensed_voltage", "sensed_share"
+            plant.resume(*(logs.plant_column(row, name, count) for name in names))
+        return plant
+
+    def _obey(self, plants: dict[int, Plant], reader: OrderReader, size: int) -> None:
+        for order in reader.read(size):
+            for island, plant in plants.items():
+                for number, event in order.events.get(island, []):
+                    plant.apply(number, event)
+
+
+class LinkEndConfig(NamedTuple):
+    """A plant link at a monitor, and the controllers there."""
+
+    link: LinkConfig
+    phase: float
+    workers: list[int]
+    lines: list[int]
+
+    def end(self, incarnation: int | None) -> LinkEnd:
+        sizes = list(map(frame_size, self.lines))
+        return LinkEnd(self.link.link(incarnation), self.phase, self.workers, sizes)
+
+
+class MonitorConfig(NamedTuple):
+    host: int
+    ends: list[LinkEndConfig]
+    peers: dict[int, Address]  # their monitors, by host
+    backups: list[int]
+    heartbeat_key: bytes
+    round_s: float | None  # at slowdown 1, if it is to govern the pace
+    phase: float = 0.0
+
+    def run(self, birth: Birth, shared: Shared) -> None:
+        clock = SharedClock(shared.clock, writable=True)
+        pages = StatusPages(shared.pages, 0, birth.worker + 1)
+        port = Port(birth.socket, [*(end.link.far for end in self.ends), *self.peers.values()])
+        observer = shared.observer(birth.worker)
+
+        def monitor(observer: Observer, incarnation: int | None) -> Monitor:
+            ends = [config.end(incarnation) for config in self.ends]
+            return Monitor(clock, pages, birth.worker, port, observer, ends)
+
+        if shared.warm_up:
+            _warm_up(pages, birth.worker, shared, monitor(Observer(len, shared.address), None).run)
+        pages.set(birth.worker, STAGE, WARM)
+        _wait(birth.gate)
+        now = math.floor(clock.position())  # the clocks are to agree before the first round
+        real = monitor(observer, clock.first)
+        if self.peers:
+            slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
+            real.heartbeats = Heartbeats(
+                self.host, clock.first, slots, self.heartbeat_key, observer
+            )
+            real.backups = self.backups
+        if self.round_s is not None:
+            real.governor = Governor(rounded_up(clock.period / self.round_s), clock.end)
+        real.run(min(now, clock.first), clock.end)
+
+
+def _calm(part: Scenario) -> Scenario:
+    return replace(part, events=[], rounds=WARM_UP_ROUNDS)
+
+
+def _warm_up(
+    pages: StatusPages, worker: int, shared: Shared, play: Callable[[int, int], int]
+) -> None:
+    """``play`` runs a range of rounds, and says how many it did not skip."""
+    pages.set(worker, STAGE, FORKED)
+    _wait(shared.warm_up_gate)
+    costs: dict[int, float] = {}
+    for round in range(WARM_UP_ROUNDS):
+        before = time.process_time()
+        if play(round, round + 1):
+            costs[round] = time.process_time() - before
+    warm = [cost for round, cost in costs.items() if round >= _COLD_ROUNDS]
+    known = sorted(warm or costs.values()) or [0.0]
+    pages.set(worker, MEAN_COST, sum(known) / len(known))
+    pages.set(worker, CALM_COST, known[len(known) // 4])
+
+
+def _wait(gate: int) -> None:
+    """The launcher keeps the deadline, and its end is this process's end."""
+    poll = select.poll()
+    poll.register(gate, select.POLLIN)
+    poll.poll()
