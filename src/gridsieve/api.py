@@ -240,6 +240,7 @@ def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
     from gridsieve import attacks, plugins
 
+    plugins.check_options(scenario)
     plugins.try_out(scenario)
     plugins.policy(scenario)
     attacks.check(scenario)

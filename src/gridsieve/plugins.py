@@ -5,18 +5,21 @@ import runpy
 import signal
 import traceback
 from contextlib import suppress
+from difflib import get_close_matches
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
 from gridsieve import workers
-from gridsieve.control.baselines import Average, Threshold, Trim
+from gridsieve.control.baselines import OPTIONS, Average, Threshold, Trim
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Scenario
 
 T = TypeVar("T")
+
+_MISSPELLED = 0.8  # how alike two names are, at least
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -29,6 +32,18 @@ POLICIES: dict[str, type[Policy]] = {
 def policy(scenario: Scenario) -> type[Policy]:
     spec = scenario.control.policy
     return POLICIES.get(spec) or load(spec, Policy)
+
+
+def check_options(scenario: Scenario) -> None:
+    """Refuse a misspelled option of a built-in policy. Any other may be meant for a plug-in that
+    the same file is also run with."""
+    for control in [scenario.control_of(island) for island in scenario.islands]:
+        if control.policy in POLICIES:
+            for name in sorted(control.options.keys() - OPTIONS):
+                for near in get_close_matches(name, OPTIONS, 1, _MISSPELLED):
+                    raise InputError(
+                        f"control.options.{name}: no such option; did you mean {near}?"
+                    )
 
 
 def specs(scenario: Scenario) -> list[str]:

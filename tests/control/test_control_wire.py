@@ -91,10 +91,10 @@ def test_the_largest_message_leaves_room_for_records_and_a_pair_of_readings(rig)
     assert len(packet.readings) == 2 and packet.spare_bytes() >= 0
 
 
-def test_a_node_with_nine_neighbors_never_needs_a_fragment(rig):
+def test_a_node_with_eight_neighbors_never_needs_a_fragment(rig):
     for records in (False, True):
         packet = Packet(Message(0))
-        for _ in range(9):
+        for _ in range(8):
             packet.message.quote(1, 1, 1.0, 0.5)
         packet.records = bytes(packet.room_for_records() * records)
         while packet.has_room_for_a_reading():

@@ -11,6 +11,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.params import LARGEST, NEVER, READING_LIFE_ROUNDS, between, clip
+from gridsieve.control.reading import drop_at
 from gridsieve.control.site import Site
 
 _NOT_YET: Final = 1 << 60
@@ -59,13 +60,28 @@ class Entry:
         self.date: i64 = NEVER
         self.voltage = 0.0
         self.share = 0.0
+        self.drops: i64 = 0
         self.my_voltage = 0.0
         self.my_share = 0.0
         self.live = False  # it has a reading that is neither too old nor void
         self.left_out = False  # its node is named, or isolated by more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
-        self.stand_ins: list[Entry] | None = None  # unless its voltage counts in full
+        self.stand_ins: list[StandIn] | None = None  # unless its voltage counts in full
+
+
+@final
+class StandIn:
+    """An entry that speaks for another node's bus, which is at ``place`` among its far ends."""
+
+    def __init__(self, entry: Entry, place: i64) -> None:
+        self.entry = entry
+        self.place = place  # -1 if they share no line
+
+    def voltage(self) -> float:
+        return self.entry.voltage - (
+            drop_at(self.entry.drops, self.place) if self.place >= 0 else 0.0
+        )
 
 
 @final
@@ -88,11 +104,18 @@ class Board:
         self._regrouped = True
 
     def post(
-        self, node: i64, date: i64, voltage: float, share: float, my_voltage: float, my_share: float
+        self,
+        node: i64,
+        date: i64,
+        voltage: float,
+        share: float,
+        drops: i64,
+        my_voltage: float,
+        my_share: float,
     ) -> None:
         entry = self.entries[node]
         self._uncount(entry)
-        entry.date, entry.voltage, entry.share = date, voltage, share
+        entry.date, entry.voltage, entry.share, entry.drops = date, voltage, share, drops
         entry.my_voltage, entry.my_share = my_voltage, my_share
         self._regrouped |= not entry.live
         entry.live = True
@@ -168,12 +191,17 @@ class Board:
         undisputed = {node for node in present if not entries[node].disputed}
         full = undisputed | {node for node in present if undisputed.intersection(wired[node])}
         for node, entry in enumerate(entries):
-            nearest = None if node in full else _nearest(wired, node, full)
-            entry.stand_ins = None if nearest is None else [entries[far] for far in nearest]
+            entry.stand_ins = None
+            if node not in full:
+                entry.stand_ins = [
+                    StandIn(entries[far], wired[far].index(node) if node in wired[far] else -1)
+                    for far in _nearest(wired, node, full)
+                ]
 
     def _mean_offset(self) -> float:
-        """For an absent voltage stand the nearest that count in full. A doubtful one is drawn to
-        those, but only toward the median."""
+        """An absent voltage is rebuilt from the nearest that count in full, by Ohm's law where
+        they share a line with it. Where those differ, and for a doubtful voltage, the value that
+        is nearest to the median counts."""
         centre, typical = self._voltages.median(), self._offsets.median()
         floor = min(centre, 1.0) - (1.0 - self._grid.low_voltage)
         ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
@@ -182,11 +210,13 @@ class Board:
             offset = clip(entry.voltage, floor, ceiling) - entry.my_voltage
             stand_ins = entry.stand_ins
             if stand_ins is not None:
-                near = 0.0
+                low, high = LARGEST, -LARGEST
                 for far in stand_ins:
-                    near += clip(far.voltage, floor, ceiling) - far.my_voltage
-                near = near / float(len(stand_ins)) if stand_ins else typical
-                offset = between(near, offset, typical) if entry.live else near
+                    rebuilt = clip(far.voltage(), floor, ceiling) - far.entry.my_voltage
+                    low, high = min(low, rebuilt), max(high, rebuilt)
+                near = clip(typical, low, high) if stand_ins else typical
+                own_word = entry.live and not entry.left_out
+                offset = between(near, offset, typical) if own_word else near
             total += offset
         return total / float(self._grid.size)
 

@@ -19,7 +19,14 @@ from gridsieve.control.modes import JOINING as CATCHING_UP
 from gridsieve.control.output import STATUSES, Output
 from gridsieve.control.own import Own
 from gridsieve.control.packet import LARGEST_FIELD, LARGEST_WHOLE
-from gridsieve.control.params import LARGEST, NEVER, OLDEST_SAMPLE_ROUNDS, TIMELY_ROUNDS, clip
+from gridsieve.control.params import (
+    HOLD_ROUNDS,
+    LARGEST,
+    NEVER,
+    OLDEST_SAMPLE_ROUNDS,
+    TIMELY_ROUNDS,
+    clip,
+)
 from gridsieve.control.policy import Policy
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.secondary import setpoint_bounds
@@ -174,12 +181,13 @@ class Controller:
                 own.joined = True
                 own.say(self.message.voltage, self.message.share)
         unmoved = self.mode is CATCHING_UP or self.mode is RETURNING
+        just_woke = round - self._woke_at <= HOLD_ROUNDS  # its neighbors may be joining too
         overdue = commits.overdue(round)
         followed = own.sample.setpoint == own.setpoint  # or the integrator would wind up
         return mode_of(
             caught_up=own.joined,
             has_neighbor=self.links.relays > 0,
-            returning=unmoved and commits.committed != own.setpoint,
+            returning=unmoved and (just_woke or commits.committed != own.setpoint),
             # A disk that has failed since the start may be old, and its setpoint far off.
             disk_failed=overdue and commits.failing and commits.confirmed_at >= 0,
             disk_overdue=overdue,

@@ -26,7 +26,7 @@ from gridsieve.control.params import (
     RESEND_ROUNDS,
     TURNS_AHEAD,
 )
-from gridsieve.control.reading import Reading, in_turn, sign_reading
+from gridsieve.control.reading import Reading, in_turn, sign_reading, with_drop
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site
@@ -151,10 +151,12 @@ class Flooding:
         if turn <= open_turn + TURNS_AHEAD:
             self._spent_turn = turn
             key, generation = self._keyring.signing, self._keyring.generations[me]
-            reading = sign_reading(key, grid, me, generation, turn, date, voltage, share, doubts)
+            reading = sign_reading(
+                key, grid, me, generation, turn, date, voltage, share, doubts, self._drops()
+            )
             self._accept(round, self._origins[me], reading, _NOBODY)
         elif not self._board.entries[me].live:
-            self._board.post(me, date, voltage, share, voltage, share)  # unsigned, for now
+            self._board.post(me, date, voltage, share, 0, voltage, share)  # unsigned, for now
 
     def fill(self, round: i64, slot: i64, packet: Packet) -> None:
         """Put in the receipt, and what the log has gained since the neighbor was last sent any."""
@@ -180,6 +182,16 @@ class Flooding:
             at += 1
         link.drained = at == len(log)
         packet.upto = link.sent
+
+    def _drops(self) -> i64:
+        """What its lines say of their far ends, in case those nodes' own readings are lost."""
+        grid, me = self._site.grid, self._site.index
+        drops: i64 = 0
+        for at, line in enumerate(grid.feeders[me]):
+            if line.far >= 0:
+                drop = line.resistance * self._sensors.lines[at]
+                drops = with_drop(drops, grid.wired[me].index(line.far), drop)
+        return drops
 
     def _start_over(self, slot: i64, incarnation: i64) -> None:
         self._receipts[slot] = Receipts(incarnation)
@@ -234,7 +246,9 @@ class Flooding:
         else:
             self.standing[node], origin.twin, origin.holders = reading, None, holders
             my_voltage, my_share = sensors.voltage_at(date), sensors.share_at(date)
-            self._board.post(node, date, reading.voltage, reading.share, my_voltage, my_share)
+            self._board.post(
+                node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share
+            )
         if origin.number:
             self._log.remove(origin)
         self._log.append(origin)

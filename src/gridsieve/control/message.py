@@ -17,7 +17,7 @@ SENSOR_FAULT: Final = 2  # the sender's own readings have lately contradicted ea
 WITHHELD: Final = 4  # set by the receiver: the estimates miss its gate, so they are not for use
 
 MOST_NEIGHBORS: Final = 32
-MOST_FIELDS: Final = 12
+MOST_FIELDS: Final = 10
 
 _NO_FIELDS: Final[dict[str, int]] = {}
 

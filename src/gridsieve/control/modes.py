@@ -26,7 +26,7 @@ def mode_of(
     *,
     caught_up: bool,
     has_neighbor: bool,  # that passes on readings
-    returning: bool,  # it has not moved since it joined, and its disk holds another setpoint
+    returning: bool,  # it has used no neighbor since it joined, and should not fall back yet
     disk_failed: bool,  # it answered in this life, and has now failed for too long
     disk_overdue: bool,
     sample_fit: bool,  # new, timely, sound, and taken after the converter had the last setpoint

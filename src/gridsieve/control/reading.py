@@ -7,7 +7,7 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.frame import WORD_BYTES, Malformed, whole
-from gridsieve.control.params import LARGEST, TURNS_AHEAD
+from gridsieve.control.params import LARGEST, TURNS_AHEAD, clip
 from gridsieve.control.seal import SIGNATURE_BYTES, sign
 from gridsieve.control.site import Grid
 
@@ -21,7 +21,12 @@ _DATE: Final = ORIGIN + 3
 _VOLTAGE: Final = ORIGIN + 4
 _SHARE: Final = ORIGIN + 5
 _DOUBTS: Final = ORIGIN + 6
-READING_WORDS: Final = ORIGIN + 7
+_DROPS: Final = ORIGIN + 7
+READING_WORDS: Final = ORIGIN + 8
+
+# One word holds the voltage drops to the first few of ``grid.wired``, as a signed byte each.
+_MOST_DROPS: Final = 6
+_DROP_STEP: Final = 0.002
 
 
 @final
@@ -39,6 +44,7 @@ class Reading:
         self.share = words[_SHARE]
         if not (abs(self.voltage) <= LARGEST and abs(self.share) <= LARGEST):
             raise Malformed("a reading is not a number, or out of all bounds")
+        self.drops = whole(words[_DROPS], (1 << 8 * _MOST_DROPS) - 1)
         witnessed = grid.witnessed[self.origin]
         bits = whole(words[_DOUBTS], (1 << len(witnessed)) - 1)
         self.doubts: tuple[int, ...] = ()
@@ -65,6 +71,19 @@ class Reading:
         return True
 
 
+def with_drop(drops: i64, place: i64, drop: float) -> i64:
+    if place >= _MOST_DROPS:
+        return drops
+    steps = i64(clip(drop / _DROP_STEP, -127.0, 127.0) + 256.5) & 255
+    return drops & ~(255 << 8 * place) | steps << 8 * place
+
+
+def drop_at(drops: i64, place: i64) -> float:
+    """By how much the origin's line current puts that far end below its own bus."""
+    steps = drops >> 8 * place & 255 if place < _MOST_DROPS else 0
+    return _DROP_STEP * float(steps - 256 if steps > 127 else steps)
+
+
 def in_turn(reading: Reading, grid: Grid) -> bool:
     """The rate limit. It needs no state, so all nodes agree on it."""
     return 0 <= reading.turn - grid.turn(reading.origin, reading.date) <= TURNS_AHEAD
@@ -80,13 +99,13 @@ def sign_reading(
     voltage: float,
     share: float,
     doubts: tuple[int, ...],
+    drops: i64 = 0,
 ) -> Reading:
     bits: i64 = 0
     if doubts:
         bits = sum([1 << k for k, node in enumerate(grid.witnessed[origin]) if node in doubts])
-    payload = vec[float](
-        [float(origin), float(generation), float(turn), float(date), voltage, share, float(bits)]
-    )
+    head = [float(origin), float(generation), float(turn), float(date)]
+    payload = vec[float]([*head, voltage, share, float(bits), float(drops)])
     return decode_reading(sign(signing_key, _packed(payload)), grid)
 
 
