@@ -9,11 +9,13 @@ import math
 import time
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridsieve import scenario
 from gridsieve.plant import Plant
 from gridsieve.plant.circuit import line_ends
 from gridsieve.plant.draws import true_ohms
+from gridsieve.scenario.model import Series
 
 
 class NumpyPlant:
@@ -88,6 +90,24 @@ def main():
                 ours, theirs = (microseconds(plant, rounds, np.zeros(scrub)) for plant in plants)
                 assert np.abs(plants[1].voltage - plants[0].voltage).max() < 1e-9
                 print(f"{wiring:6}  {size:10}  {caches:6}  {ours:7.2f}  {theirs:6.2f}")
+    print("converters  steady  moving  moving and cold   (the package alone, on a ring)")
+    for size in (16, 64, 256):
+        steady = scenario.from_dict(
+            {"rounds": 3000, "island": [{"name": "a", "controllers": size}]}
+        )
+        random, rounds = np.random.default_rng(1), np.arange(3000, dtype=np.int32).tobytes()
+        series = [
+            Series(drives="scale", nodes=[node], rounds=rounds, values=values.tobytes())
+            for node, values in zip(
+                steady.islands[0].nodes, random.uniform(0.7, 1.3, (size, 3000)), strict=True
+            )
+        ]
+        moving = replace(steady, series=series)
+        costs = (
+            microseconds(Plant(fleet, fleet.islands[0]), count, np.zeros(scrub))
+            for fleet, count, scrub in [(steady, 3000, 1), (moving, 3000, 1), (moving, 200, 2**24)]
+        )
+        print(f"{size:10}", *(f"{cost:7.2f}" for cost in costs))
 
 
 if __name__ == "__main__":

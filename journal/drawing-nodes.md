@@ -35,3 +35,20 @@ file that would otherwise be refused. In the table it happened to those 2 island
 - Forty islands of 256 took 64 s to load, and the search was blamed. A profile showed 0.5 s an island in
   `numpy.linalg.solve`, used to size the lines, on a machine busy with other work. Eliminating row by
   row, with no BLAS threads, and a cheaper search step brought it to 2 s.
+
+## Many events in one island
+
+Each choice of a node asked, for every turning point, which nodes every event had compromised: cubic in
+the events. Each drawn `link` or `cut` looked through all the others. Now a calendar lists the hits in
+each stretch between turning points, and the search keeps a count of each compromised set, so a choice costs as much as its event is long.
+
+| drawn events, each overlapping the next | 199df50 | now |
+|---|---|---|
+| 250 sensor faults | 10.6 s | 0.08 s |
+| 500 | 81 s, as reported | 0.14 s |
+| 4,000 links and cuts | 3.1 s | 2.2 s |
+| 8,000 | | 4.2 s |
+
+The draws are the same, in these and in Tarnvale and the gauntlet on seeds 1 to 8. Events that all overlap are still quadratic.
+The weather and the crash timeline had the same fault, and now keep their edges in order: a virtual run of 16,100 rounds with
+8,000 named links and cuts takes 5.7 s, judging included.

@@ -45,3 +45,30 @@ An island is refused only if it browns out with every converter helping.
 
 mypyc types the start of `sum()` as an int, so `sum(vec[float])` passed every test uncompiled and
 raised `TypeError` compiled. The plant uses `math.fsum`, and its tests are worth running both ways.
+
+## Limits that move, and the false collapse
+
+One converter at a share of 1.4 and a droop of 0.01, with its setpoint lowered by 0.04, landed at 0.525
+where the exact answer is 0.959. At the old voltage it was at its lower limit, so nothing held the
+voltage, and the solver took its longest step, 0.1. That crossed the whole band between the limits,
+0.03 wide, and the operating point in it. The wrong guess had been that a step of 0.1 is too short to
+jump over anything. Limits of a converter's own make the band as narrow as one likes.
+
+| rule | what fails without it |
+|---|---|
+| A step ends in the middle of any band that it would cross. | A fall of the setpoint beside a converter that sits at a low ceiling still collapses. |
+| After a brownout, descend again from the highest reference. | An island stays at the low operating point after a trip has ended. With low ceilings that happens at ordinary loads, not only above 1.05. |
+
+Either rule alone mends the case of one converter. A shorter longest step was not tried: no fixed length suits every band.
+
+A limit can also force a current (`min_kw` above 0), which would drive an unloaded island's voltage up
+without end. Such a current now fades as generation does.
+
+In 300,000 solves with references from 0 to 2, droops from 1e-4 to 0.3, random limits and loads of
+up to 100 times the usual, none failed. One in ten was repeated on a fresh plant. 10 of those 30,000 gave another
+operating point under load, as a grid with several stable ones may. Another 331 had no load,
+where converters that carry nothing leave the voltage wherever it was.
+
+A collapse during a run used to raise an error if no setpoints could end it. A trip or a cloud now
+does that to a well-built island, and it is what the user wants to see. So it is always a result, and only
+the check before the run refuses a load, with limits, trips and open lines left out.

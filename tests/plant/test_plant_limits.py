@@ -40,6 +40,15 @@ def test_a_sudden_fall_of_the_setpoint_is_no_collapse(droop, drop):
         assert plant.voltage[0] == pytest.approx(exact, abs=1e-9)
 
 
+def test_no_collapse_beside_a_converter_that_asks_for_far_more_than_its_limit():
+    island = replace(night(145, min_kw=0, max_kw=1), droop=0.002)
+    plant = plant_of(island, converters=Converters(lag_ms=0))
+    for round, setpoint in enumerate([1.014, 0.974]):
+        plant.setpoints[0], plant.setpoints[1] = setpoint, 1.25
+        plant.step(round)
+        assert plant.voltage[0] == pytest.approx(setpoint - 0.002 * plant.share[0], abs=1e-9)
+
+
 def test_a_collapse_ends_with_the_trip_that_caused_it():
     events = [Event(at=2, until=4, do="trip", nodes=["isle/pv"])]
     island = night(190, min_kw=0, max_kw=60)

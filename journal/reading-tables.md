@@ -1,0 +1,36 @@
+# Users' tables: read rightly, or refused
+
+**Problem.** 199df50 loaded none of 11 public grid tables and 1 of 9 public profiles as they were, and
+misread some of those that it did load: it closed lines that were out of service, took day numbers
+for seconds, merged GraphML nodes that shared a label, and dropped edges of nested graphs.
+
+## Decisions
+
+- **The scenario says what a column is; nothing is inferred from a tool's name.** A reader for each of
+  pandapower, PyPSA and MATPOWER would track their versions for ever. Instead a key carries both meaning and
+  unit (`load_mw = "p_mw"`), and several bus tables add up, since those tools keep loads and sources apart from buses.
+- **A refusal names the key that settles it.** Each doubt has one: `decimal`, `time_unit`, `time_format`,
+  `timezone`, `missing`, `drives`, `start`, `both_ways`, `ignore`. The patterns that raise a doubt never choose a reading.
+- **Letting loads change sign opened two silent misreads,** PV output taken for a load and `-9999` taken for
+  generation. A column that never has its bus's sign, and a usual gap mark that is three times any other value, are refused.
+- **GraphML is read with ElementTree.** NetworkX's reader converts every attribute, so it failed on
+  ones that do not matter here, and it skips most nested graphs. Only labels, names and weights are needed.
+- **Two CSV readers.** Arrow's has no comment lines, cannot keep a short row, and gives line numbers only on one thread.
+  Python's makes an object of each cell, 55 million for a day of 640 buses. So Arrow reads a large file that has nothing
+  but full rows, and `csv` reads any other. Both give the same columns of text, and a test reads one long table in seven spellings.
+- **`step_s`** ignores a table's times. Typical-year weather files take each month from another year, so their dates do not rise.
+
+## Checked
+
+Unedited exports of pandapower's `case33bw` (33 buses, 3,715 kW, 32 of 37 lines in service) and of a
+small PyPSA network, and a TMY3 file that comes with pvlib, gave the expected totals and values. PVGIS was
+checked on a file typed in its layout. That one found a fault: its footer is several paragraphs, and only the last had been skipped.
+
+290 respellings of the example's tables and scenario (separators, titles, encodings, dates, damaged cells) gave
+the same result, a refusal with its cause, or the intended change. None was misread.
+
+## Not solved
+
+- Times without a zone that cross the start of daylight saving look like a missing hour, and the value holds through it.
+- `0, 100, 200` under the heading `time` are seconds, though they may be clock times without a colon.
+- pandapower's switch table is not read, so a line that only a switch opens stays closed.
