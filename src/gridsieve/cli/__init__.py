@@ -49,7 +49,8 @@ def _hang_up(*_: object) -> None:
 
 
 def main() -> None:
-    # The matrices are small, and idle BLAS threads spin on cores that controllers need.
+    # The matrices are small, and idle BLAS or OpenMP threads spin on cores that controllers need.
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
     signal.signal(signal.SIGTERM, signal.default_int_handler)

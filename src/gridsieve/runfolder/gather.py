@@ -224,8 +224,13 @@ def _write_store(task: _Task, node: str, logged: _Image | None) -> None:
     else:
         data = logged.data
     path = task.out / name
-    if data is not None and not (path.is_file() and path.read_bytes() == data):
+    if data is None:
+        return
+    if not path.exists():  # the manifest's sync will do, since the source stays until then
         path.parent.mkdir(parents=True, exist_ok=True)
+        with folders.naming(path):
+            path.write_bytes(data)
+    elif path.read_bytes() != data:
         folders.replace(path, data, sync=logged is None)
 
 

@@ -7,7 +7,7 @@ lines before it, so that damage to the manifest is not blamed on another file.
 import hashlib
 import os
 import shlex
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -24,7 +24,7 @@ TABLES = (
 )
 
 _GAP = "  "
-_FILES_PER_THREAD = 64
+_LARGE_BYTES = 1 << 20
 _THREADS = 8
 
 T = TypeVar("T")
@@ -46,9 +46,10 @@ def write(folder: Path, *, sync: bool = True) -> None:
     """Vouch for the records as they are now. With ``sync``, they reach the disk before it does."""
     names = list(_records(folder))
     if sync:
-        holders = dict.fromkeys(up for name in names for up in Path(name).parents)
-        _each(lambda name: folders.sync_path(folder / name), [*names, *map(str, holders)], _THREADS)
-    digests = _each(lambda name: _digest(folder / name), names, _threads(names))
+        holders = dict.fromkeys(str(up) for name in names for up in Path(name).parents)
+        with ThreadPoolExecutor(_THREADS) as pool:  # syncs that wait together share a commit
+            list(pool.map(folders.sync_path, (folder / name for name in (*names, *holders))))
+    digests = _each(lambda name: _digest(folder / name), folder, names)
     body = "".join(f"{digest}{_GAP}{name}\n" for digest, name in zip(digests, names, strict=True))
     folders.replace(folder / FILE_NAME, _sealed(os.fsencode(body)), sync=sync)
 
@@ -66,7 +67,7 @@ def problems(folder: Path) -> list[str]:
         return [f"{FILE_NAME} is damaged"]
     lines = (line.partition(_GAP) for line in os.fsdecode(body).split("\n")[:-1])
     listed = {name: digest for digest, _, name in lines}
-    found = _each(lambda name: _problem(folder, name, listed[name]), list(listed), _threads(listed))
+    found = _each(lambda name: _problem(folder, name, listed[name]), folder, list(listed))
     foreign = [name for name in _records(folder) if name not in listed]
     return [*filter(None, found), *(f"{name} was not written by the run" for name in foreign)]
 
@@ -114,12 +115,12 @@ def _sealed(body: bytes) -> bytes:
     return body + f"# {hashlib.sha256(body).hexdigest()}\n".encode()
 
 
-def _threads(names: Sequence[str] | dict[str, str]) -> int:
-    return min(_THREADS, len(names) // _FILES_PER_THREAD)
+def _each(function: Callable[[str], T], folder: Path, names: list[str]) -> list[T]:
+    """Large files go to threads. On small ones, threads only wait for each other."""
+    with ThreadPoolExecutor(_THREADS) as pool:
+        large = {name: pool.submit(function, name) for name in names if _is_large(folder / name)}
+        return [large[name].result() if name in large else function(name) for name in names]
 
 
-def _each(function: Callable[[str], T], names: list[str], threads: int) -> list[T]:
-    if threads <= 1:
-        return list(map(function, names))
-    with ThreadPoolExecutor(threads) as pool:
-        return list(pool.map(function, names))
+def _is_large(path: Path) -> bool:
+    return os.path.isfile(path) and os.path.getsize(path) > _LARGE_BYTES
