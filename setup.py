@@ -17,7 +17,7 @@ COMPILED = [
     "engine/node/store.py",
     "engine/node/weather.py",
     "engine/node/writers.py",
-    "runfolder/logs.py",
+    "runfolder/raw.py",
     "engine/virtual/world.py",
     "engine/live/affinity.py",
     "engine/live/clock.py",

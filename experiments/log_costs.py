@@ -13,7 +13,7 @@ from gridsieve.engine.virtual import fleet
 from gridsieve.runfolder import log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import RunInfo
-from gridsieve.runfolder.logs import ROW_SIZE
+from gridsieve.runfolder.raw import ROW_SIZE
 from gridsieve.runfolder.segment import PLANT
 
 source, rounds = sys.argv[1], int(sys.argv[2])

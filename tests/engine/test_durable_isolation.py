@@ -15,7 +15,7 @@ from gridsieve.engine.node.files import MemoryFile
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import ThreadWriter, Writer
 from gridsieve.engine.virtual.world import World
-from gridsieve.runfolder import logs
+from gridsieve.runfolder import raw
 from gridsieve.runfolder.info import PublicKeys
 
 # Slow for the write of the notice alone, whenever the routine commits fall.
@@ -97,7 +97,7 @@ def test_a_reinstatement_reaches_a_node_that_was_down_for_it(tmp_path):
 
 def run_until_killed(kits, out, moment):
     """Run the island with a real disk under A, and die around the sync of its first notice."""
-    notes = logs.Notes((out / "notes").open("ab", buffering=0).write)
+    notes = raw.Notes((out / "notes").open("ab", buffering=0).write)
     world = World(kits[0].scenario, kits, notes, lambda *_: None, None, None)
     drive = world.hosts[0].drive = Drive.real(out, A, out / "a")
     sync = drive.file.sync
@@ -138,7 +138,7 @@ def test_sigkill_around_the_sync_on_a_real_disk(tmp_path, moment, disk, reported
     drive = Drive.real(tmp_path, A, tmp_path / "a")
     drive.crash(disk, seed=1)
     writer, lines = Writer(kits[0], drive), []
-    node = Node(kits[0], 2, writer, logs.RoundLog(1), logs.Notes(lines.append))
+    node = Node(kits[0], 2, writer, raw.RoundLog(1), raw.Notes(lines.append))
     node.step(130, None, [])
     node.finish(130, 0.0)
     drive.close()

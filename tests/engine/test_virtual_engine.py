@@ -299,7 +299,7 @@ def test_no_worker_outlives_a_killed_launcher(tmp_path):
 def test_a_controller_process_needs_neither_numpy_nor_pyarrow():
     code = (
         "import sys, gridsieve.engine.node.node, gridsieve.engine.node.writers\n"
-        "import gridsieve.runfolder.logs\n"
+        "import gridsieve.runfolder.raw\n"
         "print(sorted({'numpy', 'pyarrow'} & set(sys.modules)))"
     )
     done = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 
 from gridsieve import scenario as scenarios
 from gridsieve.control.output import STATUSES
-from gridsieve.runfolder import log, logs
+from gridsieve.runfolder import log, raw
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.segment import PLANT, Host, Rows, Segment, SegmentKey, Start
 
@@ -53,7 +53,7 @@ def write_row(rows, round, mark=0.0):
 
 
 def node_rows(island, node, rounds, mark=0.0):
-    rows = logs.RoundLog(1)
+    rows = raw.RoundLog(1)
     rows.clear(rounds[0], rounds[-1] + 1 - rounds[0])
     for round in rounds:
         write_row(rows, round, mark)
@@ -64,7 +64,7 @@ def plant_rows(island, rounds, mark=0.0):
     names = ["voltage", "share", "sensed_voltage", "sensed_share", "followed"]
     values = {name: array("d", [at + mark, at + mark + 0.5]) for at, name in enumerate(names)}
     plant = SimpleNamespace(**values, bus_voltage=array("d", [0.9 + mark]))
-    data = b"".join(logs.plant_row(round, plant) for round in rounds)
+    data = b"".join(raw.plant_row(round, plant) for round in rounds)
     return Rows(island, PLANT, rounds[0], data)
 
 
@@ -74,7 +74,7 @@ def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0):
     segments = []
     for number, first in enumerate(rounds[::step]):
         span, lines = range(first, min(first + step, rounds.stop)), []
-        notes = logs.Notes(lines.append)
+        notes = raw.Notes(lines.append)
         notes.verdict(first, host, 1 - host, "stale", "silent", -1)
         notes.claim(span[-1], host, 1 - host, 0, bytes(range(200)))
         rows = [node_rows(island, node, span, mark) for island in (0, 1) for node in nodes]

@@ -16,7 +16,7 @@ from gridsieve.engine.node import store
 from gridsieve.engine.node.files import MemoryFile
 from gridsieve.errors import InputError
 from gridsieve.runfolder import gather as gathering
-from gridsieve.runfolder import log, logs, manifest
+from gridsieve.runfolder import log, manifest, raw
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.segment import Injected, Rows, Segment, SegmentKey
 
@@ -73,7 +73,7 @@ def test_a_long_run_goes_on_in_new_files_that_read_in_order(tmp_path):
 
 
 def test_unknown_values_are_null_but_a_nan_estimate_is_not_hidden(tmp_path):
-    own = logs.RoundLog(2)
+    own = raw.RoundLog(2)
     own.write(0, JOINING, 1.0, 0.5, math.nan, math.nan, math.nan, 0, -1, 0.0)
     own.write(1, OK, math.nan, 0.5, 1.25, 1.0, 1.0, 0, 1000, 0.0)
     gathered(tmp_path, only(pair(), rows=[Rows(0, 0, 0, bytes(own.rows))]))
@@ -104,7 +104,7 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
         rounds=600,
     )
     first, second = [], []
-    a, b = logs.Notes(first.append), logs.Notes(second.append)
+    a, b = raw.Notes(first.append), raw.Notes(second.append)
     b.lie(6, 1, 0, "sent", 0)
     b.claim(6, 1, 0, 0, b"too short")
     b.verdict(7, 1, 0, "stale", "silent", -1)
@@ -137,7 +137,7 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
         (1, 8, 9, "link", "isle/b", None, None),
     ]
     assert rows(tmp_path, "links") == [tuple(NODES), ("reef/a", "reef/b")]
-    assert not (tmp_path / logs.FOLDER).exists()
+    assert not (tmp_path / raw.FOLDER).exists()
 
 
 def two_hosts_and_a_restart(rounds=4500):

@@ -22,7 +22,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, manifest, measured, series, tables
 from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import RunInfo
-from gridsieve.runfolder.logs import FOLDER
+from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import Fault, SegmentKey
 from gridsieve.scenario.model import Island, Scenario
 

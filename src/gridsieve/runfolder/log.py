@@ -20,7 +20,7 @@ import pyarrow as pa
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
 from gridsieve.runfolder.info import FORMAT
-from gridsieve.runfolder.logs import FOLDER, ROW_SIZE, first_round
+from gridsieve.runfolder.raw import FOLDER, ROW_SIZE, first_round
 from gridsieve.runfolder.segment import PLANT, Rows, Segment, SegmentKey
 
 _MAGIC = b"GSVL"

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from gridsieve.control.output import STATUSES
 from gridsieve.runfolder import folders, tables
-from gridsieve.runfolder.logs import PLANT_COLUMNS, ROW_SIZE, first_round, plant_size
+from gridsieve.runfolder.raw import PLANT_COLUMNS, ROW_SIZE, first_round, plant_size
 from gridsieve.runfolder.segment import PLANT, Rows, SegmentKey
 from gridsieve.runfolder.tables import column, numbers
 from gridsieve.scenario.model import Island

@@ -22,7 +22,7 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
-from gridsieve.runfolder.logs import FOLDER
+from gridsieve.runfolder.raw import FOLDER
 from gridsieve.scenario.model import Scenario
 
 _OWN_FILES = {FOLDER, "state"}

@@ -11,7 +11,7 @@ from ipaddress import ip_address
 from pathlib import Path
 
 from gridsieve.errors import InputError
-from gridsieve.runfolder.logs import FOLDER
+from gridsieve.runfolder.raw import FOLDER
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
 SHORTEST_SECRET = 16

@@ -10,7 +10,7 @@ from gridsieve.engine.live.part import Terms
 from gridsieve.engine.live.recorder import Recorder, read_stores, survey
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log
-from gridsieve.runfolder.logs import FOLDER
+from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import SegmentKey
 
 FILE = Path(FOLDER, "part.json")

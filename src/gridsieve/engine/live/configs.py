@@ -24,7 +24,7 @@ from gridsieve.engine.live.worker import (
 )
 from gridsieve.engine.node import outfit, timeline
 from gridsieve.engine.node.timeline import Step
-from gridsieve.runfolder import logs
+from gridsieve.runfolder import raw
 from gridsieve.runfolder.info import PublicKeys
 from gridsieve.scenario.model import Event, Scenario
 
@@ -147,7 +147,7 @@ class Configs:
                 if route.plant is plant
             ],
             areas=[
-                spool.add_plant(plant.worker, number, logs.plant_size(islands[number]))
+                spool.add_plant(plant.worker, number, raw.plant_size(islands[number]))
                 for number in plant.islands
             ],
         )

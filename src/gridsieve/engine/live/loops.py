@@ -28,7 +28,7 @@ from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.runfolder.logs import plant_row
+from gridsieve.runfolder.raw import plant_row
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause

@@ -20,7 +20,7 @@ from librt.strings import read_f64_le, read_u32_le
 from mypy_extensions import i64
 
 from gridsieve.errors import SimulatorError
-from gridsieve.runfolder.logs import ROW_SIZE, RoundLog
+from gridsieve.runfolder.raw import ROW_SIZE, RoundLog
 from gridsieve.runfolder.segment import PLANT, Observation, Rows
 
 _PAGE: Final = mmap.ALLOCATIONGRANULARITY

@@ -41,7 +41,7 @@ from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.timeline import Step
 from gridsieve.engine.node.writers import ThreadWriter, Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.runfolder import logs
+from gridsieve.runfolder import raw
 from gridsieve.runfolder.segment import Observation
 from gridsieve.scenario.model import Scenario
 
@@ -106,7 +106,7 @@ class ControllerConfig(NamedTuple):
         os.close(shared.pages)
         port, observer = Port(birth.socket, self.addresses), shared.observer(birth.worker)
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
-        stem = logs.island_folder(shared.folder, self.island) / str(kit.place)
+        stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
         drive = Drive.real(shared.folder, kit.name, stem)
         for disk, seed in birth.restart.disks if birth.restart else []:
             drive.crash(disk, seed)
@@ -123,7 +123,7 @@ class ControllerConfig(NamedTuple):
             observer.tell(Observation("isolated", round, node=kit.name, detail=detail))
 
         gc.collect()
-        records = SpooledRoundLog(rows), logs.Notes(notes.append)
+        records = SpooledRoundLog(rows), raw.Notes(notes.append)
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
         gc.freeze()
         if birth.restart is None:
@@ -159,7 +159,7 @@ class ControllerConfig(NamedTuple):
     def _stand_in(self, kit: Kit) -> tuple[Node, Writer]:
         kit = kit._replace(scenario=_calm(kit.scenario), keys=self.warm_up_keys, orders=[])
         writer = Writer(kit, Drive.simulated())
-        return Node(kit, 1, writer, logs.RoundLog(WARM_UP_ROUNDS), logs.Notes(len)), writer
+        return Node(kit, 1, writer, raw.RoundLog(WARM_UP_ROUNDS), raw.Notes(len)), writer
 
 
 class LinkConfig(NamedTuple):
@@ -215,9 +215,9 @@ class PlantConfig(NamedTuple):
         part = self.parts[number]
         plant, (island,) = Plant(part, part.islands[0]), part.islands
         if number in self.last_rows:
-            row, count = self.last_rows[number][-logs.plant_size(island) :], len(island.converters)
+            row, count = self.last_rows[number][-raw.plant_size(island) :], len(island.converters)
             names = "setpoint", "sensed_voltage", "sensed_share"
-            plant.resume(*(logs.plant_column(row, name, count) for name in names))
+            plant.resume(*(raw.plant_column(row, name, count) for name in names))
         return plant
 
     def _obey(self, plants: dict[int, Plant], reader: OrderReader, size: int) -> None:

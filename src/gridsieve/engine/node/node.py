@@ -20,7 +20,7 @@ from gridsieve.control.sample import Sample
 from gridsieve.engine.node.weather import NO_LIE, Weather
 from gridsieve.errors import SimulatorError
 from gridsieve.plugins import failure, policy
-from gridsieve.runfolder.logs import Notes, RoundLog
+from gridsieve.runfolder.raw import Notes, RoundLog
 
 if TYPE_CHECKING:
     from gridsieve.engine.node.hook import Hook

@@ -14,7 +14,7 @@ from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.info import PublicKeys
-from gridsieve.runfolder.logs import Notes
+from gridsieve.runfolder.raw import Notes
 from gridsieve.runfolder.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
 from gridsieve.scenario.model import Scenario

@@ -18,7 +18,7 @@ from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.seeds import derive
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
-from gridsieve.runfolder.logs import ROW_SIZE, Notes, RoundLog, plant_row
+from gridsieve.runfolder.raw import ROW_SIZE, Notes, RoundLog, plant_row
 from gridsieve.runfolder.segment import PLANT, Rows
 
 if TYPE_CHECKING:
