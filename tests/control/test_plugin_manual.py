@@ -34,6 +34,8 @@ def test_following_the_page(engine, shell):
 
     assert doubts(shell.folder / "runs/nudge") == set()
     assert doubts(shell.folder / "runs/tight") == {"the liar is suspect"}
+    scores = pq.read_table(shell.folder / "runs/tight/scores.parquet").to_pandas()
+    assert scores.groupby("subject", observed=True).value.max().idxmax() == "isle/2"
     syncing = {"the liar is suspect"} if engine == "live" else set()  # a real disk may take a round
     assert doubts(shell.folder / "runs/median") - syncing == {"the liar is hijacked"}
 
