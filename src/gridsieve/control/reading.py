@@ -104,8 +104,9 @@ def sign_reading(
     bits: i64 = 0
     if doubts:
         bits = sum([1 << k for k, node in enumerate(grid.witnessed[origin]) if node in doubts])
-    head = [float(origin), float(generation), float(turn), float(date)]
-    payload = vec[float]([*head, voltage, share, float(bits), float(drops)])
+    fields = [float(origin), float(generation), float(turn), float(date)]
+    fields += [voltage, share, float(bits), float(drops)]
+    payload = vec[float](fields)
     return decode_reading(sign(signing_key, _packed(payload)), grid)
 
 
