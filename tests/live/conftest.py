@@ -1,7 +1,9 @@
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
-from live_rigs import Command
+from live_rigs import NAMES, Command, free_port
 
 
 @pytest.fixture
@@ -23,3 +25,40 @@ def start(tmp_path):
 @pytest.fixture
 def write(tmp_path):
     return (tmp_path / "scenario.toml").write_text
+
+
+class Mishaps:
+    """Files that, while they exist, make a host's real network or disk fail."""
+
+    def __init__(self, library, folder):
+        self._library = library
+        self.cut, self.lossy, self.slow_disk = (folder / name for name in ("cut", "lossy", "slow"))
+
+    def env(self) -> dict:
+        flags = {"CUT": self.cut, "LOSSY": self.lossy, "SLOW_DISK": self.slow_disk}
+        return {name: str(path) for name, path in flags.items()} | {"LD_PRELOAD": self._library}
+
+
+@pytest.fixture(scope="session")
+def mishap_library(tmp_path_factory):
+    library = tmp_path_factory.mktemp("mishaps") / "mishaps.so"
+    source = Path(__file__).with_name("mishaps.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return str(library)
+
+
+@pytest.fixture
+def mishaps(mishap_library, tmp_path):
+    return Mishaps(mishap_library, tmp_path)
+
+
+@pytest.fixture
+def part(start):
+    """Starts one host's part, as a scheduler would."""
+    port = free_port()
+
+    def part(index, count, *options, out=None, **keywords):
+        hosts = ["--hosts", ",".join(NAMES[:count]), "--host-index", index, "--port", port]
+        return start(out or f"host{index}", *hosts, *options, **keywords)
+
+    return part

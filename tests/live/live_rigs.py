@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ import psutil
 import pyarrow.parquet as pq
 
 SECRET = "a secret for the tests alone"
+NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
 
 
@@ -38,6 +40,15 @@ def wait_for(condition, seconds: float = 60.0):
     return result
 
 
+def during(clock: "Command", rounds: int, begin, end) -> set[int]:
+    """Keep a fault up for so many rounds. Returns those that surely lay inside it."""
+    begin()
+    first = clock.round()
+    clock.reach(first + rounds)
+    end()
+    return set(range(first + 3, first + rounds - 3))
+
+
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return probe.getsockname()[1]
@@ -55,17 +66,25 @@ def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
 class Command:
     """One ``gridsieve run``, with its output in a file."""
 
-    def __init__(self, folder: Path, out: str, *options, secret: str = SECRET, **popen):
+    def __init__(
+        self, folder: Path, out: str, *options, secret: str = SECRET, env=None, verb=None, **popen
+    ):
+        self._start = None
         self.out = folder / out
         self._log = folder / f"{out}-{time.monotonic_ns()}.log"
-        words = ["run", "scenario.toml", "--out", out, "--no-report", *map(str, options)]
+        words = [
+            *(verb or ["run", "scenario.toml", "--out"]),
+            out,
+            "--no-report",
+            *map(str, options),
+        ]
         with self._log.open("w") as log:
             self.process = subprocess.Popen(
                 [sys.executable, "-m", "gridsieve", *words],
                 cwd=folder,
                 stdout=log,
                 stderr=log,
-                env=os.environ | {"GRIDSIEVE_SECRET": secret},
+                env=os.environ | {"GRIDSIEVE_SECRET": secret} | (env or {}),
                 start_new_session=True,
                 **popen,
             )
@@ -88,11 +107,14 @@ class Command:
         wait_for(lambda: self.round() >= round)
 
     def round(self) -> int:
-        """The round that is due now."""
-        manifest = self.manifest
-        pace = (manifest["paces"] or [manifest | {"round": 0, "seconds": 0}])[-1]
-        since = time.time() - manifest["started_unix"] - pace["seconds"]
-        return pace["round"] + math.floor(since / (0.02 * pace["slowdown"]))
+        """The round that is due now, at the first slowdown. Only host 0 can tell."""
+        if self._start is None:
+            self._start = wait_for(lambda: (info := self.manifest)["started_unix"] and info)
+        since = time.time() - self._start["started_unix"]
+        return math.floor(since / (0.02 * self._start["slowdown"]))
+
+    def wait(self, rounds: int) -> None:
+        self.reach(self.round() + rounds)
 
     def ends(self, *statuses: int) -> None:
         assert self.process.wait(120) in statuses, self.text
@@ -109,6 +131,17 @@ class Command:
                     if path.name == "store":
                         found["/".join(path.parts[-3:-1])] = process
         return found
+
+    def others(self) -> list[psutil.Process]:
+        """Its plant processes, and last its monitor. All are forked in that order."""
+        leaves = {process for process in self.family() if not process.children()}
+        return sorted(leaves - set(self.controllers().values()), key=lambda process: process.pid)
+
+    def kill(self) -> None:
+        family = self.family()
+        self.signal_all(signal.SIGKILL)
+        self.process.wait()
+        wait_for(lambda: not alive(family))
 
     def signal_all(self, number: int) -> None:
         os.killpg(self.process.pid, number)
@@ -127,6 +160,16 @@ class Command:
 
     def rounds_of(self, node: str) -> set[int]:
         return {row["round"] for row in self.rows("rounds", node=node)}
+
+    def faults(self, kind: str, **equal) -> list[dict]:
+        rows = [row for row in self.rows("faults") if row["kind"] == kind]
+        return [row for row in rows if equal.items() <= row.items()]
+
+    def covered(self, kind: str, **equal) -> set[int]:
+        """The rounds of these faults."""
+        end = self.manifest["rounds_run"]
+        spans = ((row["round"], row["until"] or end) for row in self.faults(kind, **equal))
+        return {round for span in spans for round in range(*span)}
 
     def isolations(self) -> set[tuple[str, str]]:
         return {(r["observer"], r["subject"]) for r in self.rows("verdicts", verdict="hijacked")}

@@ -6,63 +6,66 @@ import shutil
 import signal
 import socket
 import subprocess
+from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, SECRET, alive, free_port, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, SECRET, alive, during, free_port, hijack, scenario, wait_for
 
 import gridsieve
-from gridsieve.control.message import OLDEST_SAMPLE
+from gridsieve.engine.live import operator
 from gridsieve.engine.node import store
+from gridsieve.runfolder import log
 
 pytestmark = pytest.mark.serial
 
-NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+SPREAD = "--spread", "--slowdown", 1
 CAUGHT = {(f"isle-0/{place}", "isle-0/0") for place in (1, 2, 3)}
 
 
-@pytest.fixture
-def part(start):
-    """Starts one host's part, as a scheduler would."""
-    port = free_port()
-
-    def part(index, count, *options, out=None, **keywords):
-        hosts = ["--hosts", ",".join(NAMES[:count]), "--host-index", index, "--port", port]
-        return start(out or f"host{index}", *hosts, *options, **keywords)
-
-    return part
+def take_rows_back(commands, host: int, segments: int) -> None:
+    """As a power loss behind a slow network does: a dead host's last segments are nowhere."""
+    (folder,) = [path.parent for path in commands[host].out.glob("**/records")]
+    last = max(key for key in log.index([folder]) if key.host == host)
+    for path in log.files(folder):
+        kept = [e for e in log.entries(path) if e.head.key.number <= last.number - segments]
+        path.write_bytes(b"".join(entry.frame() for entry in kept))
 
 
-def power_loss(command) -> None:
-    """Kill a host, and take from it the logs, which may not have been synced."""
-    family = command.family()
-    command.signal_all(signal.SIGKILL)
-    command.process.wait()
-    wait_for(lambda: not alive(family))
-    for log in command.out.glob("**/records/*/*.rounds"):
-        log.write_bytes(b"")
-
-
-def test_a_spread_run_survives_a_pause_and_is_gathered_in_a_shared_folder(part, write):
-    write(scenario(220, hijack(50, "isle-0/0")))
-    paused, plant, first = (part(index, 3, "--spread", out="shared") for index in (2, 1, 0))
+@pytest.mark.parametrize("count", [2, 3])
+def test_pauses_partitions_loss_and_a_slow_disk_are_measured(part, write, mishaps, count):
+    """Host 0 runs the plant, host 1 runs isle-0/1, and all share one folder."""
+    write(scenario(600, hijack(50, "isle-0/0")))
+    first, victim, *rest = (
+        part(index, count, *SPREAD, out="shared", env=mishaps.env() if index == 1 else {})
+        for index in range(count)
+    )
     first.says("isolated")
-    paused.signal_all(signal.SIGSTOP)
-    first.says("host 2 (127.0.0.3): out of touch")
-    paused.signal_all(signal.SIGCONT)
+    pause = (partial(victim.signal_all, number) for number in (signal.SIGSTOP, signal.SIGCONT))
+    paused = during(first, 40, *pause)
+    first.wait(40)
+    cut = during(first, 50, mishaps.cut.touch, mishaps.cut.unlink)
+    first.wait(20)
+    lossy = during(first, 120, mishaps.lossy.touch, mishaps.lossy.unlink)
+    during(first, 120, mishaps.slow_disk.touch, mishaps.slow_disk.unlink)
+    first.reach(560)
+    mishaps.cut.touch()  # over the end of the run
+    for command in (first, victim, *rest):
+        command.ends(0)
 
-    first.ends(0, 1, 3)
-    for guest in (plant, paused):
-        guest.ends(0)
-    hosts = first.manifest["hosts"]
-    assert [host["islands"] for host in hosts] == [[], ["isle-0"], []]
-    assert not any(host["lost"] for host in hosts) and hosts[2]["absences"]
+    assert paused <= first.covered("skipped", node="isle-0/1")
+    assert not paused & (first.covered("skipped", node="isle-0/0") | first.covered("silence"))
+    for node, peer in (("isle-0/0", "isle-0/1"), ("isle-0/1", "isle-0/0")):
+        silent = first.covered("silence", node=node, peer=peer)
+        assert cut | {599} <= silent and len(lossy & silent) > len(lossy) / 2
+    assert not cut & first.covered("silence", node="isle-0/0", peer="isle-0/2")
+    assert cut <= first.covered("no_plant", node="isle-0/1")
+    assert not cut & first.covered("no_plant", node="isle-0/0")
+    assert first.faults("slow_sync", node="isle-0/1")
     assert first.isolations() == CAUGHT
-    missed = set(range(220)) - first.rounds_of("isle-0/2")
-    assert len(missed & first.rounds_of("isle-0/3")) > 30
-    assert len(first.rows("plant")) == 4 * 220
+    assert len(first.rows("plant")) == 4 * 600
     assert all(store.read(first.out / "state" / node).notices for node, _ in CAUGHT)
-    assert not list(first.out.glob("host-*"))
+    assert not (first.out / "records").exists() and log.files(first.out / "host-1")
     files = (path for path in first.out.rglob("*") if path.is_file())
     assert not any(SECRET.encode() in path.read_bytes() for path in files)
 
@@ -79,78 +82,94 @@ def test_each_host_runs_its_own_controllers_on_its_own_address(part, write):
             assert [own.laddr.ip for own in process.net_connections("all")] == [address]
 
 
-@pytest.mark.parametrize("victim", [0, 1])
-def test_a_host_rejoins_from_its_disk_with_its_isolations(part, write, victim):
-    write(scenario(450, hijack(40, "isle-0/0")))
-    commands = [part(index, 2, "--spread") for index in (0, 1)]
-    commands[0].says("isolated")
-    commands[0].reach(140)
-    power_loss(commands[victim])
-    commands[victim] = part(victim, 2, "--spread")
-    first, guest = commands
-    first.ends(0, 1, 3)
-    guest.ends(0)
+@pytest.mark.parametrize(
+    ("count", "victim", "disk"), [(2, 0, "keep"), (2, 1, "keep"), (3, 0, "empty"), (3, 1, "empty")]
+)
+def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
+    """It is kept away for 40 rounds, and the run lasts until it has been back for 150."""
+    step = {"at": 100, "do": "load", "island": "isle-0", "scale": 1.3}
+    write("open_ended = true\n" + scenario(ENDLESS, hijack(40, "isle-0/2"), step))
+    commands = [part(index, count, *SPREAD) for index in range(count)]
+    clock, other = commands[0], commands[1 - victim]
+    clock.says("isolated")
+    clock.reach(140)
+    commands[victim].kill()
+    killed = clock.round()
+    if disk == "empty":
+        shutil.rmtree(commands[victim].out)
+    else:
+        take_rows_back(commands, victim, 2)
+    wait_for(lambda: clock.round() > killed + 40)
+    commands[victim] = part(victim, count, *SPREAD)
+    commands[victim].says("started")
+    back = clock.round()
+    wait_for(lambda: clock.round() > back + 150)
+    operator.stop(other.out)
+    for command in commands:
+        command.ends(0)
 
-    host = first.manifest["hosts"][victim]
-    (restart,) = [absence for absence in host["absences"] if absence["cause"] == "restarted"]
-    assert not host["lost"] and first.manifest["failures"] == []
-    assert first.isolations() == CAUGHT
-    assert len(first.rows("plant")) == 4 * 450
-    observer = host["nodes"][-1]
+    first, observer, witness = commands[0], f"isle-0/{victim}", f"isle-0/{1 - victim}"
+    (restart,) = first.faults("restart", node=observer)
+    assert f"disk={disk}" in restart["detail"] and restart["until"] > killed + 40
+    assert killed - 50 <= restart["round"] <= killed + 1  # its backup had all but a second
+    assert first.summary["promises"]["durable"] == "held"
+    assert first.isolations() == {(f"isle-0/{place}", "isle-0/2") for place in (0, 1, 3)}
     assert store.read(first.out / "state" / observer).notices
     found = first.rows("verdicts", observer=observer, verdict="hijacked")
     assert [row["round"] >= restart["until"] for row in found] == [False, True]
     assert first.rows("rounds", node=observer)[-1]["status"] == "ok"
-    gap = set(range(160, restart["until"]))
-    assert (
-        len(gap & first.rounds_of(first.manifest["hosts"][1 - victim]["nodes"][-1])) > len(gap) / 2
-    )
-    if victim == 1:
-        assert min(first.rounds_of(observer)) < 40  # host 0 kept what the power loss took
+    gap = set(range(killed + 1, restart["until"]))
+    assert len(gap & first.rounds_of(witness)) > len(gap) / 2
+    plant = {row["round"]: row for row in first.rows("plant", node=observer)}
+    if victim == 0:  # it ran the plant, which resumes where it was and makes up no past
+        assert not gap & plant.keys() and gap <= first.covered("no_plant", node=witness)
+        before, after = (
+            plant[max(set(plant) - set(range(killed + 1, ENDLESS)))],
+            plant[max(gap) + 1],
+        )
+        assert after["setpoint"] == before["setpoint"] != 1
+        held = [row for row in first.rows("rounds", node=witness) if row["round"] in gap]
+        assert len({row["setpoint"] for row in held[12:]}) == 1
+    else:
+        assert gap <= plant.keys()
 
 
-def test_a_lost_host_is_named_and_controllers_without_a_plant_hold(part, write):
-    write(scenario(ENDLESS))
-    first, plant = (part(index, 2, "--spread") for index in (0, 1))
-    first.reach(150)
-    power_loss(plant)
-    lost = first.round()
-    first.reach(lost + OLDEST_SAMPLE + 40)
-    first.signal_all(signal.SIGINT)
-    first.ends(3)
-    assert [host["lost"] for host in first.manifest["hosts"]] == [False, True]
-    assert any("127.0.0.2" in text for text in gridsieve.open_run(first.out).verdict.hosts_lost)
-    assert first.rounds_of("isle-0/1")
-    held = [row for row in first.rows("rounds", node="isle-0/0") if row["round"] > lost + 11]
-    assert {row["status"] for row in held if row["round"] > lost + OLDEST_SAMPLE + 1} == {"joining"}
-    assert len({row["setpoint"] for row in held}) == 1
-    assert {row["verdict"] for row in first.rows("verdicts")} <= {"trusted", "stale"}
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_host_that_never_comes_back_is_lost_and_its_event_not_exercised(part, write, count):
+    write(scenario(260, hijack(220, "isle-0/1")))
+    commands = [part(index, count, *SPREAD, "--wait", 9) for index in range(count)]
+    first = commands[0]
+    first.reach(60)
+    commands[1].kill()
+    killed = first.round()
+    shutil.rmtree(commands[1].out)
+    first.ends(0)
+    assert [host["lost"] for host in first.manifest["hosts"]] == [False, True, False][:count]
+    (lost,) = first.faults("lost", node="isle-0/1")
+    assert killed - 50 <= lost["round"] <= killed + 1 and lost["until"] is None
+    assert first.summary["promises"]["caught"] == "not_exercised" and not first.rows("events")
+    assert "host 1 (127.0.0.2)" in first.text
 
 
-def test_a_plant_that_stalls_unasked_makes_the_run_inconclusive(part, write):
-    write(scenario(380))
-    first, guest = (part(index, 2, "--spread") for index in (0, 1))
-    first.reach(220)
-    (plant,) = {p for p in guest.family() if not p.children()} - {*guest.controllers().values()}
-    plant.suspend()
-    first.reach(first.round() + OLDEST_SAMPLE + 20)
-    plant.resume()
-    first.ends(3)
-    assert len(first.rows("plant")) == 4 * 380
-    assert "plant link failed, and nobody scheduled that" in first.summary["inconclusive"][0]
-    assert "between 127.0.0.1 and 127.0.0.2 from round" in first.text
-    assert "on 127.0.0.2 from round" in first.text
+def test_records_are_handed_over_and_gathered_after_the_run(part, write, start):
+    write(scenario(120, hijack(40, "isle-0/0")))
+    first, second = (part(index, 2, *SPREAD, "--wait", 6) for index in (0, 1))
+    first.reach(70)
+    first.kill()
+    second.ends(3)
+    assert "gridsieve gather" in second.text
+    second, first = (part(index, 2, *SPREAD) for index in (1, 0))
+    for command in (first, second):
+        command.ends(0)
+    assert first.isolations() == CAUGHT and max(first.rounds_of("isle-0/1")) > 110
+    assert [row["until"] for row in first.faults("restart")] == [None, None]
 
-
-def test_a_run_ends_without_a_host_that_never_comes_back(part, write):
-    write(scenario(150))
-    first, guest = (part(index, 2, "--spread", "--wait", 9) for index in (0, 1))
-    first.says("started")
-    guest.signal_all(signal.SIGKILL)
-    first.ends(3)
-    assert first.manifest["rounds_run"] == 150
-    assert [host["lost"] for host in first.manifest["hosts"]] == [False, True]
-    assert any("127.0.0.2" in text for text in first.summary["hosts_lost"])
+    shutil.rmtree(first.out)  # the disk of host 0
+    gatherers = [part(index, 2, verb=["gather"]) for index in (0, 1)]
+    for command in gatherers:
+        command.ends(0)
+        assert command.rounds_of("isle-0/1") == gatherers[0].rounds_of("isle-0/1")
+        assert max(command.rounds_of("isle-0/0")) > 20  # from its backup
 
 
 def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):
@@ -173,7 +192,7 @@ def test_ctrl_c_on_host_0_ends_the_parts_that_it_started(start, write):
     run.reach(30)
     family = run.family()
     run.signal_all(signal.SIGINT)
-    assert run.process.wait(5) == 3
+    run.ends(3)
     assert not alive(family)
     assert run.manifest["interrupted"]
     assert run.rounds_of("isle-0/0") and run.rounds_of("isle-1/0")
@@ -228,12 +247,22 @@ def test_one_command_starts_every_part_through_ssh(start, write, sshd):
     assert run.isolations() == CAUGHT
     assert not any(host["lost"] for host in run.manifest["hosts"])
 
-    killed = start("killed", *hosts, "--port", free_port(), "--rounds", ENDLESS)
+    port = free_port()
+    killed = start("killed", *hosts, "--port", port, "--rounds", ENDLESS)
     killed.says("started")
     far = server.children(recursive=True)
     assert len(far) > 4
     assert not any(SECRET in " ".join(process.cmdline()) for process in far + killed.family())
+    killed.reach(10)
     killed.process.kill()
+    killed.process.wait()
+    feed = operator.Feed(killed.out)
+    round = killed.round()
+    wait_for(lambda: any(segment.rounds > round + 30 for segment in feed.poll()))
+    operator.stop(killed.out)  # on host 1, which has run on
+    gathered = start("killed", *hosts[:-1], "--port", port, verb=["gather"])
+    gathered.ends(0)
+    assert max(gathered.rounds_of("isle-0/1")) > round + 30
     wait_for(lambda: not alive(far), 15)
 
 

@@ -1,14 +1,15 @@
 """Whole runs of real processes on one machine."""
 
+import os
 import resource
 import signal
 import socket
+from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, alive, hijack, scenario, wait_for
+from live_rigs import ENDLESS, alive, during, hijack, scenario, wait_for
 
-import gridsieve
 from gridsieve.engine.node import store
 
 pytestmark = pytest.mark.serial
@@ -85,57 +86,128 @@ def test_nothing_outlives_a_killed_launcher(start, write):
     wait_for(lambda: not alive(family), 10)
 
 
-def test_an_unscheduled_death_is_named_and_ctrl_c_leaves_a_folder_to_verify(start, write):
-    write(scenario(ENDLESS))
-    run = start("out")
-    run.reach(20)
-    run.controllers()["isle-0/2"].kill()
-    run.says("isle-0/2 died unscheduled")
-    family = run.family()
-    run.signal_all(signal.SIGINT)
-    assert run.process.wait(5) == 3
-    assert not alive(family)
-    manifest = run.manifest
-    assert manifest["interrupted"]
-    assert [text.split()[0] for text in manifest["failures"]] == ["isle-0/2"]
-    assert len(run.rows("plant")) == 4 * manifest["rounds_run"] > 0
-    assert gridsieve.open_run(run.out).verdict.exit_code == 3
+def test_faults_from_outside_are_measured_and_the_promises_hold(start, write, mishaps):
+    write(scenario(560, hijack(45, "isle-0/0"), controllers=6))
+    run = start("out", "--slowdown", 1, env=mishaps.env())
+    run.says("isolated")
+    controllers, (plant, _) = run.controllers(), run.others()
+    spans = {}
+    for name, begin, end in [
+        ("one", controllers["isle-0/1"].suspend, controllers["isle-0/1"].resume),
+        ("all", lambda: run.signal_all(signal.SIGSTOP), lambda: run.signal_all(signal.SIGCONT)),
+        ("plant", plant.suspend, plant.resume),
+    ]:
+        run.wait(20)
+        spans[name] = during(run, 40, begin, end)
+    during(run, 120, mishaps.slow_disk.touch, mishaps.slow_disk.unlink)
+    controllers["isle-0/2"].kill()
+    run.says("isle-0/2 was killed")
+    run.ends(0)
 
-
-def test_a_stopped_run_skips_rounds_but_its_plant_records_them_all(start, write):
-    write(scenario(100))
-    run = start("out", "--slowdown", 1)
-    run.reach(20)
-    run.signal_all(signal.SIGSTOP)
-    run.reach(60)
-    run.signal_all(signal.SIGCONT)
-    run.ends(3)
-    assert len(run.rows("plant")) == 4 * 100
-    ran = run.rounds_of("isle-0/0")
-    assert not ran & set(range(45, 58)) and max(ran) > 60
-    assert run.isolations() == set()
-    commanded = run.rows("rounds", node="isle-0/0")
-    for row in run.rows("plant", node="isle-0/0"):
+    assert spans["one"] <= run.covered("skipped", node="isle-0/1")
+    assert not spans["one"] & run.covered("skipped", node="isle-0/3")
+    for node in controllers:
+        assert spans["all"] <= run.covered("skipped", node=node)
+        assert not spans["all"] & run.rounds_of(node)
+        assert spans["plant"] <= run.covered("no_plant", node=node)
+    assert run.faults("slow_sync")
+    (lost,) = run.faults("lost")
+    assert (lost["node"], lost["until"]) == ("isle-0/2", None)
+    assert lost["round"] == max(run.rounds_of("isle-0/2")) + 1
+    assert len(run.rows("plant")) == 6 * 560
+    assert {subject for _, subject in run.isolations()} == {"isle-0/0"}
+    commanded = run.rows("rounds", node="isle-0/3")
+    for row in run.rows("plant", node="isle-0/3"):  # a plant that catches up knows no future
         before = {earlier["setpoint"] for earlier in commanded if earlier["round"] < row["round"]}
         assert row["setpoint"] in before | {1.0}
 
 
-def test_a_long_run_turns_its_logs_into_tables_as_it_goes(start, write):
-    write(scenario(ENDLESS, controllers=16))
-    run = start("out", "--slowdown", 0.05)
-    log = run.out / "records/00000/plant"
-    run.says("started")
-    wait_for(lambda: log.stat().st_size > 0 and log.stat().st_blocks * 512 < log.stat().st_size / 2)
-    run.signal_all(signal.SIGTERM)
+SLOW_AT_THE_LIE = """
+import os, signal, subprocess, time
+from gridsieve.control.screened import Screened
+class Mine(Screened):
+    done = False
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.hit = {hit}
+    def prepare(self, own, message):
+        if self.hit and message.round >= 60 and not self.done:
+            self.done, until = True, time.monotonic() + 0.8
+            {delay}
+        super().prepare(own, message)
+"""
+BURN = "while time.monotonic() < until: pass"
+
+
+@pytest.mark.parametrize(
+    ("hit", "delay"),
+    [("site.index == 1", "time.sleep(0.8)"), ("site.index == 1", BURN), ("True", BURN)],
+    ids=["one sleeps", "one burns", "all burn"],
+)
+def test_slow_code_is_no_fault(start, write, tmp_path, hit, delay):
+    """The test above holds with gaps of the same length. One core starves the monitor too."""
+    (tmp_path / "mine.py").write_text(SLOW_AT_THE_LIE.format(hit=hit, delay=delay))
+    write(scenario(130, hijack(60, "isle-0/0")))
+    one_core = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
+    run = start("out", "--policy", "mine.py:Mine", "--slowdown", 1, preexec_fn=one_core)
+    run.ends(1, 3)
+    gap = set(range(70, 95))
+    assert not gap & run.rounds_of("isle-0/1")
+    assert len(gap & run.covered("skipped") | gap & run.covered("slow_sync")) < 10
+    assert run.summary["promises"]["caught"] != "held"
+    assert "isle-0/1" in run.text
+
+
+def test_a_controller_that_ends_in_any_other_way_is_the_simulators_failure(start, write):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.reach(20)
+    family = run.family()
+    run.controllers()["isle-0/2"].send_signal(signal.SIGSEGV)
     run.ends(3)
-    rounds = [row["round"] for row in run.rows("plant", node="isle-0/7")]
-    assert rounds == list(range(run.manifest["rounds_run"])) and len(rounds) > 2048
+    assert not alive(family)
+    (failure,) = run.manifest["failures"]
+    assert failure.startswith("isle-0/2 ended") and "Segmentation fault" in failure
+    assert len(run.rows("plant")) == 4 * run.manifest["rounds_run"] > 0
+    assert not run.faults("lost", node="isle-0/2")
+
+
+def test_nobody_waits_for_a_stopped_launcher(start, write):
+    write(scenario(150))
+    run = start("out", "--slowdown", 1)
+    run.reach(30)
+    resume = partial(run.process.send_signal, signal.SIGCONT)
+    span = during(run, 80, partial(run.process.send_signal, signal.SIGSTOP), resume)
+    run.ends(0)
+    assert len(span & run.rounds_of("isle-0/0")) > len(span) / 2
+
+
+@pytest.mark.parametrize("options", [(), ("--slowdown", 1)])
+def test_rounds_that_grow_dear_are_slowed_unless_a_slowdown_was_given(
+    start, write, tmp_path, options
+):
+    (tmp_path / "mine.py").write_text(
+        "import time\n"
+        "from gridsieve.control.baselines import Average\n"
+        "class Mine(Average):\n"
+        "    def prepare(self, own, message):\n"
+        "        time.sleep(0.035 * (message.round > 100))\n"
+        "        super().prepare(own, message)\n"
+    )
+    write(scenario(260))
+    run = start("out", "--policy", "mine.py:Mine", *options)
+    run.ends(0, 1, 3)
+    missing = 1 - len(run.rows("rounds")) / (4 * 260)
+    if options:
+        assert run.summary["slowdown"] == 1 and run.manifest["paces"] == [] and missing > 0.2
+    else:
+        assert run.summary["slowdown"] > 1.3 and missing < 0.05
 
 
 def test_a_policy_that_raises_ends_the_run_with_its_traceback(start, write, tmp_path):
     (tmp_path / "mine.py").write_text(
-        "from gridsieve.control.baselines import Average\n"
-        "class Mine(Average):\n"
+        "from gridsieve.control.screened import Screened\n"
+        "class Mine(Screened):\n"
         "    def rule(self, message):\n"
         "        if message.round > 40:\n"
         "            raise ValueError('out of ideas')\n"

@@ -6,7 +6,10 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from threading import Thread
 from typing import NamedTuple
+
+from msgspec.structs import asdict
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import limits, pacing
@@ -192,8 +195,19 @@ class Launcher:
         self._peers.begin(terms, group)
         desk = Desk(part.host, self._dispatcher, held, self._peers.follow)
         exits.enter_context(desk.open(part.folder))
+        if part.host == 0:
+            announcing = Thread(target=self._announce, args=(start,))
+            announcing.start()
+            exits.callback(announcing.join)
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
         return running
+
+    def _announce(self, start: Start) -> None:
+        """Say in ``run.json`` when round 0 is due. The log meets any error of the disk too."""
+        info = RunInfo(engine="live", slowdown=start.slowdown, started_unix=start.started_unix)
+        info.hosts = list(map(asdict, start.hosts))
+        with suppress(OSError):
+            info.save(self._part.folder)
 
     def _start_record(self, terms: Terms | None) -> Start:
         start = Start(engine="live", hosts=self._part.hosts())
