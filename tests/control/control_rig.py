@@ -38,7 +38,12 @@ def setting(size=4, links=None, lines=None, events=(), **tables):
         "lines": [{"from": a, "to": b, "ohm": 0.04} for a, b in wires],
         "links": [list(pair) for pair in pairs],
     }
-    named = [event | {"nodes": [f"isle/{name}" for name in event["nodes"]]} for event in events]
+    named = [
+        event | {"nodes": [f"isle/{name}" for name in event["nodes"]]}
+        if "nodes" in event
+        else event
+        for event in events
+    ]
     return scenario.from_dict({"rounds": 10_000, "island": [island], "event": named, **tables})
 
 
@@ -95,6 +100,7 @@ class Rig:
     def __init__(self, *shape, policy=Screened, **tables):
         share_verifications()
         built = setting(*shape, **tables)
+        self.scenario = built
         (self.island,) = built.islands
         self.plant = Plant(built, self.island)
         sites, keys = commission.sites(built, self.island), keying.keys(SECRET, self.island)

@@ -64,7 +64,7 @@ def isolated_in(notices, keys: PublicKeys, observer):
     records = [Record(signed) for signed in notices]
     own = [one for one in records if not one.is_order and names[one.accuser] == observer]
     for record in own:
-        VerifyKey(bytes.fromhex(keys.nodes[observer])).verify(record.signed)
+        VerifyKey(bytes.fromhex(keys.nodes[observer])).verify(record.bare)
     ended = {(one.subject, one.subject_generation) for one in records if one.is_order}
     return {
         names[record.subject]

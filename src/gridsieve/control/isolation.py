@@ -26,11 +26,10 @@ class Isolation:
         size = site.grid.size
         self.commits = Commits(setpoint, site.grid.phase + site.index)
         self.records: dict[int, Record] = {}  # the current ones that may be shown, by topic
-        self.digest: i64 = 0  # of those
         self.isolated = [""] * size  # by index: the reason of this node's isolation of it
         self.pending = [False] * size  # that isolation is still on its way to the disk
         self.excluded = [False] * size  # more than f of its neighbors have isolated it
-        self.version: i64 = 0  # grows whenever one of those three may have changed
+        self.version: i64 = 0  # grows whenever any of these may have changed
         self._site = site
         self._keyring = keyring
         self.rekeyed: list[int] = []
@@ -58,7 +57,8 @@ class Isolation:
         if not self._is_news(record) or not self._is_authentic(record):
             return False
         me = self._site.index
-        if record.is_order or record.accuser == me or record.accuser in self._site.neighbors:
+        kept = record.whole and record.accuser in self._site.neighbors
+        if kept or record.is_order or record.accuser == me:
             self.commits.append(record)  # the rest can be had again from the neighbors
         if record.accuser == me and not record.is_order:
             self.pending[record.subject] = True
@@ -77,10 +77,6 @@ class Isolation:
         rekeyed, self.rekeyed = self.rekeyed, []
         return rekeyed
 
-    def lacks(self, topic: int, version: int) -> bool:
-        held = self.records.get(topic)
-        return held is None or held.version < version
-
     def _load(self, stored: list[bytes]) -> None:
         """Orders first, and the newest first, so that no void record costs a signature check."""
         records = []
@@ -89,13 +85,13 @@ class Isolation:
                 records.append(Record(signed))
             except Malformed:
                 continue  # as good as lost: the neighbors hand it back
-        records.sort(key=lambda record: (not record.is_order, -record.version))
+        records.sort(key=lambda record: (not record.is_order, -record.version, not record.whole))
         void = set()
         for record in records:
             if self._is_news(record) and self._is_authentic(record):
                 self._publish(record)
                 self._note_stored(record)
-            elif self._is_known(record) and self._is_void(record):
+            elif self._is_known(record) and (self._is_void(record) or not record.whole):
                 void.add(record)
         for record in sorted(void, key=lambda record: (record.version, record.topic)):
             self.commits.retire(record)
@@ -115,20 +111,20 @@ class Isolation:
     def _is_news(self, record: Record) -> bool:
         if not self._is_known(record):
             return False
-        generations = self._keyring.generations
+        generations, held = self._keyring.generations, self.records.get(record.topic)
         if record.is_order:
             return record.subject_generation > generations[record.subject]
         return (
             record.accuser_generation == generations[record.accuser]
             and record.subject_generation == generations[record.subject]
-            and record.topic not in self.records
+            and (held is None or (record.whole and not held.whole))
             and not (record.accuser == self._site.index and self.pending[record.subject])
         )
 
     def _is_authentic(self, record: Record) -> bool:
         keyring = self._keyring
         signer = keyring.operator if record.is_order else keyring.public[record.accuser]
-        return verify_signature(signer, record.signed)
+        return verify_signature(signer, record.bare)
 
     def _publish(self, record: Record) -> None:
         self.records[record.topic] = record
@@ -143,10 +139,8 @@ class Isolation:
                 if cleaned in (self._site.index, neighbor):
                     self.pending[neighbor] = False
         accusers = [0] * len(self.excluded)
-        self.digest = 0
         for held in self.records.values():
             accusers[held.subject] += not held.is_order
-            self.digest ^= held.mark
         for node, count in enumerate(accusers):
             self.excluded[node] = count > self._site.grid.f
         self.version += 1
@@ -163,5 +157,7 @@ class Isolation:
             self.isolated[record.subject] = record.reason
             self.pending[record.subject] = False
             self._publish(record)
+        if record.topic in self._on_disk:
+            self.commits.retire(self._on_disk[record.topic])  # the same, without its evidence
         self._on_disk[record.topic] = record
         self.version += 1

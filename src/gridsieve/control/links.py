@@ -153,7 +153,7 @@ class Links:
         Its converter is still on the grid, and does least harm if it can follow the others.
         """
         packet, round = self._outgoing, message.round
-        packet.message, packet.records_digest = message, self._isolation.digest
+        packet.message = message
         for neighbor in self._own.neighbors:
             slot, theirs = neighbor.slot, neighbor.message
             offered = self._screens and gate.admits(theirs.gate, theirs.gate_stamp, message)
@@ -161,6 +161,7 @@ class Links:
             packet.echo_stamp = theirs.gate_stamp if offered else 0
             packet.readings.clear()
             packet.records = b""
+            packet.records_digest = self.exchange.digest(slot)
             packet.records = self.exchange.fill(round, slot, packet.room_for_records())
             self.flooding.fill(round, slot, packet)
             frame = self._output.frames[slot]

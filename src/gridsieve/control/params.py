@@ -82,6 +82,10 @@ GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2
 """Between gates at rest. Each costs a hash."""
 GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS
 """A gate holds for as long as a message in use can carry it."""
+AWAIT_RECORDS_ROUNDS: Final = FLOOD_ROUNDS + 2 * RESEND_ROUNDS
+"""The longest that a joining node waits for records. Promise 7 counts on it from 50 rounds on."""
+AWAIT_SILENT_ROUNDS: Final = HOLD_ROUNDS + TIMELY_ROUNDS
+"""It waits so long for a silent neighbor, whom a delay spike may hide."""
 
 # Not tunable.
 

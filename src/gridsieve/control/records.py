@@ -1,5 +1,6 @@
 """The signed records of trust: isolations with their evidence, and the operator's orders.
 
+An isolation signs a digest of its evidence, so it can spread over the island without it.
 docs/run-folder.md gives their layout byte by byte.
 """
 
@@ -9,7 +10,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.frame import Malformed
+from gridsieve.control.frame import LARGEST_BODY, Malformed
 from gridsieve.control.keys import PUBLIC_KEY_BYTES, Keyring
 from gridsieve.control.seal import SIGNATURE_BYTES, sign
 
@@ -19,9 +20,13 @@ _HEAD: Final = struct.Struct("<cBBII")  # kind, accuser, subject, and their gene
 _ROUND: Final = struct.Struct("<I")
 _LENGTH: Final = struct.Struct("<H")
 _REASON_BYTES: Final = 200
+_DIGEST_BYTES: Final = 16
 
 ORDER_BYTES: Final = SIGNATURE_BYTES + _HEAD.size + PUBLIC_KEY_BYTES
-LARGEST_RECORD_BYTES: Final = 2400  # room for the longest reason and a whole datagram
+_LARGEST_BARE_BYTES: Final = (
+    SIGNATURE_BYTES + _HEAD.size + _ROUND.size + 2 * _LENGTH.size + _REASON_BYTES + _DIGEST_BYTES
+)
+LARGEST_RECORD_BYTES: Final = _LARGEST_BARE_BYTES + _LENGTH.size + LARGEST_BODY + 1
 
 
 def topic_of(accuser: i64, subject: i64) -> int:
@@ -31,13 +36,15 @@ def topic_of(accuser: i64, subject: i64) -> int:
 
 @final
 class Record:
-    """Parsed from its signed form. Parsing does not check the signature.
+    """Parsed from its stored form. Parsing does not check the signature.
 
     Of two records on one topic, the higher ``version`` stands. Only an order raises it.
     """
 
     def __init__(self, signed: bytes) -> None:
         self.signed = signed
+        self.bare = signed  # without evidence: the signature, and just what that covers
+        self.whole = True  # its evidence is there, if it has any
         self.public = b""  # an order's: the subject's new key
         self.round = 0  # for an isolation, the accuser's word
         self.reason = ""
@@ -54,12 +61,16 @@ class Record:
                 self.public, self.round = rest, self.subject_generation - 1
             else:
                 self.round = _ROUND.unpack_from(rest)[0]
-                reason, *self.evidence = _split(rest[_ROUND.size :])
+                reason, digest, *self.evidence = _split(rest[_ROUND.size :])
+                end = len(signed) - len(rest) + _ROUND.size + len(_joined([reason, digest]))
+                self.bare, self.whole = signed[:end], _digest(signed[end:]) == digest
                 self.reason = reason.decode(errors="replace") or "no reason given"
         except (struct.error, ValueError):
             raise Malformed("a record is cut short") from None
         if head[0] not in (_ISOLATION, _ORDER) or self.is_order != (self.accuser == self.subject):
             raise Malformed("a record is of no known kind")
+        if len(self.bare) > _LARGEST_BARE_BYTES or (self.evidence and not self.whole):
+            raise Malformed("a record is too long, or its evidence is not what it signed")
         self.topic = topic_of(self.accuser, self.subject)
         self.version = self.accuser_generation + self.subject_generation
         # The same for all records of one topic and version, whatever their evidence.
@@ -77,9 +88,17 @@ def sign_isolation(
 ) -> bytes:
     me, generations = keyring.index, keyring.generations
     payload = _HEAD.pack(_ISOLATION, me, subject, generations[me], generations[subject])
-    parts = [reason.encode(errors="replace")[:_REASON_BYTES], *evidence]
-    payload += _ROUND.pack(round) + b"".join([_LENGTH.pack(len(part)) + part for part in parts])
-    return sign(keyring.signing, payload)
+    attached = _joined(evidence)
+    parts = [reason.encode(errors="replace")[:_REASON_BYTES], _digest(attached)]
+    return sign(keyring.signing, payload + _ROUND.pack(round) + _joined(parts)) + attached
+
+
+def _digest(attached: bytes) -> bytes:
+    return blake2b(attached, digest_size=_DIGEST_BYTES).digest()
+
+
+def _joined(parts: list[bytes]) -> bytes:
+    return b"".join([_LENGTH.pack(len(part)) + part for part in parts])
 
 
 def _split(data: bytes) -> list[bytes]:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from hashlib import blake2b
 from pathlib import Path
 from struct import Struct
 from zlib import crc32
@@ -45,11 +46,11 @@ class Stored:
                 generations[subject] = generation
                 key = record[_HEAD.size :] if subject == owner else key
         return {
-            subject: any(list(_parts(record[_HEAD.size + _ISOLATION_ROUND :]))[1:])
-            for (kind, accuser, subject, *dated), record in heads
+            subject: _has_evidence(record)
+            for (kind, accuser, subject, *dated), record in sorted(heads, key=lambda x: len(x[1]))
             if (kind, accuser) == (b"I", owner)
             and dated == [generations.get(owner, 0), generations.get(subject, 0)]
-            and _signed_by(key, record)
+            and _signed_by(key, _bare(record))
         }
 
     def _notices(self, owner: int, key: bytes) -> dict[int, bool]:
@@ -105,6 +106,18 @@ def _parts(data: bytes) -> Iterator[bytes]:
         end = 2 + int.from_bytes(data[:2], "little")
         yield data[2:end]
         data = data[end:]
+
+
+def _bare(isolation: bytes) -> bytes:
+    """What its signature covers ends with the reason and the evidence's digest."""
+    start = _HEAD.size + _ISOLATION_ROUND
+    return isolation[: start + sum(2 + len(part) for part in list(_parts(isolation[start:]))[:2])]
+
+
+def _has_evidence(isolation: bytes) -> bool:
+    bare = _bare(isolation)
+    attached = isolation[len(bare) :]
+    return any(_parts(attached)) and bare.endswith(blake2b(attached, digest_size=16).digest())
 
 
 def _signed_by(key: bytes, signed: bytes) -> bool:

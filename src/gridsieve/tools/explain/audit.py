@@ -27,6 +27,7 @@ _LOSSY_DISKS = ("old", "empty", "damaged")
 _SLANDER = (
     "Malware had this observer's key and could sign any bytes and date, so this counts for nothing."
 )
+_SIGNATURE = 64  # bytes, at the start of each record
 _NAMED = 6  # keepers of copies
 _REPORTED_WITHIN = 100  # rounds from signing a record, on a sound disk
 _CROWDED = store.MAX_PAGES // 2  # a store with fewer records has given up none
@@ -91,7 +92,7 @@ class Audit:
             dossier.settings, dossier.island, dossier.public, dossier.operator
         )
         self._shelf = cache(self._read_shelf)
-        self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each record
+        self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each signature
 
     def case(self, subject: int, reported: list[Change]) -> Case:
         """``reported`` holds the rows that call this subject ``hijacked``."""
@@ -119,7 +120,7 @@ class Audit:
         taken: dict[tuple[int, int], int] = {}
         for order in self._shelf(observer).orders:
             if order.cleaned in (observer, subject):
-                stored = self._written[observer].get(order.signed, order.round)
+                stored = self._written[observer].get(order.signed[:_SIGNATURE], order.round)
                 taken.setdefault((order.round, order.cleaned), stored)
         return [
             Reinstatement(
@@ -132,12 +133,13 @@ class Audit:
         ]
 
     def _accusations(self, observer: int, subject: int) -> list[Accusation]:
-        found = {
-            signed: each
+        held = [
+            each
             for holder in (observer, *self._links[observer])
-            for signed, each in self._shelf(holder).accusations.items()
+            for each in self._shelf(holder).accusations.values()
             if (each.observer, each.subject) == (observer, subject)
-        }
+        ]
+        found = {each.signed: each for each in sorted(held, key=lambda each: len(each.evidence))}
         return sorted(found.values(), key=lambda each: (each.since, each.round))
 
     def _hear(
@@ -239,7 +241,8 @@ class Audit:
 
     def _stored(self, accusation: Accusation) -> int:
         """The first round in which a store took it."""
-        written = (self._written[node].get(accusation.signed) for node in self._holders(accusation))
+        signature = accusation.signed[:_SIGNATURE]
+        written = (self._written[node].get(signature) for node in self._holders(accusation))
         last = self._dossier.settings.rounds
         return min((round for round in written if round is not None), default=last)
 
@@ -290,7 +293,8 @@ class Audit:
             contents = store.parse(image)
         except (InputError, OSError) as error:
             return Shelf({}, [], [f"The store of {name} cannot be read: {error}."])
-        self._written[node] = {page.payload: page.round for page in store.records(image)}
+        pages = sorted(store.records(image), key=lambda page: -page.round)
+        self._written[node] = {page.payload[:_SIGNATURE]: page.round for page in pages}
         shelf = self._reader.shelf(node, contents.notices)
         problems = [
             f"The store of {name} or keys.json was altered: {flaw}."

@@ -11,7 +11,7 @@ OUTCOMES: dict[Outcome, str] = {
     "proven": "The proof was redone from these bytes, and it holds.",
     "refuted": "The proof was redone from these bytes, and it FAILS.",
     "no_proof": "This is the policy's judgment and no proof, so there is nothing to redo.",
-    "observers_word": "Checking that takes a key that the run folder does not hold.",
+    "observers_word": "The run folder does not hold what it would take to check that.",
     "needs_plugin": "Redoing the update would run the plug-in policy, so it was not redone.",
 }
 

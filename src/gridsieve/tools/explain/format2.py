@@ -56,7 +56,7 @@ class Format2:
                 records.append(Record(signed))
             except Malformed as flaw:
                 shelf.problems.append(str(flaw))
-        for record in sorted(records, key=lambda record: not record.is_order):
+        for record in sorted(records, key=lambda record: (not record.is_order, record.whole)):
             if max(record.accuser, record.subject) >= len(self._names):
                 shelf.problems.append("a record is about no node of this island")
             elif not record.is_order:
@@ -75,11 +75,11 @@ class Format2:
             order.cleaned == accuser and order.round >= generation for order in shelf.orders
         ):
             return  # a full store has given up the order with its key, and this is as void
-        if key is None or not self._signed_by(key, record.signed):
+        if key is None or not self._signed_by(key, record.bare):
             shelf.problems.append("a record does not bear its observer's signature")
             return
-        shelf.accusations[record.signed] = Accusation(
-            signed=record.signed,
+        shelf.accusations[record.bare] = Accusation(
+            signed=record.bare,
             observer=accuser,
             subject=record.subject,
             round=record.round,
@@ -98,6 +98,8 @@ class Format2:
             screen.FORGED_GATE: self._forged_gate,
         }
         reason, data = accusation.reason, b"".join(accusation.evidence)
+        if not accusation.evidence:
+            return Evidence("observers_word", "It got the record back without its evidence.")
         try:
             if reason == screen.MALFORMED:
                 return self._malformed(data) if sender_of(data) == accusation.subject else _NO_FAULT

@@ -1,0 +1,181 @@
+"""A node's check of its own sensors, its doubts of others, and whom those name."""
+
+import random
+from itertools import combinations, product
+
+import pytest
+from control_rig import NAMES, Rig
+
+from gridsieve.control.doubts import refuted
+from gridsieve.control.params import FLOOD_ROUNDS, READING_LIFE_ROUNDS
+from gridsieve.control.sample import Sample
+from gridsieve.control.sensors import Sensors
+
+ROUGH = {"converters": {"droop_error": 0.1, "lag_ms": 20.0}}
+RING = "ab bc cd de ef fa"
+
+
+def naming(rig, subject):
+    index = NAMES.index(subject)
+    return "".join(n for n, node in rig.nodes.items() if node.controller.links.doubts.named[index])
+
+
+def named(rig):
+    return "".join(name for name in rig.nodes if naming(rig, name))
+
+
+def fault(sensor, kind, size=None, at=80, until=400, node="a"):
+    event = {"at": at, "until": until, "do": "sensor", "nodes": node, "sensor": sensor}
+    return event | {"fault": kind} | ({} if size is None else {"size": size})
+
+
+def signing(rig, name, voltage=0.0, doubts=""):
+    """Malware that changes the node's signed readings, and nothing else."""
+    made = {}
+
+    def edit(packet):
+        for at, true in enumerate(packet.readings):
+            if NAMES[true.origin] == name:
+                changed = {
+                    "voltage": true.voltage + voltage,
+                    "doubts": tuple(map(NAMES.index, doubts)),
+                }
+                packet.readings[at] = made.setdefault(
+                    true.signed, rig.resign(true, name, **changed)
+                )
+
+    rig.lie(" ".join(link for link in rig.sent if link[0] == name), edit)
+
+
+def samples(grid, draw, rounds, voltage_gain, current_gain, droop, lag, bias=lambda round: 0.0):
+    """A converter with these true values, under a setpoint and a load that jump, with gaps."""
+    accuracy, reference, setpoint, current = grid.accuracy, 1.0, 1.0, 0.5
+    for round in range(rounds):
+        if draw.random() < 0.02:
+            setpoint, current = draw.uniform(0.9, 1.1), draw.uniform(-1.0, 1.0)
+        reference = setpoint + lag * (reference - setpoint)
+        noise = [max(-4.0, min(4.0, draw.gauss())) for _ in range(2)]
+        voltage = voltage_gain * (reference - droop * current) + accuracy.voltage_noise * noise[0]
+        share = current_gain * current + accuracy.current_noise * noise[1] + bias(round)
+        if draw.random() > 0.01:
+            yield Sample(round, voltage, share, 0.0, setpoint, [0.0])
+
+
+@pytest.mark.parametrize("corner", list(product((-1, 1), repeat=3)))
+def test_sensors_at_each_corner_of_the_data_sheet_are_sound(corner):
+    site = Rig(**ROUGH)["a"].site
+    grid, sensors, draw = site.grid, Sensors(site), random.Random(str(corner))
+    gains = 1 + corner[0] * grid.accuracy.voltage_error, 1 + corner[1] * grid.accuracy.current_error
+    droop, lag = grid.droop * (1 + corner[2] * grid.droop_error), draw.choice([0, grid.lag])
+    for sample in samples(grid, draw, 10_000, *gains, droop, lag):
+        sensors.sense(sample)
+        assert sensors.sound, sample.round
+
+
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_a_bias_that_one_sample_hides_shows_in_the_mean(sign):
+    site = Rig()["a"].site
+    grid, sensors = site.grid, Sensors(site)
+    grid.droop, gain = 0.02, 1 - sign * grid.accuracy.voltage_error  # which works against the bias
+    draw, bias = random.Random(1), lambda round: sign * 0.151 * (100 <= round < 300)
+    for sample in samples(grid, draw, 500, gain, 1.0, grid.droop, 0.0, bias):
+        sensors.sense(sample)
+        if not 100 <= sample.round < 140 and not 300 <= sample.round < 460:
+            assert sensors.faulty == (140 <= sample.round < 300), sample.round
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("inf"), -1e300, 0.0])
+@pytest.mark.parametrize("limited", [False, True])
+def test_no_voltmeter_reading_reaches_the_law_unless_it_is_sound(value, limited):
+    sensors = Sensors(Rig()["a"].site)
+    sensors.sense(Sample(0, 0.975, 0.5, 1.0, 1.0, [value]))
+    sensors.sense(Sample(1, value, 0.5, 1.0, 1.0, [0.0], limited, limited))
+    assert sensors.faulty and (sensors.voltage, sensors.share) == (0.975, 0.5)
+    assert abs(sensors.low_voltage) <= 1000 and abs(sensors.high_voltage) <= 1000
+
+
+def test_limits_trips_and_open_lines_raise_no_doubt():
+    events = [
+        {"at": 70, "until": 200, "do": "limit", "nodes": "a", "max_kw": 5},
+        {"at": 100, "until": 250, "do": "trip", "nodes": "c"},
+        {"at": 130, "do": "load", "nodes": "bd", "scale": 2.0},
+        {"at": 160, "until": 280, "do": "line", "lines": [["isle/d", "isle/e"]]},
+    ]
+    rig, asked = Rig(6, None, RING, events, **ROUGH).settle(), []
+    for _ in rig.each(300):
+        asked.append(rig["c"].output.asked_share)
+        assert not any(node.controller.links.doubts.opponents for node in rig.nodes.values())
+    assert not rig.changes and asked[150] > 0.3  # what its droop line asks for, though it gives 0
+
+
+@pytest.mark.parametrize("f", [0, 1])
+@pytest.mark.parametrize(
+    ("kind", "size"), [("bias", 3.0), ("noise", 3.0), ("drift", 0.1), ("dead", None)]
+)
+def test_a_broken_line_sensor_gets_nobody_named(kind, size, f):
+    rig, disputes = Rig(6, None, RING, [fault("line", kind, size)], control={"f": f}).settle(), 0
+    for _ in rig.each(200):
+        disputes += bool(rig["d"].controller.links.doubts.opponents)
+        assert named(rig) == ""
+    assert bool(disputes) == (kind != "dead")
+
+
+def test_a_false_signed_voltage_is_named_by_all_and_isolated_by_none():
+    rig = Rig(6, None, RING, **ROUGH).settle()
+    signing(rig, "a", voltage=0.012)
+    rig.run(100)
+    assert naming(rig, "a") == "abcdef" and named(rig) == "a"
+    assert rig.transcript("d", "a")[-1].reason.endswith("at odds with isle/b, isle/f")
+    assert not rig.isolations()
+    rig.mend()
+    assert named(rig.run(READING_LIFE_ROUNDS + 30)) == ""
+
+
+def test_a_reading_that_is_ahead_of_the_witnesses_samples_is_still_checked():
+    rig = Rig(6, None, RING).settle()
+    doubts = rig["b"].controller.links.doubts
+    doubts.watch_reading(rig.round, 0, rig.round, 1.04, ())
+    assert doubts.mine(rig.round) == ()
+    assert rig.run(1) and doubts.mine(rig.round) == (0,)
+
+
+def test_a_setpoint_that_jumps_between_two_messages_is_named():
+    def afresh(packet):
+        packet.message.steering = False
+        packet.message.setpoint_after += 1e-9
+
+    rig = Rig().settle()
+    rig.lie("ab ac ad", afresh)
+    assert set(naming(rig.run(30), "a")) >= set("bcd") and not rig.isolations()
+
+
+@pytest.mark.parametrize(("victims", "result"), [("b", ""), ("bc", "a"), ("bcdef", "a")])
+def test_slander_names_nobody_but_the_slanderer(victims, result):
+    rig = Rig(6, None, RING).settle()
+    signing(rig, "a", doubts=victims)
+    assert named(rig.run(100)) == result
+
+
+def test_doubts_of_a_node_end_with_its_reinstatement():
+    rig = Rig(6, None, RING).settle()
+    signing(rig, "a", voltage=0.03)
+    assert naming(rig.run(100), "a")
+    rig.mend()
+    rig.hand(rig.order("a"), "abcdef")
+    for _ in rig.each(FLOOD_ROUNDS + READING_LIFE_ROUNDS):
+        assert named(rig) == ""
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_compromised_set_inside_the_assumptions_can_get_a_healthy_node_named(seed):
+    draw = random.Random(seed)
+    size, f = draw.randrange(3, 9), draw.randrange(3)
+    pairs = ["".join(pair) for pair in combinations(NAMES[:size], 2)]
+    links = draw.sample(pairs, draw.randrange(1, len(pairs) + 1))
+    grid = Rig(size, " ".join(links), control={"f": f}).grid
+    for count in range((size + 1) // 2):
+        for bad in map(set, combinations(range(size), count)):
+            healthy = set(range(size)) - bad
+            if all(len(bad.intersection(grid.links[node])) <= f for node in healthy):
+                for node, some in product(healthy, range(count + 1)):
+                    assert not any(refuted(grid, node, set(x)) for x in combinations(bad, some))

@@ -1,0 +1,200 @@
+"""Isolation records over a whole island, and the keys that a reinstatement replaces."""
+
+import random
+import struct
+
+import pytest
+from control_rig import NAMES, SECRET, Disk, Rig, false_share, with_liar
+
+from gridsieve import keying
+from gridsieve.control.frame import Malformed
+from gridsieve.control.isolation import Isolation
+from gridsieve.control.keys import Keyring
+from gridsieve.control.packet import encode_packet
+from gridsieve.control.records import Record, sign_isolation
+from gridsieve.control.seal import seal
+
+TAILED = "ab ac ad bc cd de ef fg gh"  # a has three neighbors, and h is five hops from it
+
+
+def excluding(rig, subject):
+    index = NAMES.index(subject)
+    return "".join(n for n, node in rig.nodes.items() if node.controller.isolation.excluded[index])
+
+
+def carrying(signed):
+    """Malware that hands this record over, in one piece."""
+
+    def edit(packet):
+        packet.records = struct.pack("<HHB8sBBH", 1, 0, 0, signed, 0, 1, len(signed)) + signed
+
+    return edit
+
+
+def old_keyring(rig, name):
+    return Keyring(rig[name].keys, rig[name].site.neighbors)
+
+
+def test_a_liar_that_spares_a_neighbor_is_left_out_by_the_whole_island():
+    rig = Rig(8, TAILED).settle()
+    rig.lie("ab ac", false_share)
+    rig.run(10)
+    assert set(excluding(rig, "a")) >= set("bcdefgh")
+    assert rig.story("d", "a") == "suspect"
+    assert all("a" not in rig.board(name) for name in "bcdefgh")
+
+
+@pytest.mark.parametrize(("f", "links"), [(1, "ab"), (2, "ab ac")])
+def test_f_records_leave_nobody_out(f, links):
+    rig = Rig(8, TAILED, control={"f": f}).settle()
+    rig.lie(links, false_share)
+    assert excluding(rig.run(30), "a") == ""
+    assert rig.story("d", "a") == ""
+
+
+def test_evidence_is_kept_by_the_accusers_neighbors_and_goes_no_further():
+    rig = Rig(8, TAILED).settle()
+    rig.lie("ad", lambda packet: bytes(2000))
+    rig.run(30)
+    for name in "cde":
+        assert [record.whole for record in rig[name].stored()] == [True]
+    for name in "fgh":
+        (record,) = rig[name].controller.isolation.records.values()
+        assert len(record.signed) < 150 and not rig[name].stored()
+    assert not any(rig.packet(link).records for link in rig.sent if "a" not in link)
+
+
+def test_an_isolation_that_comes_back_bare_counts_and_gets_its_evidence_later():
+    rig = Rig(4, "ab bc cd bd").settle()
+    rig.cut("bd")
+    rig.lie("ab", false_share)
+    rig.run(1).malware.clear()
+    rig.run(25).cut("ab bc cb")
+    rig.start("b", Disk())
+    del rig.delays["bd"]
+    assert rig.run(10).transcript("b", "a")[-1].verdict == "hijacked"
+    assert [record.whole for record in rig["b"].stored()] == [False]
+    rig.mend()
+    assert [record.whole for record in rig.run(30)["b"].stored()] == [False, True]
+    assert [record.whole for record in rig["d"].stored()] == [True]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_many_records_cross_an_island_under_loss_within_the_promise(seed):
+    size, draw = 24, random.Random(seed)
+    links = [NAMES[i] + NAMES[(i + step) % size] for i in range(size) for step in (1, 2)]
+    rig = Rig(size, " ".join(links), control={"f": 2}).settle()
+    liars = NAMES[:size:4]
+    for link in rig.sent:
+        rig.delays[link] = lambda: [] if draw.random() < 0.2 else [0]
+        if link[0] in liars:
+            rig.lie(link, lambda packet: bytes(packet_start(packet)) + bytes(2000))
+    rig.run(40)
+    for liar in liars:
+        assert set(excluding(rig, liar)) >= set(rig.nodes) - set(liars)
+
+
+def packet_start(packet):
+    return encode_packet(packet)[:8]
+
+
+def test_a_key_that_malware_kept_signs_nothing_after_the_reinstatement():
+    rig = Rig().settle()
+    kept = old_keyring(rig, "a")
+    rig.hand(rig.order("a"), "abcd")
+    rig.run(20)
+    for generation in (0, rig["a"].controller.keyring.generations[0]):
+        kept.generations[0] = generation
+        rig.lie("ba bc", carrying(sign_isolation(kept, 3, rig.round, "wrong result", [b"..."])))
+        rig.run(5)
+    rig.start("a", Disk())
+    rig.hand(rig.order("a", 60), "a")
+    rig.run(30)
+    assert not rig.isolations()
+    assert all(record.is_order for node in rig.nodes.values() for record in node.stored())
+
+
+def test_a_link_key_that_malware_kept_frames_nobody_after_the_reinstatement():
+    rig = Rig().settle()
+    lie, kept = rig.packet("ab"), old_keyring(rig, "a").links[0]
+    false_share(lie)
+    rig.hand(rig.order("a"), "abcd")
+    for _ in rig.each(10):
+        lie.message.round = rig.round
+        rig.mail["b", rig.round].append(seal(kept, encode_packet(lie)))
+    assert not rig.isolations() and rig.uses("b", "a")
+
+
+def test_an_order_floods_the_island_and_lifts_all_that_was_held():
+    rig = with_liar(8, TAILED)
+    assert "h" in excluding(rig, "a")
+    rig.hand(rig.order("a"), "ab")
+    rig.run(40)
+    assert excluding(rig, "a") == ""
+    assert [rig.transcript(name, "a")[-1].verdict for name in "bcd"] == ["trusted"] * 3
+    assert "a" in rig.board("h")
+
+
+def test_a_neighbor_that_hears_only_the_cleaned_node_learns_of_its_new_key():
+    rig = Rig(3, "ab ac").settle()
+    rig.hand(rig.order("a"), "ab")
+    rig.run(30)
+    assert rig.uses("c", "a") and rig.uses("a", "c")
+
+
+def test_a_reinstated_accuser_withdraws_its_word():
+    rig = with_liar(3)
+    assert "b" in excluding(rig, "a")
+    rig.hand(rig.order("b"), "abc")
+    assert excluding(rig.run(30), "a") == ""
+    assert rig.transcript("b", "a")[-1].verdict == "trusted"
+
+
+def test_however_often_nodes_are_cleaned_only_a_few_records_must_stay():
+    rig = Rig(3)
+    site, keys = rig["b"].site, rig["b"].keys
+    isolation = Isolation(site, Keyring(keys, site.neighbors), None, [])
+    stored, retired = [], set()
+    for round in range(800):
+        isolation.accuse(round, 0, "wrong result", [b"..."])
+        isolation.order(round, keying.reinstatement(SECRET, rig.island, round % 3, round, 1))
+        isolation.take_rekeyed()
+        commit = isolation.commits.take(round, 1.0)
+        stored += commit.records
+        retired.update(commit.retired)
+        isolation.confirm(round, True, False)
+    assert len(stored) > 1200 and len(set(stored) - retired) <= 6
+    again = Isolation(site, Keyring(keys, site.neighbors), None, stored)
+    assert again.records.keys() == isolation.records.keys() and again.isolated == isolation.isolated
+    live = {record.signed for record in again.records.values()}
+    assert set(again.commits.take(0, 1.0).retired) == set(stored) - live
+    assert not live & retired
+
+
+def test_no_changed_byte_of_a_record_is_taken():
+    rig = Rig(3)
+    signed = sign_isolation(old_keyring(rig, "a"), 2, 7, "wrong result", [b"evidence"])
+    isolation = rig["b"].controller.isolation
+    for at in range(len(signed)):
+        assert not isolation.hear(signed[:at] + bytes([signed[at] ^ 1]) + signed[at + 1 :])
+    with pytest.raises(Malformed):
+        Record(signed + b"\0\0")
+    assert isolation.hear(signed) and not isolation.hear(signed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_any_bytes_in_place_of_records_harm_nobody(seed):
+    rig, draw = with_liar(), random.Random(seed)
+    rig.start("b", Disk())
+    real = rig.run(3).packet("cb").records
+
+    def scramble(packet):
+        spoiled = bytes(draw.randrange(256) if draw.random() < 0.02 else byte for byte in real)
+        packet.records = draw.choice([spoiled[: draw.randrange(700)], draw.randbytes(40)])
+        packet.records_digest = draw.getrandbits(62)
+
+    rig.lie("cb cd", scramble)
+    rig.start("b", Disk())
+    rig.run(70)
+    assert real and not rig.isolations(but="a")
+    assert (rig["b"].status, rig.transcript("b", "a")[-1].verdict) == ("ok", "hijacked")
