@@ -1,5 +1,7 @@
 # Records: rows at fixed places, spooled through memory
 
+The files that the launcher wrote are now a log: see [log.md](log.md). The three experiments named here are at 199df50.
+
 A controller's rows must survive SIGKILL at any instruction, cost little, and never hold up a round.
 An hour of Tarnvale is 230 million rows a table.
 

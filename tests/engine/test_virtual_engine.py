@@ -1,6 +1,8 @@
 """The virtual engine's clock, network and run folder."""
 
+import functools
 import gc
+import itertools
 import json
 import os
 import shutil
@@ -23,8 +25,9 @@ from gridsieve.control.packet import decode_packet
 from gridsieve.control.seal import TAG_BYTES
 from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Silent
-from gridsieve.engine.virtual import world
+from gridsieve.engine.virtual import island, world
 from gridsieve.errors import SimulatorError
+from gridsieve.scenario.model import Bus, Line
 
 TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
 TABLES += ["buses", "scores", "faults"]
@@ -304,3 +307,47 @@ def test_a_controller_process_needs_neither_numpy_nor_pyarrow():
     )
     done = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
     assert done.stdout == "[]\n", done.stderr
+
+
+def test_an_open_line_has_a_row_for_each_end_and_every_bus_has_its_voltage(tmp_path):
+    resolved = five({"at": 30, "until": 40, "do": "line", "lines": [[A, B]]}, rounds=60)
+    resolved.islands[0].buses.append(Bus(name="far", load_kw=10))
+    resolved.islands[0].lines.append(Line(start="c", end="far", ohm=0.2))
+    out = run(resolved, tmp_path)
+    assert [tuple(row.values())[1:5] for row in rows(out, "events")] == [
+        (30, 40, "line", node) for node in (A, B)
+    ]
+    near, far = rows(out, "plant", node=C), rows(out, "buses", bus="isle/far")
+    assert [row["round"] for row in far] == list(range(60))
+    drops = [one["voltage"] - other["voltage"] for one, other in zip(near, far, strict=True)]
+    assert drops == pytest.approx([10e3 * 0.2 / 380**2] * 60, rel=0.25)
+
+
+@pytest.mark.parametrize(("spike_ms", "some"), [(40, False), (100, True), (150, True)])
+def test_a_spike_that_leaves_a_neighbor_unheard_is_on_record(tmp_path, spike_ms, some):
+    newest, grid = [-1] * 601, outfit.kits(five(), b"secret")[0].site.grid
+
+    def tap(round, sender, receiver, datagram):
+        if (sender, receiver) == (A, B):
+            sent = decode_packet(datagram[:-TAG_BYTES], grid).message.round
+            newest[round + 1] = max(newest[round + 1], sent)
+
+    network = {"spike_rate": 0.04, "spike_rounds": 8, "spike_ms": spike_ms}
+    out = run(five(rounds=600, network=network), tmp_path, tap=tap)
+    spans = [(row["round"], row["until"] or 601) for row in rows(out, "faults", node=A, peer=B)]
+    unheard = {now for now, sent in enumerate(itertools.accumulate(newest, max)) if now - sent > 10}
+    lasting = {now for now in unheard if now - 1 in unheard}  # a gap of just 10 rounds is no fault
+    assert (bool(spans), bool(lasting)) == (some, some)
+    assert {row["kind"] for row in rows(out, "faults")} <= {"long_spike"}
+    assert all(any(first <= now <= until for first, until in spans) for now in lasting)
+
+
+def test_where_segments_end_has_no_effect_on_the_tables(tmp_path, monkeypatch):
+    whole = files(run(fleet(1, 330), tmp_path / "whole"))
+    monkeypatch.setattr(island, "_run_window", functools.partial(short_window, island._run_window))
+    assert files(run(fleet(1, 330), tmp_path / "cut")) == whole
+
+
+def short_window(run_window, world, number, watcher, seconds):
+    world.window_end = min(world.window_end, world.round + 7)
+    run_window(world, number, watcher, seconds)

@@ -13,7 +13,9 @@ from gridsieve import api
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import MemoryFile
 from gridsieve.runfolder import info
+from gridsieve.runfolder.gather import gather
 from gridsieve.tools.explain import explain
+from gridsieve.tools.export import export
 
 HERE = Path(__file__).parent
 NOTICES = [b"a short notice", b"a notice of two pages. " * 200]
@@ -35,19 +37,40 @@ def test_a_store_of_format_1_opens_and_takes_more():
     assert store.parse(file.read()) == (1.0625, [*NOTICES, b"one more"], False)
 
 
-@pytest.fixture
-def folder(tmp_path):
-    return shutil.copytree(HERE / "run-1", tmp_path / "run")
+@pytest.fixture(params=["run-1", "run-2", "log-2"])
+def folder(request, tmp_path):
+    """The same small attack in each: four converters, of which the mill lies."""
+    copy = shutil.copytree(HERE / request.param, tmp_path / "run")
+    gather(copy)
+    return copy
 
 
-def test_a_run_folder_of_format_1_is_judged_and_reported(folder):
+def test_a_run_folder_is_judged_reported_and_exported(folder):
     run = api.open_run(folder, workers=1)
     assert (run.verdict.exit_code, run.verdict.false_isolations, run.verdict.uncaught) == (0, 0, 0)
     assert run.table("rounds").num_rows == 4 * 120 - 10
     assert "isle/mill" in run.report().read_text()
+    export(folder, folder / "export")
+    assert len((folder / "export" / "rounds.csv").read_text().splitlines()) == 1 + 4 * 120 - 10
 
 
-def test_the_evidence_in_a_run_folder_of_format_1_still_holds(folder):
+def test_the_evidence_in_a_run_folder_still_holds(folder):
     account = explain(folder, "isle/mill")
     assert account.intact
     assert all(f"isle/{observer}" in account.text for observer in ("quay", "kirk", "pier"))
+
+
+def test_the_scenario_of_a_run_folder_runs_again(folder, tmp_path):
+    again = api.run(folder / "scenario.toml", tmp_path / "again", engine="virtual", report=False)
+    assert again.verdict.promises["caught"] == "held"
+
+
+@pytest.mark.parametrize("name", ["run-1", "run-2"])
+def test_gathering_leaves_a_finished_folder_as_it_is(tmp_path, name):
+    copy = shutil.copytree(HERE / name, tmp_path / "run")
+    gather(copy)
+    assert contents(copy) == contents(HERE / name)
+
+
+def contents(folder):
+    return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
