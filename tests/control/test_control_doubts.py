@@ -84,6 +84,38 @@ def test_a_bias_that_one_sample_hides_shows_in_the_mean(sign):
             assert sensors.faulty == (140 <= sample.round < 300), sample.round
 
 
+COARSE = {"sensors": {"voltage_error": 0.005, "current_error": 0.01}}
+
+
+@pytest.mark.parametrize("rounds", [1, 1500], ids=["step", "creep"])
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_a_fault_that_coarse_sensors_hide_shows_as_a_change(sign, rounds):
+    def bias(round):
+        return sign * 0.151 * min(max(round - 99, 0) / rounds, 1) * (round < 200 + rounds)
+
+    site = Rig(**COARSE)["a"].site
+    grid, sensors, faulty = site.grid, Sensors(site), {}
+    gain = 1 - sign * grid.accuracy.voltage_error
+    for sample in samples(grid, random.Random(1), 1000 + rounds, gain, 1.0, grid.droop, 0.0, bias):
+        sensors.sense(sample)
+        faulty[sample.round] = sensors.faulty
+    rounds_flagged = [round for round in faulty if faulty[round]]
+    assert 100 <= rounds_flagged[0] < 140 + rounds and rounds_flagged[-1] < 390 + rounds
+
+
+def test_no_repair_of_a_hidden_fault_is_flagged_late():
+    site = Rig(**COARSE)["a"].site
+    for size in range(10, 160, 2):
+        sensors, draw = Sensors(site), random.Random(size)
+
+        def bias(round, size=size):
+            return size / 1000 * (round < 100)
+
+        for sample in samples(site.grid, draw, 800, 0.996, 1.0, site.grid.droop, 0.0, bias):
+            sensors.sense(sample)
+            assert not sensors.faulty or sample.round < 290, size
+
+
 @pytest.mark.parametrize("value", [float("nan"), float("inf"), -1e300, 0.0])
 @pytest.mark.parametrize("limited", [False, True])
 def test_no_voltmeter_reading_reaches_the_law_unless_it_is_sound(value, limited):

@@ -57,6 +57,8 @@ MARGIN: Final = 0.01
 """The unit of the margins to the limits: twice a healthy ammeter's gain error."""
 BIAS_SIGMAS: Final = 6.0
 """Of a running mean, before it shows a biased sensor: once in 10^9 at the data sheet's worst."""
+STEP_SHARE: Final = 0.04
+"""A sudden change in a current sensor's error that is a fault: well under the promised 0.15."""
 
 # Derived.
 

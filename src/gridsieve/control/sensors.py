@@ -5,27 +5,29 @@ setpoint. The tests use the data sheet's bounds and no load, so healthy sensors 
 limit the equation becomes an inequality, and the node's share is what its droop line asks for.
 """
 
-from math import inf, isnan, nan, sqrt
+from math import inf, isnan, nan
 from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.params import (
-    BIAS_SIGMAS,
     EASE_PER_ROUND,
     LARGEST,
     NEVER,
+    NEWS_VOLTAGE,
     NOISE_SIGMAS,
     READING_LIFE_ROUNDS,
     clip,
 )
+from gridsieve.control.residual import Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Grid, Site
 
 _KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
 _FULL_SCALE: Final = LARGEST / 2.0
 _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
+_UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
 _STUCK_SAMPLES: Final = 5  # a noisy sensor repeats itself only where its noise is cut off
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
 
@@ -62,12 +64,10 @@ class Sensors:
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
         self._raw_voltage = self._raw_current = 0.0
         self._repeats: i64 = 0
-        self._over = self._under = 0.0  # running means of what only noise can account for
+        self._residual = Residual(grid)
         accuracy = grid.accuracy
-        current_noise = grid.droop * accuracy.current_noise
-        noise = sqrt(accuracy.voltage_noise**2 + current_noise**2)
-        self._noise_room = NOISE_SIGMAS * (accuracy.voltage_noise + current_noise)
-        self._most_bias = BIAS_SIGMAS * noise * sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))
+        noise = accuracy.voltage_noise + grid.droop * accuracy.current_noise
+        self._noise_room = NOISE_SIGMAS * noise
         self._dates = vec[i64]([NEVER] * _KEPT_ROUNDS)
         self._voltages = vec[float]([1.0] * _KEPT_ROUNDS)
         self._shares = vec[float]([0.0] * _KEPT_ROUNDS)
@@ -135,15 +135,11 @@ class Sensors:
         implied = voltage + grid.droop * current
         over = -inf if sample.at_floor else implied - self._high_reference
         under = -inf if sample.at_ceiling else self._low_reference - implied
-        # A bias too small for one sample shows in the mean. Clipping lets a mended sensor return.
-        fixed_room, most = room - self._noise_room, self._noise_room
-        self._over += EASE_PER_ROUND * (clip(over - fixed_room, -most, most) - self._over)
-        self._under += EASE_PER_ROUND * (clip(under - fixed_room, -most, most) - self._under)
-        return (
-            max(over, under) <= room
-            and max(self._over, self._under) <= self._most_bias
-            and self._repeats < _STUCK_SAMPLES
-        )
+        if max(over, under) > room or self._repeats >= _STUCK_SAMPLES:
+            return False
+        if sample.at_floor or sample.at_ceiling or -under - over > _UNSETTLED_VOLTAGE:
+            return True  # it says too little for a mean
+        return self._residual.passes(sample.round, voltage, current, over, -under)
 
     def _adopt(self, sample: Sample) -> None:
         grid = self._grid

@@ -1,0 +1,84 @@
+"""Sensor faults that no single sample shows: by the mean of its miss of the droop line.
+
+That mean must stay within the data sheet's fixed errors. But one sensor's error can hide another's
+fault, so the mean must not *change* either, by more than those errors add as the readings move. A
+step may be a repair, so it is flagged once and then becomes the usual. A creep is no repair, and is
+flagged for as long as it lasts.
+"""
+
+from math import sqrt
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.control.params import BIAS_SIGMAS, EASE_PER_ROUND, NEVER, STEP_SHARE
+from gridsieve.control.site import Grid
+
+_SPAN_SAMPLES: Final = int(1.0 / EASE_PER_ROUND)  # that a running mean covers
+_MEAN_NOISE: Final = sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))  # of one sample's
+# A step shows in the mean only in part, and noise may hide some. One that is missed must still be
+# too small for a creep, or a mended sensor would be flagged long afterward.
+_CREEP_STEPS: Final = 2.75
+
+
+@final
+class Means:
+    def __init__(self) -> None:
+        self.least = self.most = 0.0  # of the miss, as the reference is known only within bounds
+        self.voltage = self.current = self.size = 0.0  # the last is of the current's magnitude
+
+    def copy(self, other: "Means") -> None:
+        self.least, self.most = other.least, other.most
+        self.voltage, self.current = other.voltage, other.current
+
+
+@final
+class Residual:
+    def __init__(self, grid: Grid) -> None:
+        accuracy = grid.accuracy
+        noise = sqrt(accuracy.voltage_noise**2 + (grid.droop * accuracy.current_noise) ** 2)
+        # Rounding is all that a perfect sensor has.
+        self._most_noise = BIAS_SIGMAS * _MEAN_NOISE * noise + 1e-8
+        self._step = max(STEP_SHARE * grid.droop, sqrt(2.0) * self._most_noise)
+        # The most that the fixed errors add to the miss, for each unit of the two readings.
+        self._voltage_slope = accuracy.voltage_error / (1.0 - accuracy.voltage_error)
+        error = accuracy.current_error + grid.droop_error
+        self._current_slope = grid.droop * error / (1.0 - accuracy.current_error)
+        self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
+        self._round: i64 = NEVER
+        self._count: i64 = 0
+
+    def passes(self, round: i64, voltage: float, current: float, least: float, most: float) -> bool:
+        """Take a sample off the limits, which misses the droop line by ``least`` to ``most``."""
+        if round - self._round > _SPAN_SAMPLES:
+            self._count = 0  # the sensor may have been mended meanwhile
+        self._round = round
+        self._count += 1
+        now, weight = self._now, max(EASE_PER_ROUND, 1.0 / float(self._count))
+        now.least += weight * (least - now.least)
+        now.most += weight * (most - now.most)
+        now.voltage += weight * (voltage - now.voltage)
+        now.current += weight * (current - now.current)
+        now.size += weight * (abs(current) - now.size)
+        if self._count < 2 * _SPAN_SAMPLES:
+            return True
+        if self._count == 2 * _SPAN_SAMPLES:
+            self._usual.copy(now)
+            self._recent.copy(now)
+        if self._count % _SPAN_SAMPLES == 0:
+            self._older.copy(self._recent)
+            self._recent.copy(now)
+        if self._change_from(self._older) > self._step:
+            self._count = 0
+            return False
+        fixed = self._voltage_slope * abs(now.voltage) + self._current_slope * now.size
+        return (
+            max(now.least, -now.most) <= fixed + self._most_noise
+            and self._change_from(self._usual) <= _CREEP_STEPS * self._step
+        )
+
+    def _change_from(self, then: Means) -> float:
+        now = self._now
+        explained = self._voltage_slope * abs(now.voltage - then.voltage)
+        explained += self._current_slope * abs(now.current - then.current)
+        return max(now.least - then.most, then.least - now.most) - explained
