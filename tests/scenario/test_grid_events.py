@@ -148,7 +148,7 @@ def test_numpy_values_may_stand_anywhere():
 @pytest.mark.parametrize(
     "data, message",
     [
-        ({"island": [{"name": "n" * 199, "count": 2}]}, "201 bytes in the name"),
+        ({"island": [{"name": "n" * 199 + "-1", "count": 2}]}, "201 bytes in the name"),
         ({"island": [{}], "control": {"options": {"limit": None}}}, "cannot be written as TOML"),
     ],
 )

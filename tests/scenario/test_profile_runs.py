@@ -85,3 +85,10 @@ def test_a_battery_that_is_left_alone_at_night_is_overloaded(shell, site):
     summary = json.loads((shell.folder / "r/summary.json").read_text())
     assert {(one["cause"]) for one in summary["incidents"]} == {"overload"}
     assert summary["promises"]["safe"] == "broken" and summary["false_alarms"] == 0
+
+
+def test_the_longest_name_with_a_count_gives_a_folder_that_runs_again(shell):
+    island = f'[[island]]\nname = "{"n" * 200}"\ncount = 2\ncontrollers = 2\n'
+    (shell.folder / "long.toml").write_text(f"rounds = 20\n{island}")
+    for source, out in (("long.toml", "first"), ("first/scenario.toml", "second")):
+        shell("run", source, "--engine", "virtual", "--out", out)

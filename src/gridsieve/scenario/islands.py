@@ -1,5 +1,6 @@
 """The ``[[island]]`` tables of a file, checked and turned into islands."""
 
+import re
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
@@ -200,4 +201,5 @@ def _check_name(name: str, place: Place) -> None:
         )
     if not name.isprintable() and any(unicodedata.category(c) in ("Cc", "Cs") for c in name):
         raise place.error(f"{shown(name)} has a control character")
-    place.at_most(len(name.encode()), limits.NAME_BYTES, "bytes in the name")
+    stem = re.sub(r"-[0-9]{1,5}$", "", name)  # less what `count` adds, which a run folder keeps
+    place.at_most(len(stem.encode()), limits.NAME_BYTES, "bytes in the name")
