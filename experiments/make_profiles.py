@@ -33,7 +33,7 @@ def tarnvale(random):
     drifts = {f"drift_{n}": 1 + waves(random, seconds, [17, 29, 47], 0.004) for n in "abc"}
     swings = {f"swing_{n}": 1 + waves(random, seconds, [1.7, 4.3, 11], 0.15) for n in "abc"}
     write("tarnvale-loads.csv", {"time_s": seconds} | drifts | swings, 6)
-    clouds = {f"cloud_{n}": 0.8 * cloud(random, seconds, [3.1, 7, 13]) for n in "ab"}
+    clouds = {f"cloud_{n}": 0.25 + 0.55 * cloud(random, seconds, [3.1, 7, 13]) for n in "ab"}
     write("tarnvale-sun.csv", {"time_s": seconds} | clouds, 3)
 
 
