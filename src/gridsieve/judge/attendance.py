@@ -8,7 +8,7 @@ import numpy as np
 from gridsieve.judge import hosts, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import NEVER, TIMELY, Array
+from gridsieve.judge.terms import NEVER, QUIET, TIMELY, Array
 from gridsieve.judge.verdict import Lateness
 
 # Lateness is counted in bins, which keeps memory flat. Each is 0.1% wider than the last.
@@ -52,14 +52,11 @@ class Turnout:
 class Attendance:
     def __init__(self, setting: Setting) -> None:
         self.turnout = Turnout()
-        self.gaps: dict[str, tuple[int, str]] = {}  # by process: its first, in words
+        self.first_gap = NEVER  # the first round from which rows are missing for no known reason
+        self._gaps: dict[str, int] = {}  # by process: the first that leaves the verdict open
         self._setting = setting
         self._stopped = np.zeros((2, setting.graph.size), np.int64)  # rounds, and those it ran in
         self._surplus = 0
-
-    @property
-    def first_gap(self) -> int:
-        return min((round for round, _ in self.gaps.values()), default=NEVER)
 
     def see(self, chunk: Chunk) -> None:
         turnout, new, timeline = self.turnout, chunk.new, self._setting.timeline
@@ -80,20 +77,24 @@ class Attendance:
         """A real controller may skip a few rounds. A plant catches up, and so skips none."""
         setting = self._setting
         if skipped.any():
-            allowed = TIMELY * setting.case.live
-            long = (windows.streak(skipped) > allowed)[chunk.new]
-            for node in np.flatnonzero(long.any(axis=0)):
-                name, start = setting.graph.names[node], chunk.start + int(long[:, node].argmax())
-                self._note_gap(f"the controller {name}", start - allowed)
+            processes = [f"the controller {name}" for name in setting.graph.names]
+            self._note_gaps(chunk, skipped, processes, TIMELY * setting.case.live)
         present = chunk.bus_present if "buses" in setting.case.groups else chunk.plant_present
-        accounted = setting.timeline.plantless[chunk.stretch].any(axis=1)
-        if (lacking := np.asarray(~present.all(axis=1) & ~accounted)[chunk.new]).any():
-            name = setting.case.island.name
-            self._note_gap(f"the plant of {name}", chunk.start + int(lacking.argmax()))
+        if not present.all():
+            accounted = setting.timeline.plantless[chunk.stretch].any(axis=1, keepdims=True)
+            lacking = np.asarray(~present.all(axis=1, keepdims=True) & ~accounted)
+            self._note_gaps(chunk, lacking, [f"the plant of {setting.case.island.name}"], 0)
 
-    def _note_gap(self, process: str, start: int) -> None:
-        words = f"rows of {process} are missing from round {start}, and no fault accounts for that"
-        self.gaps.setdefault(process, (start, words))
+    def _note_gaps(self, chunk: Chunk, missing: Array, processes: list[str], allowed: int) -> None:
+        case = self._setting.case
+        # Format 1 measured no faults. There a short gap only casts doubt on what fails after it.
+        tolerated = QUIET if case.live and case.run.format == 1 else allowed
+        lasted = windows.streak(missing)
+        for column in np.flatnonzero((lasted[chunk.new] > allowed).any(axis=0)):
+            start = chunk.first + int((lasted[:, column] > allowed).argmax()) - allowed
+            self.first_gap = min(self.first_gap, start)
+            if lasted[:, column].max() > tolerated:
+                self._gaps.setdefault(processes[column], start)
 
     def _time(self, chunk: Chunk) -> None:
         turnout, case, present = self.turnout, self._setting.case, chunk.present[chunk.new]
@@ -110,7 +111,10 @@ class Attendance:
     def problems(self) -> list[str]:
         setting = self._setting
         stopped, ran_on = self._stopped
-        found = [words for _, words in sorted(self.gaps.values())]
+        found = [
+            f"rows of {process} are missing from round {start}, and no fault accounts for that"
+            for process, start in sorted(self._gaps.items(), key=lambda gap: gap[1])
+        ]
         for node in np.flatnonzero(ran_on > np.maximum(stopped / 2, setting.start_up)):
             found.append(f"{setting.graph.names[node]} ran on while it was to be crashed or paused")
         # A real process that is killed and started within one round records that round twice.

@@ -184,11 +184,11 @@ def _settle(outcome: Outcome, run: RunInfo, gap: int, *, damaged: bool, is_open:
         ]
         if not finding.violations:
             finding.violation_count = finding.unattacked_count = 0
-            if is_open or outcome.problems:
+            if is_open or outcome.problems or seen:
                 finding.status = "inconclusive"
             doubts += [
                 f"{promise} failed at {one.node or one.island} in round {one.round},"
-                f" but that may be owed to the above: {one.words}"
+                f" but missing rows or an error may explain that: {one.words}"
                 for one in seen[: not damaged]
             ]
         outcome.verdict.promises[promise] = finding.status

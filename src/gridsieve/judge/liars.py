@@ -14,6 +14,7 @@ from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
 
 PLAIN = ("constant", "offset", "ramp", "random", "replay", "two_faced", "garbage")
+_NEED_NOT_LIE = ("frame", "byzantine")  # they may only accuse, or keep silent
 _PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
 _CHANCES = 3  # a hijack that had this many chances to lie, and never did, did not happen
 
@@ -60,7 +61,7 @@ class Liars:
             f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
             for hijack in self.hijacks
             if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
-            and hijack.hit.event.attack != "frame"
+            and hijack.hit.event.attack not in _NEED_NOT_LIE
             and self._setting.graph.degree[hijack.node]
             and not self._unrecorded(hijack)
         ]
