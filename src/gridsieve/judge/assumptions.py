@@ -62,7 +62,7 @@ class Coverage:
         if (last := self._latest.get(name)) and last.until == start:
             last.until = until
             return
-        words = _WORDS.get(name) or chunk.setting.left[chunk.stretch[start - chunk.first]][name]
+        words = _WORDS.get(name) or chunk.setting.reason(name, chunk.stretch[start - chunk.first])
         self._latest[name] = Departure(
             assumption=name, start=start, until=until, promises=_RESTS_ON[name], words=words
         )

@@ -72,11 +72,6 @@ class Chunk:
             self.bus_voltage = np.hstack([self.voltage, buses["voltage"]])
             self.bus_present = np.hstack([self.plant_present, buses["present"]])
 
-    def stretches(self) -> Iterator[tuple[int, slice]]:
-        """Each stretch of the timeline in this chunk, with its rows."""
-        for stretch in range(self.stretch[0], self.stretch[-1] + 1):
-            yield stretch, slice(*self.stretch.searchsorted((stretch, stretch + 1)))
-
     def since(self, marks: Array) -> Array:
         """For each round, the rounds since the last of these sorted marks, which start with 0."""
         result: Array = self.rounds - marks[np.searchsorted(marks, self.rounds, side="right") - 1]
@@ -106,9 +101,7 @@ class Chunk:
     def outside(self) -> dict[str, Array]:
         """Each assumption that is left in some of these rounds, with those rounds."""
         found = {"load": self.loads.excessive, "plant_rows": ~self.plant_present.all(axis=1)}
-        for stretch, rows in self.stretches():
-            for name in self.setting.left[stretch]:
-                found.setdefault(name, np.zeros(len(self.rounds), bool))[rows] = True
+        found |= {name: left[self.stretch] for name, left in self.setting.left.items()}
         return {name: rounds for name, rounds in found.items() if rounds.any()}
 
     @cached_property

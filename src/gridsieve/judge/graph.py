@@ -18,7 +18,6 @@ class Graph:
         self.edge[self.observer, self.subject] = np.arange(self.edges)
         self.back = self.edge[self.subject, self.observer]  # the same link, the other way
         self.degree = np.bincount(self.observer, minlength=self.size)
-        self._pieces: dict[bytes, Array] = {}
 
     def listening(self, node: int) -> list[int]:
         """The edges on which this node is the observer."""
@@ -50,10 +49,14 @@ class Graph:
         return near > 0
 
     def pieces(self, usable: Array) -> Array:
-        """For each node, the lowest node that it is joined to over the usable edges."""
-        if (key := usable.tobytes()) not in self._pieces:
-            self._pieces[key] = self.within(usable, self.size).argmax(axis=1)
-        return self._pieces[key]
+        """By stretch and node: the lowest node that it is joined to over the usable edges."""
+        labels = np.tile(np.arange(self.size, dtype=np.int16), (len(usable), 1))
+        while True:
+            offered = np.where(usable, labels[:, self.subject], self.size)
+            lowest = np.minimum(labels, self.by_observer(np.minimum, offered, self.size))
+            if (lowest == labels).all():
+                return labels
+            labels = np.take_along_axis(lowest, lowest, axis=1)
 
     def nearest(self, node: int, among: Array) -> int:
         """Of the nodes in a mask, the one that is the fewest hops from this node."""
@@ -65,7 +68,8 @@ class Graph:
         return int(among.argmax())
 
 
-def together(pieces: Array, members: Array) -> Array:
-    """For each node, how many members its piece has. Members may be given by round."""
-    result: Array = members @ (pieces[:, None] == pieces).astype(np.float32)
-    return result
+def together(pieces: Array, members: Array | None = None) -> Array:
+    """By row and node: how many nodes its piece has, or how many of these members."""
+    cells = pieces + np.arange(0, pieces.size, pieces.shape[1])[:, None]
+    weights = None if members is None else members.ravel()
+    return np.bincount(cells.ravel(), weights)[cells].astype(np.int16)

@@ -1,5 +1,7 @@
 """The account that is kept of one promise in one island."""
 
+import math
+import sys
 from collections.abc import Callable, Iterable
 from itertools import chain
 
@@ -12,6 +14,7 @@ from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import Finding, Margin, Violation
 
 KEPT = 5  # violations that are put into words
+_GREATEST = sys.float_info.max
 _ROUNDING = 1e-12
 _HARMED_BY_LIARS = ("range", "agreement")
 
@@ -171,4 +174,4 @@ def _cells(mask: Array) -> Array:
 
 def finite(value: float) -> float:
     """JSON has no infinity, so the greatest float stands for it."""
-    return float(np.nan_to_num(value))
+    return 0.0 if math.isnan(value) else min(max(float(value), -_GREATEST), _GREATEST)

@@ -59,13 +59,13 @@ def links(scenario: Scenario, wanted: Callable[[str, str], bool]) -> Iterator[tu
 def words(faults: list[Fault], *kinds: str) -> list[str]:
     """A line for each span of rounds in which faults of one kind overlap."""
     spans: dict[str, list[tuple[int, int, set[str]]]] = defaultdict(list)
-    for fault in sorted(faults, key=lambda fault: fault.start):
-        if fault.kind in (kinds or _WORDS):
-            own = spans[fault.kind]
-            overlaps = own and fault.start <= own[-1][1]
-            start, until, nodes = own.pop() if overlaps else (fault.start, fault.until, set())
-            nodes.add(fault.node)
-            own.append((start, max(until, fault.until), nodes))
+    wanted = (fault for fault in faults if fault.kind in (kinds or _WORDS))
+    for fault in sorted(wanted, key=lambda fault: fault.start):
+        own = spans[fault.kind]
+        overlaps = own and fault.start <= own[-1][1]
+        start, until, nodes = own.pop() if overlaps else (fault.start, fault.until, set())
+        nodes.add(fault.node)
+        own.append((start, max(until, fault.until), nodes))
     lines = [
         (start, f"{min(nodes)}{f' and {len(nodes) - 1} more' * (len(nodes) > 1)}", kind, until)
         for kind, own in spans.items()

@@ -1,12 +1,10 @@
 """What is known of an island before any row of its long tables is read."""
 
-from collections.abc import Iterator
-
 import numpy as np
 
 from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.faults import Faults
-from gridsieve.judge.graph import Graph
+from gridsieve.judge.graph import Graph, together
 from gridsieve.judge.grid import Grid
 from gridsieve.judge.terms import HOPS, LINGERING, NEVER, START_UP, Array
 from gridsieve.judge.timeline import Timeline
@@ -25,15 +23,19 @@ class Setting:
         attacks = (hit.start for hit in case.hits if hit.event.kind.compromises)
         self.first_attack = min(attacks, default=NEVER)
 
-        # For each stretch, the assumptions that are left in it, each with the reason in words.
-        shape = dict(self._shape())
-        crowding = [dict(self._crowding(at, row)) for at, row in enumerate(timeline.healthy)]
-        self.left = [shape | found for found in crowding]
-        self.inside = np.array([not found for found in crowding])  # those of promises 1, 2 and 6
+        # For each assumption on the graph and who is compromised: the stretches that leave it.
+        graph, always = self.graph, np.ones(len(timeline.starts), bool)
+        self.left = self._crowding(timeline.healthy) | {
+            "size": always & (graph.size > _CONTROLLERS),
+            "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),
+        }
+        self.inside = ~self.left["neighbors"] & ~self.left["minority"]
         # The same, if a node whose sensor was lately mended still counts as compromised.
-        self.inside_for_alarms = self.inside.copy()
-        for at in np.flatnonzero((timeline.sound != timeline.healthy).any(axis=1)).tolist():
-            self.inside_for_alarms[at] &= not any(self._crowding(at, timeline.sound[at]))
+        self.inside_for_alarms = self.inside
+        if (timeline.sound != timeline.healthy).any():
+            self.inside_for_alarms = self.inside & ~np.any(
+                [*self._crowding(timeline.sound).values()], 0
+            )
 
     def hits(self, *kinds: str) -> list[tuple[int, Hit]]:
         """The hits of these kinds of event, each with its node's index."""
@@ -52,26 +54,39 @@ class Setting:
                 return self.graph.names[self.graph.nearest(self.graph.index.get(bus, 0), bad)]
         return ""
 
-    def _shape(self) -> Iterator[tuple[str, str]]:
-        graph = self.graph
-        if graph.size > _CONTROLLERS:
-            yield "size", f"it has {graph.size} controllers, more than {_CONTROLLERS}"
-        if not graph.within(np.ones(graph.edges, bool), HOPS).all():
-            yield "span", f"its links span more than {HOPS} hops"
+    def reason(self, assumption: str, stretch: int) -> str:
+        """In words, why a stretch leaves one of the assumptions in ``left``."""
+        graph, healthy = self.graph, self.timeline.healthy
+        if assumption == "neighbors":
+            bad, f = (
+                self._compromised_neighbors(healthy[[stretch]])[0],
+                self.case.settings.control.f,
+            )
+            return f"{graph.names[bad.argmax()]} has {bad.max()} compromised neighbors; f is {f}"
+        if assumption == "minority":
+            name = graph.names[self._outnumbered(healthy, [stretch])[0].argmax()]
+            return f"half or more of the nodes in reach of {name} are compromised"
+        if assumption == "size":
+            return f"it has {graph.size} controllers, more than {_CONTROLLERS}"
+        return f"its links span more than {HOPS} hops"
 
-    def _crowding(self, stretch: int, healthy: Array) -> Iterator[tuple[str, str]]:
-        if healthy.all():
-            return
-        graph, timeline, f = self.graph, self.timeline, self.case.settings.control.f
-        bad = np.bincount(graph.observer, ~healthy[graph.subject], graph.size) * healthy
-        if bad.max() > f:
-            name = graph.names[bad.argmax()]
-            yield "neighbors", f"{name} has {bad.max():.0f} compromised neighbors; f is {f}"
-        for usable in (timeline.connects[stretch], timeline.in_reach[stretch]):
-            piece = graph.pieces(usable)
-            good, size = np.bincount(piece, healthy), np.bincount(piece)
-            if (lost := (good > 0) & (2 * good <= size)).any() or not healthy.any():
-                at = lost.argmax()
-                count = f"{size[at] - good[at]:.0f} of the {size[at]} nodes"
-                yield "minority", f"{count} in reach of {graph.names[at]} are compromised"
-                return
+    def _compromised_neighbors(self, healthy: Array) -> Array:
+        """By stretch: how many each healthy node has."""
+        bad = (~healthy[:, self.graph.subject]).astype(np.int16)
+        result: Array = self.graph.by_observer(np.add, bad, 0) * healthy
+        return result
+
+    def _outnumbered(self, healthy: Array, stretches: list[int] | slice) -> Array:
+        """By stretch: the healthy nodes that can reach as many compromised ones as healthy ones."""
+        healthy = healthy[stretches]
+        found = np.zeros_like(healthy)
+        for usable in () if healthy.all() else (self.timeline.connects, self.timeline.in_reach):
+            pieces = self.graph.pieces(usable[stretches])
+            found |= 2 * together(pieces, healthy) <= together(pieces)
+        result: Array = (found & healthy) | ~healthy.any(axis=1, keepdims=True)
+        return result
+
+    def _crowding(self, healthy: Array) -> dict[str, Array]:
+        crowded = self._compromised_neighbors(healthy) > self.case.settings.control.f
+        found = {"neighbors": crowded, "minority": self._outnumbered(healthy, slice(None))}
+        return {name: np.asarray(nodes.any(axis=1)) for name, nodes in found.items()}

@@ -34,15 +34,15 @@ class Group(NamedTuple):
 @contextmanager
 def reading(path: Path, folder: Path, problems: list[str]) -> Iterator[None]:
     """Turn a failure to read this file into a line among the problems."""
-    name = path.relative_to(folder)
     try:
         yield
     except FileNotFoundError:
-        problems.append(f"{name} is missing")
+        problems.append(f"{path.relative_to(folder)} is missing")
     except KeyError as error:
-        problems.append(f"{name} lacks a column: {error}")
+        problems.append(f"{path.relative_to(folder)} lacks a column: {error}")
     except (OSError, ValueError, TypeError, OverflowError, pa.ArrowException) as error:
-        problems.append(f"{name} is damaged: {str(error).strip().partition(chr(10))[0]}")
+        cause = str(error).strip().partition("\n")[0]
+        problems.append(f"{path.relative_to(folder)} is damaged: {cause}")
 
 
 def whole(value: Any) -> int | None:

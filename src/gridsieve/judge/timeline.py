@@ -5,6 +5,7 @@ It follows from the events and measured faults alone, never from what a controll
 """
 
 import math
+from functools import cached_property
 
 import numpy as np
 
@@ -46,8 +47,8 @@ class Timeline:
         both_healthy = self.healthy[:, graph.observer] & self.healthy[:, graph.subject]
         self.bonds = self.connects & both_healthy
         # Healthy nodes that are connected through healthy nodes have the same piece.
-        self.piece = np.array([graph.pieces(row) for row in self.bonds])
-        self.piece_size = np.array([np.bincount(row)[row] for row in self.piece])
+        self.piece = graph.pieces(self.bonds)
+        self.piece_size = together(self.piece)
         self.minor = 2 * self.piece_size <= graph.size
         healthy = self.healthy.sum(axis=1)
         self.whole = self.running.all(axis=1) & (self.piece_size.max(axis=1) == healthy)
@@ -83,11 +84,11 @@ class Timeline:
         last = np.minimum(np.maximum.accumulate(arrives), NEVER)
         self.heard_until = np.where(silent, last, NEVER).astype(np.int32)
 
-    def outvoted(self, stretch: int) -> Array:
+    @cached_property
+    def outvoted(self) -> Array:
         """The nodes of each minor piece that at least as many hijacked nodes have a path to."""
-        reach = self._graph.pieces(self.connects[stretch])
-        liars = together(reach, ~self.honest[stretch])
-        result: Array = self.minor[stretch] & (liars >= self.piece_size[stretch])
+        liars = together(self._graph.pieces(self.connects), ~self.honest)
+        result: Array = self.minor & (liars >= self.piece_size)
         return result
 
     def at(self, rounds: Array | int) -> Array:

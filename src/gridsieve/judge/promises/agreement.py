@@ -30,12 +30,13 @@ _NEAR_FULL = 0.03  # of a share
 
 def above_lowest(chunk: Chunk, estimates: Array) -> Array:
     """How far each estimate is above the lowest among the healthy nodes connected to its own."""
-    above = np.full(estimates.shape, np.nan)
-    for stretch, rows in chunk.stretches():
-        piece = chunk.setting.timeline.piece[stretch]
-        for label in np.flatnonzero(np.bincount(piece) > 1):
-            values = estimates[rows, piece == label]
-            above[rows, piece == label] = values - np.fmin.reduce(values, axis=1)[:, None]
+    timeline, above = chunk.setting.timeline, np.full(estimates.shape, np.nan)
+    stretches = slice(chunk.stretch[0], chunk.stretch[-1] + 1)
+    pieces = np.where(timeline.piece_size[stretches] > 1, timeline.piece[stretches], -1)
+    for label in np.unique(pieces[pieces >= 0]):
+        members = (pieces == label)[chunk.stretch - stretches.start]
+        lowest = np.fmin.reduce(np.where(members, estimates, np.nan), axis=1)
+        np.subtract(estimates, lowest[:, None], out=above, where=members)
     return above
 
 
@@ -77,14 +78,11 @@ class Agreement(Check):
 
     def _cannot_follow(self, chunk: Chunk) -> Exceptions:
         limits, timeline = self.setting.case.settings.limits, self.timeline
+        yield "outvoted", timeline.outvoted[chunk.stretch]
         pressed = near_a_limit(chunk.bus_voltage, limits.voltage) @ self.setting.grid.beside > 0
         pressed |= (np.abs(chunk.share) >= limits.share - _NEAR_FULL) & chunk.quiet[:, None]
         stuck = windows.lately(pressed, QUIET)
-        outvoted = np.zeros_like(stuck)
-        for stretch, rows in chunk.stretches():
-            outvoted[rows] = timeline.outvoted(stretch)
-            stuck[rows] &= 2 * together(timeline.piece[stretch], ~stuck[rows]) <= self.graph.size
-        yield "outvoted", outvoted
+        stuck &= 2 * together(timeline.piece[chunk.stretch], ~stuck) <= self.graph.size
         rest = above_lowest(chunk, np.where(stuck, np.nan, chunk.est_share))
         yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
 

@@ -98,8 +98,8 @@ class Caught(Check):
 
     def _excuse(self, start: int, last: int) -> str:
         """An assumption that is left in any of these rounds."""
-        during = self.setting.left[self.timeline.during(start, last)]
-        return next((n for left in during for n in ("neighbors", "minority") if n in left), "")
+        during, left = self.timeline.during(start, last), self.setting.left
+        return next((name for name in ("neighbors", "minority") if left[name][during].any()), "")
 
     def _plain(self, hijack: Hijack, told: Told) -> bool:
         return int(self.graph.observer[told.edge]) in hijack.plainly_told

@@ -32,7 +32,7 @@ class Durable(Check):
         self._isolations.close(self._commits.starts)
         folder = self.setting.case.folder
         for node, name in enumerate(self.names):
-            path = folder / "state" / name / "store"
+            path = folder / f"state/{name}/store"
             if not self._has_store(node, path):
                 continue
             with reading(path, folder, damage):

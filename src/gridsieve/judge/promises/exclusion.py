@@ -6,7 +6,18 @@ from gridsieve.judge import chunks, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import HIJACKED, HOPS, LEFT_OUT, PHYSICS, SUSPECT, TRUSTED, Array
+from gridsieve.judge.terms import (
+    CONNECTS_DELAY,
+    HIJACKED,
+    HOPS,
+    LEFT_OUT,
+    PHYSICS,
+    SUSPECT,
+    TRUSTED,
+    Array,
+)
+
+_LONGEST = PHYSICS + HOPS * CONNECTS_DELAY  # that the deadline can be
 
 
 class Exclusion:
@@ -21,7 +32,6 @@ class Exclusion:
         screened = case.settings.control.policy == "screened" and case.run.format > 1
         self._takes_readings = screened or bool(case.groups.get("left_out"))
         self._held = np.full(setting.graph.size, TRUSTED, np.int8)
-        self._due = np.zeros(setting.graph.size, np.int64)  # rounds for which each has been bound
 
     def see(self, chunk: Chunk) -> None:
         setting, new, liar = self._setting, chunk.new, self._liar
@@ -38,16 +48,20 @@ class Exclusion:
         own = chunk.held[:, self._edges]
         heard = setting.timeline.connects[:, self._edges][chunk.stretch]
         trusts[:, self._neighbors] |= (own == TRUSTED) | (heard & (own & LEFT_OUT == 0))
-        bound, limit = self._bound(chunk, own == HIJACKED)
-        due = np.zeros(bound.shape, np.int64)
-        due[new] = windows.accrued(bound[new], bound[new], self._due)
-        self._due = due[-1]
+        isolated = (own == HIJACKED) & chunk.healthy[:, self._neighbors]
+        enough = isolated.sum(axis=1) > setting.case.settings.control.f
+        lagging = (trusts & chunk.healthy & chunk.running).any(axis=1) & enough
+        if not lagging.any():
+            return
+        rounds = windows.lately(lagging[::-1], _LONGEST)[::-1] & enough
+        bound, limit = self._bound(chunk, isolated, np.flatnonzero(rounds))
+        due = np.minimum(windows.streak(bound), _LONGEST + 1)
 
         def describe(row: int, node: int) -> tuple[str, str, str]:
             names = setting.graph.names
             words = (
-                f"it does not leave {names[liar]} out, {due[row, node] - 1} rounds after"
-                " more than f healthy nodes in its reach had isolated it"
+                f"it does not leave {names[liar]} out, though more than f healthy nodes in its"
+                f" reach isolated it {limit[row]} rounds ago or more"
             )
             return names[node], words, names[liar]
 
@@ -55,16 +69,16 @@ class Exclusion:
         clause = "rounds until the island leaves it out"
         self._ledger.gauge(chunk, clause, waited, (limit, "rounds"), describe)
 
-    def _bound(self, chunk: Chunk, isolated: Array) -> tuple[Array, Array]:
+    def _bound(self, chunk: Chunk, isolated: Array, rows: Array) -> tuple[Array, Array]:
         """The nodes near enough to more than f who isolated it, and the deadline, by round."""
         setting, timeline = self._setting, self._setting.timeline
         bound, limit = np.zeros(chunk.healthy.shape, bool), np.full(len(chunk.rounds), PHYSICS)
-        for stretch, rows in chunk.stretches():
+        for stretch in np.unique(chunk.stretch[rows]):
             if timeline.honest[stretch, self._liar] or not setting.inside[stretch]:
                 continue
-            bonds = timeline.bonds[stretch]
+            own, bonds = rows[chunk.stretch[rows] == stretch], timeline.bonds[stretch]
             near = setting.graph.within(bonds, HOPS)[self._neighbors].astype(np.float32)
             able = timeline.healthy[stretch] & timeline.running[stretch]
-            bound[rows] = able & (isolated[rows] @ near > setting.case.settings.control.f)
-            limit[rows] += int(np.sort(np.ceil(timeline.delay[stretch, bonds]))[-HOPS:].sum())
+            bound[own] = able & (isolated[own] @ near > setting.case.settings.control.f)
+            limit[own] += int(np.sort(np.ceil(timeline.delay[stretch, bonds]))[-HOPS:].sum())
         return bound, limit
