@@ -97,13 +97,11 @@ def test_hijacking_the_weakest_bus_does_not_hide_it(tmp_path):
     }
     isle["buses"].append({"name": "far", "rating_kw": 50, "load_kw": 200})
     isle["lines"].append({"from": "c", "to": "far", "ohm": 0.12})
-    lowest = {}
-    for victim in ("a", "far"):
-        liar = event(0, "hijack", f"h/{victim}", attack="constant", share=0.0)
-        harm = calm(tmp_path / victim, liar, rounds=260, isle=isle).judge().harm
-        assert harm.voltage_min_bus == "h/far"
-        lowest[victim] = harm.voltage_min
-    assert lowest["far"] < lowest["a"] < 0.98
+    liar = event(0, "hijack", "h/far", attack="constant", share=0.0)
+    run = calm(tmp_path / "run", liar, rounds=260, isle=isle)
+    harm, own = run.judge().harm, run.read("plant").query("node == 'h/far' and round >= 200")
+    assert (harm.voltage_min_bus, harm.voltage_min) == ("h/far", own.voltage.min())
+    assert harm.voltage_min < 0.98
 
 
 def test_holding_by_being_excused_shows_in_judged(tmp_path):

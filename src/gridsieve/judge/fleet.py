@@ -78,7 +78,10 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         turnout.add(outcome.turnout)
     errors = [failure.strip().partition("\n")[0] for failure in run.failures]
     stopped = run.interrupted or run.rounds_run < scenario.rounds
-    how_far = f"after {run.rounds_run} of {scenario.rounds} rounds"
+    planned = f" of {scenario.rounds}" * (
+        run.rounds_run < scenario.rounds and not scenario.open_ended
+    )
+    how_far = f"after {run.rounds_run}{planned} rounds"
     problems = [*damage, *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (cases or not damage):
         problems.append(f"the run stopped {how_far}")

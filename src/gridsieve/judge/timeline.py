@@ -106,10 +106,12 @@ class Timeline:
         """The start and end of each span of rounds that the mask covers."""
         return [(int(self.starts[a]), int(self.ends[b - 1])) for a, b in windows.spans(mask)]
 
-    def first_spell(self, mask: Array, since: int, length: int) -> int | None:
-        """The first round, from ``since`` on, in which and ``length`` more the mask holds."""
+    def first_spell(self, mask: Array, since: int, length: int, latest: int = NEVER) -> int | None:
+        """The first round up to ``latest`` in which, and in ``length`` more, the mask holds."""
         start = since
         for stretch in range(int(self.at(since)), len(mask)):
+            if start > latest:
+                break
             if not mask[stretch]:
                 start = max(int(self.ends[stretch]), since)
             elif start + length < self.ends[stretch]:

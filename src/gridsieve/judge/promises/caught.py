@@ -142,23 +142,22 @@ class Caught(Check):
         starting = timeline.during(first_lie - self.setting.start_up, first_lie)
         if not timeline.running[starting, observer].all():
             limit += self.setting.start_up
-        start = timeline.first_spell(bound, first_lie, limit)
-        if start != first_lie:
+        start = timeline.first_spell(bound, first_lie, limit, first_lie)
+        if start is None:
             # The neighbor missed the first lies. No record says which later ones reached it.
             limit, cause = 2 * limit + START_UP, "being connected to the liar"
-            start = timeline.first_spell(bound, first_lie, limit)
-            if start is None or start + limit >= hijack.hit.until:
+            start = timeline.first_spell(bound, first_lie, limit, hijack.hit.until - limit - 1)
+            if start is None:
                 return
             if not timeline.running[timeline.during(first_lie, start), hijack.node].all():
                 return
-        assert start is not None
         # An isolation waits for its write, and meanwhile the liar must be left out.
         if syncing := timeline.sync_rounds(observer, start - 1, start + limit):
             self._add(("rounds until a liar is left out", cause), edge, start, LEFT_OUT, limit)
             prompt = told.delay + 1 + self.setting.case.live if start == first_lie else limit
             limit = min(max(limit, prompt + syncing + self.setting.start_up), limit + syncing)
             slowest = timeline.sync_rounds(observer, start - 1, start + limit)
-            if slowest > syncing or timeline.first_spell(bound, start, limit) != start:
+            if slowest > syncing or timeline.first_spell(bound, start, limit, start) is None:
                 return
         self._add(("rounds until a liar is isolated", cause), edge, start, HIJACKED, limit)
 
@@ -183,7 +182,7 @@ class Caught(Check):
         start = chunk.first + int(ripe[0] - lasted[ripe[0]]) + 1
         read = first_lie + told.delay  # the first lie that got through
         limit = max(PHYSICS, read + 1 - start)
-        if self.timeline.first_spell(self._bound[:, told.edge], start, limit) == start:
+        if self.timeline.first_spell(self._bound[:, told.edge], start, limit, start) is not None:
             hijack.must_catch = True
             duty = "rounds until a forger is left out", "the forgery"
             self._add(duty, told.edge, start, LEFT_OUT, limit)
@@ -193,8 +192,8 @@ class Caught(Check):
         healthy = self.timeline.healthy[:, node]
         for since, until in self.timeline.spells(healthy):
             for edge in self.graph.watching(node) if since else []:
-                start = self.timeline.first_spell(self._bound[:, edge] & healthy, since, QUIET)
-                if start is not None and start < until:
+                bound = self._bound[:, edge] & healthy
+                if (start := self.timeline.first_spell(bound, since, QUIET, until)) is not None:
                     duty = "rounds until trusted again", "its being healthy and connected"
                     self._add(duty, edge, start, TRUSTED, QUIET)
 
