@@ -65,7 +65,7 @@ def test_dragging_zooms_and_a_picked_node_is_read_in_volts_and_amperes(attacked,
 def test_a_liar_in_the_list_leads_to_its_first_lie(attacked, visit):
     page = visit(attacked.report())
     page.locator("#liars a").click()
-    expect(page.locator(".side output")).to_contain_text(f"0.60 s, round 60 · {LIAR}")
+    expect(page.locator(".side output")).to_contain_text(f"0.60 s, round 60 {LIAR}")
     assert signal(page, "span") == [20, 220]
 
 

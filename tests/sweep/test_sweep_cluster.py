@@ -7,6 +7,7 @@ import sys
 import time
 from contextlib import ExitStack
 
+import psutil
 import pyarrow.parquet as pq
 import pytest
 
@@ -23,6 +24,8 @@ from gridsieve.control.screened import Screened
 class Mine(Screened):
     def __init__(self, site, options):
         super().__init__(site, options)
+        if "plug-ins" not in __file__:
+            return  # not a worker's copy: the sweep itself is checking the options
         notes = Path(options["notes"])
         (notes / "source").write_text(__file__)
         try:
@@ -76,7 +79,8 @@ def test_a_sweep_ships_its_plug_in_and_survives_a_killed_worker(shell, cluster):
     victim = shell.folder / "victim"
     with shell.start(*command, "--out", "far", "--scheduler", cluster.address) as process:
         wait_for(lambda: victim.is_symlink() or process.poll() is not None)
-        workers[int(victim.readlink().name)].kill()
+        hanging = psutil.Process(int(victim.readlink().name))
+        next(workers[p.pid] for p in (hanging, *hanging.parents()) if p.pid in workers).kill()
         said = process.communicate()
     assert process.returncode == 0, said
     assert (shell.folder / "source").read_text().startswith(str(cluster.folder))

@@ -1,7 +1,7 @@
 """The commands that give a verdict on one run: ``run``, ``gather`` and ``verify``."""
 
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any, cast
 
 import click
 import msgspec
@@ -10,8 +10,12 @@ from gridsieve import api
 from gridsieve.cli import hosts, shell, terminal, verdict
 from gridsieve.cli.progress import RunBar
 from gridsieve.cli.shell import INCONCLUSIVE, Answer
-from gridsieve.errors import SimulatorError
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, manifest
+
+if TYPE_CHECKING:
+    from gridsieve.judge.verdict import Verdict
+    from gridsieve.tools.watch import Page
 
 report_option = click.option(
     "--report/--no-report", default=True, help="Whether to write DIR/report.html."
@@ -36,6 +40,14 @@ report_option = click.option(
     help="Stretch each live round X times.  [default: the least that the machine can hold]",
 )
 @click.option("--open-ended", is_flag=True, help="Run live until Ctrl-C or `gridsieve stop`.")
+@click.option("--watch", is_flag=True, help="Serve a page on which to watch and disturb the run.")
+@click.option(
+    "--watch-port",
+    type=click.IntRange(0, 65535),
+    default=0,
+    metavar="N",
+    help="The page's port.  [default: any]",
+)
 @shell.workers_option
 @report_option
 @hosts.options
@@ -46,6 +58,8 @@ def run(
     overrides: dict[str, object],
     slowdown: float | None,
     open_ended: bool,
+    watch: bool,
+    watch_port: int,
     workers: int | None,
     report: bool,
     **host_options: Any,
@@ -55,6 +69,9 @@ def run(
         overrides["open_ended"] = True
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options)
+    page = (
+        _serve(out, engine, watch_port) if watch and not (machines and machines.is_guest) else None
+    )
     stop: BaseException | None = None
     try:
         with RunBar(scenario, engine) as bar:
@@ -77,6 +94,8 @@ def run(
         words = f"Host {machines.here} has done its part. Host 0 has the records."
         return Answer({"host_index": machines.here, "exit_code": 0}, words)
     answer = _judge(out, workers, report)
+    if page is not None:
+        page.end(cast("Verdict", answer.data))
     if stop is None or (isinstance(stop, KeyboardInterrupt) and answer.status != INCONCLUSIVE):
         return answer
     status = answer.status or INCONCLUSIVE
@@ -113,6 +132,17 @@ def gather(
     except (KeyboardInterrupt, OSError) as error:
         raise _with_advice(error, folder) from None
     return _judge(folder, workers, report)
+
+
+def _serve(out: Path, engine: str, port: int) -> "Page":
+    """The page lasts until the command has printed its result."""
+    from gridsieve.tools import watch
+
+    if engine != "live":
+        raise InputError("--watch is for live runs: a virtual one has no clock")
+    page = click.get_current_context().with_resource(watch.serving(out, port))
+    terminal.note(f"Watch at {page.address}")
+    return page
 
 
 def _judge(folder: Path, workers: int | None, report: bool) -> Answer:

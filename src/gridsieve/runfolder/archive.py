@@ -143,7 +143,7 @@ class Archive:
 
     def _read_hits(self) -> dict[str, list[Hit]]:
         path = self.folder / "events.parquet"
-        what = {number: _what(event) for number, event in enumerate(self.scenario.events)}
+        what = {number: describe(event) for number, event in enumerate(self.scenario.events)}
         hits: dict[str, list[Hit]] = defaultdict(list)
         with tables.reading(path, self.folder, self._problems):
             for node, number, *rest in tables.records(path, _HIT_COLUMNS, self._problems):
@@ -217,7 +217,7 @@ def _key(text: str) -> bytes:
     return key if len(key) == 32 else bytes(32)
 
 
-def _what(event: Event) -> str:
+def describe(event: Event) -> str:
     """As in "hijack (constant, share 0)"."""
     plain = Event(at=0, do=event.do)
     details = [word for word in (event.attack, event.sensor, event.fault) if word]

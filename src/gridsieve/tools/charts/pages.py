@@ -17,6 +17,7 @@ _SCRIPTS = (
     "charts/gallery.js",
     "report/viewer.js",
     "report/page.js",
+    "watch/page.js",
 )
 
 

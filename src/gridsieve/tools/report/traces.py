@@ -195,7 +195,13 @@ class Traces:
         }
 
 
-_KEY: Final = {"orient": "none", "direction": "horizontal", "legendX": 245, "legendY": -18}
+_KEY: Final = {
+    "orient": "none",
+    "direction": "horizontal",
+    "legendX": 245,
+    "legendY": -18,
+    "symbolOpacity": 1,
+}
 
 
 def _title(text: str, keyed: bool) -> Spec:
@@ -237,7 +243,7 @@ def _lines(data: str, factor: str, keyed: bool = False) -> list[Spec]:
         {
             "data": {"name": data},
             "transform": _points(factor),
-            "mark": _line(opacity={"expr": "picked ? 0.16 : 0.75"}),
+            "mark": _line(opacity={"expr": "picked ? 0.3 : 0.75"}),
             "encoding": encoding
             | {"strokeWidth": strength, "color": colors("health", HEALTH, _KEY if keyed else None)},
         },

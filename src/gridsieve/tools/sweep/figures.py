@@ -140,7 +140,7 @@ def _series(rows: list[Row], legend: bool = True) -> Spec:
 def _from_zero(rows: list[Row], field: str) -> Spec:
     top = max((row[f"{field}_high"] or row[field] or 0 for row in rows), default=0) or 1
     scale = {"domain": [-0.04 * top, 1.1 * top], "nice": False}
-    return {"scale": scale, "axis": {"tickCount": 4, "format": "~g"}}
+    return {"scale": scale, "axis": {"tickCount": 4, "format": ".6~g"}}
 
 
 def _title(text: str, absent: str, names: list[str]) -> Spec:
@@ -184,7 +184,7 @@ def _panel(layout: Layout, panel: Panel) -> Spec:
         for row in rows:
             row["x"] = row["along"] + nudge * (names.index(row["series"]) - (len(names) - 1) / 2)
         scale = {"domain": [low - (high - low) / 12, high + (high - low) / 12], "nice": False}
-        axis = {"grid": False, "tickCount": 4, "format": "~g"}
+        axis = {"grid": False, "tickCount": 4, "format": ".6~g"}
         across = _amount("x", layout.along, scale=scale | {"zero": False}, axis=axis)
         encoding = {"x": across, "y": amount}
         line = {"type": "line", "strokeWidth": 1.3}
@@ -288,7 +288,7 @@ def _curves(layout: Layout, roc: pa.Table) -> dict[str, Spec]:
     longest = max((row["delay_rounds_high"] or row["delay_rounds"] or 0 for row in rows), default=0)
     waits = {
         "scale": {"type": "symlog", "domain": [-0.1, 1.3 * max(longest, 3)], "nice": False},
-        "axis": {"values": [0, 1, 3, 10, 30, 100, 300, 1000, 10_000], "format": "~g"},
+        "axis": {"values": [0, 1, 3, 10, 30, 100, 300, 1000, 10_000], "format": ".6~g"},
     }
     return {
         "roc": curve("ROC curve", "true_positive_rate", "true positive rate", whole, whole),

@@ -30,7 +30,8 @@ class Viewer {
     this.now = island.rounds - 1;
     this.picked = picked;
     const names = island.sides[0].datasets.buses.map((bus) => new Option(bus.label || bus.node, bus.node));
-    $("[name=node]", this.element).replaceChildren(new Option("all", ""), ...names);
+    const list = $("[name=node]", this.element);
+    if (list.options[1]?.value !== names[0].value) list.replaceChildren(new Option("all", ""), ...names);
     return this.redraw();
   }
 
@@ -145,6 +146,6 @@ class Viewer {
     const words = [`${((this.now * side.round_ms) / 1000).toFixed(2)} s, round ${this.now.toLocaleString("en")}`];
     if (voltage) words.push(`${this.picked}: ${(voltage.value * side.volts).toFixed(1)} V`);
     if (share) words.push(`${(share.value * share.rated_a).toFixed(1)} A, ${Math.round(100 * share.value)}% of rating`);
-    return words.join(" · ");
+    return words.join(" · ").replace(" · ", this.island.sides.length > 1 ? " · " : "\n");
   }
 }

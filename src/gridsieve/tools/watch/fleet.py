@@ -1,0 +1,81 @@
+"""What the page knows of a run that is going on, kept up from the segments of its log."""
+
+import re
+from collections import defaultdict
+from typing import Any, Final
+
+import msgspec
+
+from gridsieve.engine.live.dispatcher import LEAD_ROUNDS, LEAD_S
+from gridsieve.runfolder.segment import PLANT, Segment
+from gridsieve.scenario import Scenario, extended
+from gridsieve.tools.watch.island import Island, Item
+
+_MOST_ITEMS: Final = 80
+_VERDICT_NOTE: Final = re.compile(rb'\n(\[\d+, \d+, \d+, "verdict".*)')
+
+
+class Fleet:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        self._round = 0
+        self._slowdown = 1.0
+        self._ended = False
+        self._items: list[Item] = []  # the feed
+        self._islands = [Island(island, scenario, self._items) for island in scenario.islands]
+        self._named = {island.name: island for island in self._islands}
+        self._schedule()
+
+    def take(self, segments: list[Segment]) -> None:
+        notes: dict[int, list[list[Any]]] = defaultdict(list)
+        for segment in segments:
+            self._round = max(self._round, segment.rounds)
+            self._ended |= segment.end is not None and segment.key.host == 0
+            for pace in (segment.start, *segment.paces):
+                self._slowdown = pace.slowdown if pace else self._slowdown
+            for injected in segment.injected:
+                if injected.number >= len(self._scenario.events):  # each host reports it
+                    self._scenario = extended(self._scenario, injected.event)
+                    self._schedule()
+            for rows in segment.rows:
+                if rows.node == PLANT:
+                    self._islands[rows.island].take_plant(rows.data)
+                else:
+                    self._islands[rows.island].ran(rows)
+            for number, lines in segment.notes:
+                notes[number] += map(msgspec.json.decode, _VERDICT_NOTE.findall(lines))
+        for number, island in enumerate(self._islands):
+            island.advance(self._round, sorted(notes[number], key=lambda note: note[0]))
+        self._items.sort(key=lambda item: item.round)
+        del self._items[:-_MOST_ITEMS]
+
+    def news(self, shown: str, drawn: str) -> dict[str, Any]:
+        """The whole fleet at a glance, and one island in full."""
+        scenario = self._scenario
+        period_s = self._slowdown * scenario.round_ms / 1000
+        tiles = [island.tile() for island in self._islands]
+        return {
+            "name": scenario.name,
+            "policy": scenario.control.policy,
+            "round": self._round,
+            "soonest": self._round + max(LEAD_ROUNDS, int(LEAD_S / period_s)),  # for a new event
+            "ended": self._ended,
+            "rounds": None if scenario.open_ended else scenario.rounds,
+            "round_ms": scenario.round_ms,
+            "slowdown": self._slowdown,
+            "tiles": tiles,
+            "items": self._items[::-1],
+            "island": self._named.get(shown, self._islands[0]).view(drawn),
+        }
+
+    def held_of(self, node: str) -> list[str]:
+        """Each neighbor's doubt of the node, in words. These come from every host."""
+        return self._named[node.partition("/")[0]].held_of(node)
+
+    def _schedule(self) -> None:
+        events = defaultdict(list)
+        for number, event in enumerate(self._scenario.events):
+            for node in dict.fromkeys(event.named):
+                events[node.partition("/")[0]].append((number, node, event))
+        for island in self._islands:
+            island.events = events[island.name]

@@ -1,0 +1,317 @@
+"""One island of a run that is going on: its last seconds, and what its nodes hold of each other."""
+
+from collections import deque
+from typing import Any, Final
+
+import numpy as np
+from msgspec import Struct
+
+from gridsieve.judge.terms import QUIET, VERDICTS, Array
+from gridsieve.runfolder.archive import describe
+from gridsieve.runfolder.logs import PLANT_COLUMNS, ROW_SIZE, plant_size
+from gridsieve.runfolder.segment import Rows
+from gridsieve.scenario import model
+from gridsieve.tools.charts.pages import counted
+from gridsieve.tools.report import ring
+from gridsieve.tools.report.thinning import Band, Columns
+from gridsieve.tools.report.traces import FIGURES, HEALTH, UNITS, Traces, rated_amperes
+
+WINDOW_ROUNDS: Final = 1500  # that the charts show
+
+_ABSENT_ROUNDS: Final = 100  # without a row, after which a node shows as down
+_TOLERANCE: Final = {"voltage": 4e-4, "share": 4e-3}  # per unit; about half a pixel
+_MOST_POINTS: Final = 2500
+_MOST_SPANS: Final = 400
+_PANELS: Final = (*FIGURES["timeline"], *FIGURES["grid"])
+
+
+class Item(Struct):
+    """A line of the feed. It is reworded as more becomes known."""
+
+    round: int
+    kind: str  # event, incident, or a verdict
+    node: str
+    words: str
+
+
+class Tile(Struct, array_like=True):
+    name: str
+    tone: str
+    words: str
+    dots: list[str]
+
+
+class _Alarm(Struct):
+    item: Item
+    reason: str
+    observers: int = 0
+
+
+class _Incident(Struct):
+    item: Item
+    worst: float
+    until: int = 0
+    rounds: int = 0
+
+
+class Island:
+    def __init__(self, island: model.Island, settings: model.Settings, feed: list[Item]) -> None:
+        self.name = island.name
+        self.events: list[tuple[int, str, model.Event]] = []  # index, node and event
+        self._island, self._settings, self._feed = island, settings, feed
+        self._names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
+        self._size = count = len(island.converters)
+        self._amperes = rated_amperes(island)
+        self._neighbors = island.neighbors()
+        width = plant_size(island) // 8
+        plain = np.arange(1 + len(PLANT_COLUMNS) * count, width)
+        share = 1 + PLANT_COLUMNS.index("share") * count
+        self._columns = {
+            "voltage": np.r_[1 : 1 + count, plain],
+            "share": np.r_[share : share + count],
+        }
+        limits = settings.limits
+        self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
+        self._width = width
+        self._plant: deque[Array] = deque()
+        self._unchecked: list[Array] = []  # against the limits; that needs to know who is hijacked
+        self._round = 0
+        self._last_rows = [0] * count
+        self._doubts: dict[tuple[int, int], tuple[str, int, str]] = {}  # by observer and subject
+        self._worst: dict[int, dict[str, Any]] = {}  # by subject: its open span
+        self._spans: deque[dict[str, Any]] = deque(maxlen=_MOST_SPANS)
+        self._told: dict[int, _Alarm] = {}  # by subject
+        self._incidents: dict[tuple[str, int], _Incident] = {}
+        self._hijacked: set[int] = set()
+        self._down: set[int] = set()
+
+    def ran(self, rows: Rows) -> None:
+        if any(rows.data[-ROW_SIZE:]):
+            self._last_rows[rows.node] = rows.first_round + len(rows.data) // ROW_SIZE
+
+    def take_plant(self, data: bytes) -> None:
+        block = np.frombuffer(data, "<f8").reshape(-1, self._width)
+        block = block[block[:, 0] != 0]
+        if not len(block):
+            return
+        self._plant.append(block)
+        while self._plant[0][-1, 0] < block[-1, 0] - WINDOW_ROUNDS:
+            self._plant.popleft()
+        self._unchecked.append(block)
+
+    def advance(self, round: int, notes: list[list[Any]]) -> None:
+        before, self._round = self._round, round
+        silent = {i for i, last in enumerate(self._last_rows) if last < round - _ABSENT_ROUNDS}
+        counted_before = self._hijacked | self._down
+        self._hijacked, self._down = self._follow_events(before, round)
+        self._down |= silent
+        while self._unchecked:
+            self._check(self._unchecked.pop(0))
+        for at, observer, subject, _, verdict, reason, _ in notes:
+            if verdict in VERDICTS:
+                self._doubts[observer, subject] = verdict, at, reason
+                if verdict == "trusted":
+                    del self._doubts[observer, subject]
+                self._review(subject, at, reason)
+        for observer in counted_before ^ (self._hijacked | self._down):
+            for subject in self._neighbors[observer]:
+                self._review(subject, round)
+
+    def tile(self) -> Tile:
+        held = {node: span["verdict"] for node, span in self._worst.items()}
+        dots = [""] * self._size
+        for node in held.keys() | self._down | self._hijacked:
+            known = "down" if node in self._down else "hijack" if node in self._hijacked else ""
+            dots[node] = held[node] if held.get(node, "stale") != "stale" else known or "stale"
+        isolated = dots.count("hijacked")
+        left_out = dots.count("suspect") + dots.count("faulty")
+        for tone, words, holds in (
+            ("broken", "past a limit", any(self._lasts(one) for one in self._incidents.values())),
+            ("warned", f"{dots.count('hijack')} unnoticed", "hijack" in dots),
+            ("attacked", f"{isolated} isolated", isolated),
+            ("warned", f"{left_out} left out", left_out),
+            ("faulted", f"{sum(map(bool, dots))} silent", any(dots)),
+        ):
+            if holds:
+                return Tile(self.name, tone, words, dots)
+        return Tile(self.name, "calm", "all trusted", dots)
+
+    def held_of(self, node: str) -> list[str]:
+        return [
+            f"{self._names[observer]} holds it {verdict} since round {round}: {reason}."
+            for (observer, subject), (verdict, round, reason) in sorted(self._doubts.items())
+            if self._names[subject] == node
+        ]
+
+    def view(self, drawn: str) -> dict[str, Any]:
+        """The rows that change. The specs come too, unless the page has ``drawn`` the same ones."""
+        end = self._round
+        first = max(end - WINDOW_ROUNDS, 0)
+        events = [
+            {"node": "loads" if event.do == "load" else node, "cause": ring.cause(event.do)}
+            | {"what": describe(event), "round": event.at, "until": until, "room": end}
+            for _, node, event in self.events
+            if event.at < end and (until := self._until(event)) > first
+        ][-_MOST_SPANS:]
+        worst = [span | {"until": span["until"] or end} for span in self._spans]
+        worst = [span for span in worst if span["until"] > first]
+        held = [
+            ring.held(self._names[observer], self._names[subject], verdict)
+            | {"round": 0, "until": end + 1}
+            for (observer, subject), (verdict, *_) in self._doubts.items()
+            if self._counts(observer)
+        ]
+        rows = {"events": events, "worst": worst, "held": held} | self._lines(first, end)
+        lanes = sorted({str(row["node"]) for row in (*events, *worst)})
+        domains = {quantity: self._domain(quantity, rows[quantity]) for quantity in self._limits}
+        key = f"{hash((self.name, *lanes, *domains.values())):x}"
+        span = [first, first + WINDOW_ROUNDS]
+        view = {"name": self.name, "key": key, "span": span, "now": end - 1, "rows": rows}
+        if key != drawn:
+            traces = {
+                units: Traces(self._island, self._settings, units, domains, lanes)
+                for units in UNITS
+            }
+            view["side"] = {
+                "volts": self._island.volts,
+                "round_ms": self._settings.round_ms,
+                "datasets": ring.rows(self._island) | {f"{q}_outside": [] for q in self._limits},
+                "ring": ring.spec(self._island, end - 1),
+                **{units: own.spec(_PANELS, WINDOW_ROUNDS) for units, own in traces.items()},
+            }
+        return view
+
+    def _domain(self, quantity: str, lines: list[dict[str, Any]]) -> tuple[float, float]:
+        """A little more than the limits. It widens in steps, since a new one needs a new spec."""
+        low, high = (max(limit, 0) for limit in self._limits[quantity])
+        step = (high - low) / 4
+        values = np.concatenate([[low, high], *(line["value"] for line in lines)])
+        below, above = np.ceil(np.array([low - np.nanmin(values), np.nanmax(values) - high]) / step)
+        return float(low - (below + 0.4) * step), float(high + (above + 0.4) * step)
+
+    def _follow_events(self, before: int, round: int) -> tuple[set[int], set[int]]:
+        """Tell of the events that have just begun, and give the nodes hijacked and down."""
+        hijacked, down, told = set(), set(), set()
+        for number, name, event in sorted(self.events, key=lambda hit: hit[2].at):
+            if event.at >= round:
+                break
+            if event.at >= before and number not in told:
+                told.add(number)
+                self._feed.append(Item(event.at, "event", name, describe(event)))
+            if event.do == "hijack":
+                hijacked.add(self._names.index(name))
+            elif event.do == "reinstate":
+                hijacked.discard(self._names.index(name))
+            elif event.kind.target == "process" and event.active(round - 1):
+                down.add(self._names.index(name))
+            elif event.do == "crash" and before <= (event.until or 0):
+                self._forget(self._names.index(name), event.until or 0)
+        return hijacked, down
+
+    def _forget(self, observer: int, restart: int) -> None:
+        """A restarted node trusts all, until it says otherwise."""
+        for subject in self._neighbors[observer]:
+            if self._doubts.get((observer, subject), ("", restart))[1] < restart:
+                del self._doubts[observer, subject]
+
+    def _until(self, event: model.Event) -> int:
+        return min(event.until or self._round, self._round) if event.kind.lasts else event.at + 1
+
+    def _counts(self, observer: int) -> bool:
+        return observer not in self._hijacked and observer not in self._down
+
+    def _review(self, subject: int, round: int, reason: str | None = None) -> None:
+        """Follow the worst that the subject's honest, running neighbors hold of it."""
+        held = [
+            self._doubts.get((observer, subject), ("trusted",))[0]
+            for observer in self._neighbors[subject]
+            if self._counts(observer)
+        ]
+        verdict = max(held, key=VERDICTS.__getitem__, default="trusted")
+        name, span = self._names[subject], self._worst.get(subject)
+        if verdict != (span["verdict"] if span else "trusted"):
+            if span:
+                self._worst.pop(subject)["until"] = round
+            if verdict != "trusted":
+                self._worst[subject] = {
+                    "node": name,
+                    "verdict": verdict,
+                    "round": round,
+                    "until": 0,
+                }
+                self._spans.append(self._worst[subject])
+            if span and span["verdict"] == "hijacked":
+                self._feed.append(Item(round, "trusted", name, "no longer isolated"))
+            if VERDICTS[verdict] > VERDICTS["stale"] and reason is not None:
+                self._alarm(subject, Item(round, verdict, name, ""), reason)
+        alarm = self._told.get(subject)
+        if alarm and alarm.item.kind == verdict and held.count(verdict) > alarm.observers:
+            alarm.observers = held.count(verdict)
+            done = "isolated" if verdict == "hijacked" else f"held {verdict}"
+            by = f"{alarm.observers} of {counted(len(held), 'neighbor')}"
+            alarm.item.words = f"{done} by {by}: {alarm.reason}"
+
+    def _alarm(self, subject: int, item: Item, reason: str) -> None:
+        """A doubt that comes again soon, or that grows graver, keeps its line in the feed."""
+        last = self._told.get(subject)
+        if last and last.item.kind != "hijacked" and item.round < last.item.round + QUIET:
+            if VERDICTS[item.kind] > VERDICTS[last.item.kind]:
+                last.item.kind, last.item.round = item.kind, item.round
+                self._told[subject] = _Alarm(last.item, reason)
+        else:
+            self._told[subject] = _Alarm(item, reason)
+            self._feed.append(item)
+
+    def _lasts(self, incident: _Incident) -> bool:
+        return incident.until > self._round - _ABSENT_ROUNDS
+
+    def _check(self, block: Array) -> None:
+        for quantity, (low, high) in self._limits.items():
+            values = block[:, self._columns[quantity]]
+            if values.min() < low or values.max() > high:
+                outside = ((values < low) | (values > high)) & (block[:, :1] > QUIET)
+                for bus in np.flatnonzero(outside.any(axis=0)).tolist():
+                    rows = outside[:, bus]
+                    self._passed(quantity, bus, block[rows, 0] - 1, values[rows, bus])
+
+    def _passed(self, quantity: str, bus: int, rounds: Array, values: Array) -> None:
+        if quantity == "share" and bus in self._hijacked:
+            return
+        middle = sum(self._limits[quantity]) / 2
+        incident = self._incidents.get((quantity, bus))
+        if incident is None or not self._lasts(incident):
+            item = Item(int(rounds[0]), "incident", self._names[bus], "")
+            incident = self._incidents[quantity, bus] = _Incident(item, middle)
+            self._feed.append(item)
+        incident.worst = max(
+            incident.worst, *values.tolist(), key=lambda value: abs(value - middle)
+        )
+        incident.until, incident.rounds = int(rounds[-1]) + 1, incident.rounds + len(rounds)
+        base, unit = (
+            (self._island.volts, "V") if quantity == "voltage" else (self._amperes[bus], "A")
+        )
+        incident.item.words = (
+            f"past its limit for {incident.rounds * self._settings.round_ms / 1000:.2f} s, "
+            f"at worst {incident.worst * base:.1f} {unit} ({incident.worst:.0%})"
+        )
+
+    def _lines(self, first: int, end: int) -> dict[str, list[dict[str, Any]]]:
+        found: dict[str, list[dict[str, Any]]] = {quantity: [] for quantity in self._limits}
+        if not self._plant:
+            return found
+        plant = np.concatenate(self._plant)
+        plant = plant[plant[:, 0] > first]
+        at = plant[:, 0].astype(np.int64) - 1 - first
+        count = int(at.max(initial=0)) + 1
+        health = list(HEALTH)
+        broken = {name for _, name, e in self.events if e.do == "sensor" and e.active(end - 1)}
+        for quantity, columns in self._columns.items():
+            band = Band(Columns(count, count), len(columns))
+            band.low[at] = band.high[at] = plant[:, columns]
+            for bus, line in band.lines((-np.inf, np.inf), _TOLERANCE[quantity], _MOST_POINTS):
+                name = self._names[bus]
+                state = 3 if bus >= self._size else 2 if bus in self._hijacked else name in broken
+                line["round"] = [round + first for round in line["round"]]
+                row = {"node": name, "health": health[state], "rated_a": self._amperes[bus]}
+                found[quantity].append(line | row)
+        return found

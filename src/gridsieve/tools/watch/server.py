@@ -1,0 +1,163 @@
+"""The page's server. Whoever has the token may see the run and change it, and nobody else."""
+
+import asyncio
+import secrets
+import socket
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import uvicorn
+from starlette.applications import Starlette
+from starlette.concurrency import run_in_threadpool
+from starlette.middleware import Middleware
+from starlette.middleware.trustedhost import TrustedHostMiddleware
+from starlette.requests import Request
+from starlette.responses import HTMLResponse, PlainTextResponse, Response
+from starlette.routing import Route
+
+from gridsieve.engine.live import operator
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.scenario import read_resolved
+from gridsieve.tools.charts import pages
+from gridsieve.tools.explain import explain
+from gridsieve.tools.watch.fleet import Fleet
+from gridsieve.tools.watch.process import LOOPBACK, Brief, Ending
+
+_POLL_S: Final = 0.04
+_LONGEST_WAIT_S: Final = 1.0  # of a request for news
+_ABSENT_S: Final = 2 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
+_LONGEST_EVENT_BYTES: Final = 1 << 16
+
+Endpoint = Callable[[Request], Awaitable[Response]]
+
+
+class Server:
+    def __init__(self, folder: Path, token: str) -> None:
+        self._folder, self._token = folder, token
+        self._fleet: Fleet | None = None
+        self._ending: Ending | None = None
+        self._closing = False  # the run has written all that it will
+        self._version = 0
+        self._changed = asyncio.Event()
+        self._asked = -_ABSENT_S  # when a page that still waits for the end last asked
+        self.app = Starlette(
+            routes=[
+                Route("/", self._page),
+                Route("/news", self._guarded(self._news)),
+                Route("/evidence", self._guarded(self._evidence)),
+                Route("/report", self._guarded(self._report)),
+                Route("/inject", self._guarded(self._inject), methods=["POST"]),
+                Route("/stop", self._guarded(self._stop), methods=["POST"]),
+            ],
+            middleware=[Middleware(TrustedHostMiddleware, allowed_hosts=[LOOPBACK, "localhost"])],
+        )
+
+    async def follow(self) -> None:
+        """Take in the run's log as it is written."""
+        while not (self._folder / "scenario.toml").exists():
+            await asyncio.sleep(_POLL_S)
+        self._fleet = fleet = Fleet(read_resolved(self._folder / "scenario.toml"))
+        feed = operator.Feed(self._folder)
+        while True:
+            if segments := feed.poll():
+                fleet.take(segments)
+                self._announce()
+            await asyncio.sleep(_POLL_S)
+
+    async def listen(self) -> None:
+        """Hear the run out, and then wait until an open page has heard it too."""
+        while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+            self._ending = msgspec.json.decode(line, type=Ending)
+            self._announce()
+        self._closing = True
+        self._announce()
+        while time.monotonic() < self._asked + _ABSENT_S:
+            await asyncio.sleep(_POLL_S)
+
+    def _announce(self) -> None:
+        self._version += 1
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def _guarded(self, endpoint: Endpoint) -> Endpoint:
+        async def guard(request: Request) -> Response:
+            own = f"http://{request.headers['host']}"
+            if request.headers.get("origin", own) != own:
+                return PlainTextResponse("this request comes from another site", 403)
+            given = request.headers.get("authorization", "").encode()
+            if not secrets.compare_digest(given, f"Bearer {self._token}".encode()):
+                return PlainTextResponse("open the whole address that gridsieve printed", 401)
+            try:
+                return await endpoint(request)
+            except InputError as error:
+                return PlainTextResponse(str(error), 400)
+            except (SimulatorError, OSError) as error:
+                return PlainTextResponse(str(error), 503)
+
+        return guard
+
+    async def _page(self, _: Request) -> Response:
+        """It holds nothing of the run, so it needs no token."""
+        return HTMLResponse(pages.render("watch/page.html"), headers={"X-Frame-Options": "DENY"})
+
+    async def _news(self, request: Request) -> Response:
+        """Answers once there is something newer than what the page has, so nothing queues up."""
+        asked = request.query_params
+        self._asked = time.monotonic()
+        if asked.get("after") == str(self._version):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._changed.wait(), _LONGEST_WAIT_S)
+        news: dict[str, object] = {
+            "version": self._version,
+            "ending": self._ending,
+            "closing": self._closing,
+        }
+        if self._fleet is not None:
+            news["fleet"] = self._fleet.news(asked.get("island", ""), asked.get("drawn", ""))
+        return Response(msgspec.json.encode(news), media_type="application/json")
+
+    async def _evidence(self, request: Request) -> Response:
+        node = request.query_params.get("node", "")
+        found = await run_in_threadpool(explain, self._folder, node)
+        held = "\n".join(self._fleet.held_of(node) if self._fleet else [])
+        return PlainTextResponse(f"{held or 'Every neighbor trusts it now.'}\n\n{found.text}")
+
+    async def _report(self, _: Request) -> Response:
+        """A page asks for this last."""
+        self._asked = -_ABSENT_S
+        return HTMLResponse((self._folder / "report.html").read_bytes())
+
+    async def _inject(self, request: Request) -> Response:
+        size = request.headers.get("content-length", "")
+        if not size.isdecimal() or int(size) > _LONGEST_EVENT_BYTES:
+            raise InputError(f"an event may have at most {_LONGEST_EVENT_BYTES:,} bytes")
+        text = (await request.body()).decode(errors="replace")
+        done = await run_in_threadpool(operator.inject, self._folder, text)
+        return PlainTextResponse(f"{done.event.do} in round {done.event.at:,}")
+
+    async def _stop(self, _: Request) -> Response:
+        await run_in_threadpool(operator.stop, self._folder)
+        return PlainTextResponse("stopping")
+
+
+async def _serve(brief: Brief) -> None:
+    server = Server(Path(brief.folder), brief.token)
+    options = uvicorn.Config(
+        server.app, log_level="error", ws="none", lifespan="off", timeout_graceful_shutdown=3
+    )
+    web = uvicorn.Server(options)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(web.serve([socket.socket(fileno=brief.listener)]))
+        following = tasks.create_task(server.follow())
+        await server.listen()
+        following.cancel()
+        web.should_exit = True
+
+
+if __name__ == "__main__":
+    asyncio.run(_serve(msgspec.json.decode(sys.stdin.buffer.readline(), type=Brief)))

@@ -1,0 +1,114 @@
+"""The live page, on a real run: in a browser, and from clients that must be turned away."""
+
+import json
+import socket
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import expect
+
+import gridsieve
+
+pytestmark = pytest.mark.serial
+
+FLEET = '[[island]]\nname = "i"\ncount = 2\ncontrollers = 5\ndegree = [3, 4]\n'
+HIJACK = '{ do = "hijack", nodes = ["i-1/2"], attack = "%s", share = 0.2 }'
+
+
+@contextmanager
+def watched(shell):
+    (shell.folder / "fleet.toml").write_text(FLEET)
+    with shell.start("run", "fleet.toml", "--out", "r", "--watch", "--open-ended") as process:
+        try:
+            words, _, address = process.stderr.readline().strip().rpartition(" ")
+            assert words == "Watch at"
+            yield process, address
+        finally:
+            process.kill()
+
+
+def test_a_user_hijacks_a_node_reads_the_evidence_reinstates_it_and_stops(shell, browser):
+    expect.set_options(timeout=30_000)
+    page, noise = browser.new_page(), []
+    for event in ("console", "pageerror"):
+        page.on(event, lambda what: noise.append(str(what)))
+    with watched(shell) as (process, address):
+        page.on("request", lambda asked: "127.0.0.1" in asked.url or noise.append(asked.url))
+        page.goto(address)
+        page.locator(".tile", has_text="i-1").click()
+        expect(page.locator("#viewer")).to_have_attribute("data-island", "i-1")
+        page.locator(".ring path[aria-label*='node: i-1/2']").first.click()
+        page.get_by_role("button", name="Hijack").click()
+        expect(page.locator("#isolated")).to_have_text("1")
+        expect(page.locator(".ring .role-mark path[stroke='#d92d3e']").first).to_be_attached()
+
+        page.locator("#feed .hijacked").click()
+        expect(page.locator("dialog pre")).to_contain_text("The proof was redone")
+        page.get_by_role("button", name="Close").click()
+        page.get_by_role("button", name="Reinstate").click()
+        expect(page.locator("#feed")).to_contain_text("no longer isolated")
+        expect(page.locator("#isolated")).to_have_text("0")
+
+        page.get_by_role("button", name="Stop and judge").click()
+        expect(page.locator("h1")).to_contain_text("No promise broke")
+        with page.expect_popup() as report:
+            page.get_by_text("Open the report").click()
+        expect(report.value.locator("#viewer")).to_have_attribute("data-island", "i-1")
+        assert process.wait(30) == 0
+    assert noise == []
+
+    live = gridsieve.open_run(shell.folder / "r")
+    again = gridsieve.run(shell.folder / "r/scenario.toml", engine="virtual", workers=1)
+    assert [event.do for event in again.scenario.events] == ["hijack", "reinstate"]
+    assert again.verdict.promises == live.verdict.promises
+    assert isolations(again) == isolations(live) != set()
+
+
+def isolations(run):
+    rows = run.frame("verdicts").query("verdict == 'hijacked'")
+    return set(zip(rows.observer, rows.subject, strict=True))
+
+
+def test_only_the_token_from_the_pages_own_origin_reaches_the_run(shell):
+    (shell.folder / "mine.py").write_text("open('was-run', 'w')")
+    with watched(shell) as (process, address):
+        place = urlsplit(address)
+        own = {"Authorization": f"Bearer {place.fragment}", "Origin": f"http://{place.netloc}"}
+
+        def ask(path, body=None, **headers):
+            with closing(HTTPConnection(place.netloc, timeout=30)) as connection:
+                connection.request("GET" if body is None else "POST", path, body, own | headers)
+                answer = connection.getresponse()
+                return answer.status, answer.read().decode()
+
+        def wait_for(round):
+            news = {"version": ""}
+            while news.get("fleet", {}).get("round", 0) < round:
+                news = json.loads(ask(f"/news?after={news['version']}")[1])
+            return news["fleet"]["round"]
+
+        assert place.hostname == "127.0.0.1" and place.fragment not in ask("/")[1]
+        wait_for(1)
+        for path, body in (("/inject", HIJACK % "offset"), ("/stop", ""), ("/news", None)):
+            assert ask(path, body, Authorization="Bearer guess")[0] == 401
+            assert ask(path, body, Origin="http://other.invalid")[0] == 403
+            assert ask(path, body, Host="other.invalid", Origin="http://other.invalid")[0] == 400
+        for event, words in (
+            (HIJACK % f"{shell.folder}/mine.py:Mine", "unknown attack"),
+            (HIJACK % "ofset", "did you mean 'offset'"),
+            ("{ do = ", "TOML"),
+            ("#" * 100_000, "at most"),
+        ):
+            status, text = ask("/inject", event)
+            assert status == 400 and words in text, text
+
+        # A client that asks for much and reads nothing holds up neither the run nor other pages.
+        with socket.create_connection((place.hostname, place.port)) as stalled:
+            stalled.sendall(f"GET / HTTP/1.1\r\nHost: {place.netloc}\r\n\r\n".encode() * 50)
+            wait_for(wait_for(1) + 200)
+            assert ask("/stop", "")[0] == 200
+            assert process.wait(60) == 0
+    assert gridsieve.open_run(shell.folder / "r").scenario.events == []
+    assert not (shell.folder / "was-run").exists()
