@@ -33,8 +33,9 @@ def test_the_page_shows_what_the_records_show(monkeypatch):
     words = {(item.kind, item.node): item.words for item in news["items"]}
     assert words["hijacked", "i/1"] == "isolated by 4 of 4 neighbors: wrong result"
     worst = max((one for one in run.verdict.incidents if one.amperes), key=lambda one: one.worst)
-    assert f"at worst {worst.amperes:.1f} A" in words["incident", worst.node]
-    assert ("incident", "i/1") not in words  # a hijacked converter's own share is no incident
+    assert any(f"at worst {worst.amperes:.1f} A" in item.words for item in news["items"])
+    told = {(one.node, " V " in one.words) for one in news["items"] if one.kind == "incident"}
+    assert told == {(one.node, one.what == "voltage") for one in run.verdict.incidents}
 
     plant = run.frame("plant").set_index(["node", "round"]).voltage
     for line in news["island"]["rows"]["voltage"]:

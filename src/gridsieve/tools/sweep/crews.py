@@ -33,7 +33,7 @@ class Crew(NamedTuple):
 def local(count: int, folder: Path) -> Iterator[Crew]:
     # Imported before the fork, so that the workers need not each do it.
     import gridsieve.engine.virtual
-    import gridsieve.judge  # noqa: F401
+    import gridsieve.tools.sweep.labelling  # noqa: F401
 
     scratch = folder / SCRATCH
     scratch.mkdir(exist_ok=True)

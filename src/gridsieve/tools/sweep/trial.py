@@ -6,16 +6,18 @@ import tempfile
 from functools import cache
 from pathlib import Path
 from statistics import median
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
 from gridsieve import __version__, api, plugins
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.judge.verdict import Verdict
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
-from gridsieve.tools.sweep.detection import Detection, measure
+from gridsieve.tools.sweep.detection import Detection
+
+if TYPE_CHECKING:
+    from gridsieve.judge.verdict import Verdict
 
 
 class Job(NamedTuple):
@@ -56,7 +58,7 @@ class Outcome(Struct, kw_only=True):
     detection: Detection | None = None
 
     @classmethod
-    def of(cls, verdict: Verdict, scenario: Scenario, detection: Detection) -> "Outcome":
+    def of(cls, verdict: "Verdict", scenario: Scenario, detection: Detection) -> "Outcome":
         def seconds(rounds: float | None) -> float | None:
             return None if rounds is None else rounds * scenario.round_ms / 1000
 
@@ -120,6 +122,8 @@ def plug_in_files(scenario: Scenario) -> list[str]:
 
 def attempt(job: Job, scratch: Path) -> Outcome:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
+    from gridsieve.tools.sweep.labelling import measure
+
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
             api.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)

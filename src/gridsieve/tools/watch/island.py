@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from gridsieve.judge.terms import QUIET, VERDICTS, Array
 from gridsieve.runfolder.archive import describe
-from gridsieve.runfolder.logs import PLANT_COLUMNS, ROW_SIZE, plant_size
+from gridsieve.runfolder.raw import PLANT_COLUMNS, ROW_SIZE, plant_size
 from gridsieve.runfolder.segment import Rows
 from gridsieve.scenario import model
 from gridsieve.tools.charts.pages import counted
