@@ -1,0 +1,66 @@
+"""How the slowdown is chosen: from the warm-up, and as a machine gets busy."""
+
+import pytest
+
+from gridsieve.engine.live.pacing import LOOK_ROUNDS, Governor, least_slowdown, rounded_up
+
+
+@pytest.mark.parametrize(
+    ("start_ms", "calm_ms", "cores", "slowdown"),
+    [(200, 70, 32, 1), (360, 120, 32, 1), (400, 120, 32, 1.7), (200, 70, 2, 14), (9, 9, 1, 1.8)],
+)
+def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, slowdown):
+    assert least_slowdown(start_ms / 1000, calm_ms / 1000, cores, 10, 3000) == slowdown
+
+
+def test_a_short_run_cannot_afford_to_miss_its_first_rounds():
+    assert [least_slowdown(0.017, 0.008, 2, 10, rounds) for rounds in (120, 1000)] == [1.2, 1]
+
+
+def govern(behind, first=1.0, rounds=2000) -> list[float]:
+    """The slowdown after each beat. ``behind`` gets the round and the slowdown."""
+    governor, chosen = Governor(first, rounds), []
+    for round in range(0, rounds, LOOK_ROUNDS):
+        governor.see(round, behind(round, governor.slowdown))
+        chosen.append(governor.slowdown)
+    return chosen
+
+
+@pytest.mark.parametrize(
+    "behind",
+    [
+        lambda round, _: [1.0 * (round % 1000 < 8)] * 100,  # a burst in all islands at once
+        lambda round, _: [2.0] + [0.0] * 199,  # one slow core
+        lambda round, _: [500.0 * (round == 100)] * 100,
+    ],
+)
+def test_real_time_is_not_given_up_for_a_few_rounds(behind):
+    assert set(govern(behind)) == {1}
+
+
+def test_repeated_long_gaps_of_one_worker_slow_the_run():
+    assert max(govern(lambda round, _: [9.0 * (round % 50 == 0)] + [0.0] * 999)) > 1
+
+
+@pytest.mark.parametrize(
+    ("needed", "rounds"), [(1.3, 300), (3, 300), (9, 300), (1.3, 9000), (9, 9000)]
+)
+def test_a_run_slows_down_before_it_has_missed_a_twentieth(needed, rounds):
+    missed = []
+
+    def behind(round, slowdown):
+        missed.append(LOOK_ROUNDS * max(0.0, 1 - slowdown / needed) * (round >= 100))
+        return [missed[-1]] * 10
+
+    chosen = govern(behind, rounds=rounds)
+    assert needed <= max(chosen) <= rounded_up(1.6 * needed)
+    assert sum(missed) < 0.05 * rounds
+
+
+def test_it_speeds_up_again_but_only_to_the_first_pace():
+    chosen = govern(lambda round, _: [1.0 * (100 <= round < 120)], first=2.2)
+    assert max(chosen) > 4 and min(chosen) == chosen[-1] == 2.2
+
+
+def test_a_worker_that_is_always_late_cannot_make_a_run_endless():
+    assert max(govern(lambda *_: [3.0])) == 20

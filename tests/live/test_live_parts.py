@@ -1,0 +1,329 @@
+"""The live engine's parts that need no clock: layout, limits, wires, sockets and the spool."""
+
+import math
+import os
+import pickle
+import socket
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from itertools import groupby
+
+import pytest
+from gridsieve.runfolder.logs import ROW_SIZE
+from hypothesis import given
+from hypothesis import strategies as st
+from live_rigs import NAMES, scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve._native import udp
+from gridsieve.control import seal
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.live import limits, spool, wires
+from gridsieve.engine.live.affinity import AWAY_ROUNDS, Affinity
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout, deal_cores
+from gridsieve.engine.live.loops import Terminal
+from gridsieve.engine.live.observer import Observer, SyncTimer
+from gridsieve.engine.live.part import Part
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.plant import Plant
+
+SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
+
+
+@given(SIZES, st.integers(1, 40), st.booleans())
+def test_every_controller_and_plant_has_one_place(sizes, hosts, spread):
+    layout = Layout(sizes, hosts, spread)
+    assert [len(island) for island in layout.controllers] == sizes
+    plants = [island for host in range(hosts) for island in layout.islands_on(host)]
+    assert sorted(plants) == list(range(len(sizes)))
+    for host in range(hosts):
+        workers = [one.worker for one in (*layout.controllers_on(host), *layout.plants_on(host))]
+        assert [*workers, layout.monitors[host]] == list(range(layout.workers[host]))
+        assert host not in layout.backups(host) and {*layout.backups(host)} <= {*layout.peers(host)}
+    assert all(0 in layout.peers(peer) for peer in layout.peers(0))
+    everybody = [one for island in layout.controllers for one in island]
+    far = [one for one in everybody if one.host != layout.plants[one.plant].host]
+    assert sorted(one for route in layout.routes for one in route.controllers) == far
+    for plant, host, served in layout.routes:
+        assert all(one.host == host and layout.plants[one.plant] is plant for one in served)
+    for plant in layout.plants:
+        assert len(layout.served_by(plant)) <= PLANT_PROCESS_SIZE or len(plant.islands) == 1
+    assert len({plant.phase for plant in layout.plants}) == len(layout.plants)
+
+
+@given(SIZES, st.integers(2, 9))
+def test_an_island_stays_with_its_plant_unless_it_is_spread(sizes, hosts):
+    together, spread = Layout(sizes, hosts, False), Layout(sizes, hosts, True)
+    for island in together.controllers:
+        assert {one.host for one in island} == {together.plants[island[0].plant].host}
+    loads = [len(together.controllers_on(host)) for host in range(hosts)]
+    assert max(loads) - min(loads) <= max(sizes)
+    for island in spread.controllers:
+        shares = Counter(one.host for one in island)
+        assert len(shares) == min(hosts, len(island))
+        assert max(shares.values()) - min(shares.values()) <= 1
+
+
+@given(st.integers(0, 2000), st.sets(st.integers(0, 99), min_size=1))
+def test_controllers_are_dealt_evenly_to_the_cores_in_short_shifts(controllers, cores):
+    dealt = deal_cores(controllers, list(cores))
+    loads = [dealt.count(core) for core in cores]
+    assert sum(loads) == controllers
+    assert max(loads) - min(loads) <= math.ceil(controllers / len(cores) / SHIFT_SIZE)
+    assert len(cores) == 1 or all(len(list(shift)) <= SHIFT_SIZE for _, shift in groupby(dealt))
+
+
+@pytest.mark.parametrize("hosts", [8, 27, 100])
+def test_what_a_machine_sends_and_to_how_many_does_not_grow_with_the_run(hosts):
+    layout = Layout([16] * 9 * hosts, hosts, True)
+    spans = [{one.host for one in island} for island in layout.controllers]
+    assert min(map(len, spans)) >= 8
+    for host in range(hosts):
+        assert len(set().union(*(span for span in spans if host in span))) <= 9
+        assert len(layout.controllers_on(host)) <= 1.05 * 16 * 9
+        assert sum(host in (route.plant.host, route.host) for route in layout.routes) < 50
+        assert len(layout.peers(host)) <= 8 + 6
+
+
+def test_a_controller_leaves_its_core_only_while_it_is_late():
+    def masks():
+        affinity = Affinity(min(everywhere))
+        for lateness in [0.1, 0.9, *[0.1] * AWAY_ROUNDS]:
+            affinity.note(lateness)
+            yield os.sched_getaffinity(0)
+
+    everywhere = os.sched_getaffinity(0)
+    with ThreadPoolExecutor(1) as thread:
+        seen = thread.submit(list, masks()).result()
+    assert seen == [{min(everywhere)}, *[everywhere] * AWAY_ROUNDS, {min(everywhere)}]
+    assert os.sched_getaffinity(0) == everywhere
+
+
+def configs_of_host_1(folder):
+    """Its part, and the configs of its controllers and of its other workers."""
+    model = scenarios.loads(scenario(10, controllers=6, islands=2))
+    part = Part(model, folder, None, 1, NAMES[:2], NAMES[:2], spread=True)
+    configs = Configs(part, "run", [list(range(count)) for count in part.layout.workers], {})
+    with closing(spool.Spool(part.layout.workers[1])) as records:
+        made = [config for _, config, _ in configs.make(records)]
+    return part, configs, made[:-2], made[-2:]
+
+
+def test_a_config_holds_no_other_workers_keys(tmp_path):
+    part, _, controllers, others = configs_of_host_1(tmp_path)
+    for config in controllers + others:
+        told = pickle.dumps(config)
+        assert part.secret not in told and part.key("run", "keys") not in told
+        for other in controllers:
+            assert (other.kit.keys.signing in told) == (other is config)
+            assert (other.order_key in told) == (other is config)
+
+
+@pytest.mark.parametrize(
+    ("files", "cores"),
+    [
+        ({"cpu.max": ["max 100000\n", "50000 100000\n"]}, 0.5),
+        ({"cpu.cfs_quota_us": ["25000", "-1"], "cpu.cfs_period_us": ["100000", "100000"]}, 0.25),
+        ({"cpu.max": ["max 100000\n"]}, len(os.sched_getaffinity(0))),
+    ],
+)
+def test_a_cpu_quota_counts(monkeypatch, files, cores):
+    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
+    assert limits.cores() == cores
+
+
+@pytest.mark.parametrize(
+    ("files", "disk", "fix"),
+    [
+        ({"memory.max": ["1000000"]}, 0, "--hosts"),
+        ({"pids.max": ["30"], "pids.current": ["10"]}, 0, "TasksMax"),
+        ({}, 1 << 60, "--rounds"),
+    ],
+)
+def test_a_machine_that_is_too_small_is_told_the_fix(monkeypatch, tmp_path, files, disk, fix):
+    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
+    with pytest.raises(InputError, match=fix):
+        limits.check(16, 16, tmp_path, disk)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"names": ["-oProxyCommand=x"]},
+        {"names": ["a b"]},
+        {"names": ["a", ""]},
+        {"names": ["a"], "index": 1},
+        {"names": ["a"], "port": 70000},
+        {"names": ["a"], "wait_s": float("nan")},
+    ],
+)
+def test_bad_host_options_are_refused(options):
+    with pytest.raises(InputError):
+        Hosts(**options)
+
+
+def test_the_default_secret_is_private_and_lasts(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    monkeypatch.delenv("GRIDSIEVE_SECRET", raising=False)
+    hosts = Hosts(["a", "b"])
+    assert hosts.secret() == hosts.secret()
+    assert (tmp_path / "gridsieve/secret").stat().st_mode & 0o077 == 0
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "short")
+    with pytest.raises(InputError, match="GRIDSIEVE_SECRET"):
+        hosts.secret()
+
+
+def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
+    model = scenarios.loads(scenario(10))
+    plant = Plant(model, model.islands[0])
+    plant.step(0)
+    old = wires.frame(plant, 1, 0)
+    plant.step(1)
+    new, expected = wires.frame(plant, 1, 1), plant.sample(1)
+    found = wires.sample(new, 0, len(expected.lines))
+    for field in ("round", "voltage", "share", "reference", "setpoint", "lines", "at_floor"):
+        assert getattr(found, field) == getattr(expected, field)
+    for cut in range(8, len(new), 8):
+        assert wires.sample(new[:cut] + old[cut:], 0, len(expected.lines)) is None
+
+
+def test_a_plant_link_takes_only_what_its_other_end_sealed():
+    def end(key=b"k", incarnation=5):
+        return wires.PlantLink(3, key * 32, incarnation)
+
+    link, command = end(), wires.command(1.01, 7)
+    sealed = end().seal(7, command)
+    assert wires.link_of(sealed) == 3
+    assert link.open(sealed, wires.frame_size(0)) is None
+    assert link.open(end(b"x").seal(7, command), len(command)) is None
+    for place in range(len(sealed)):
+        altered = sealed[:place] + bytes([sealed[place] ^ 1]) + sealed[place + 1 :]
+        assert link.open(altered, len(command)) is None
+    assert link.open(sealed, len(command)) == command
+    assert link.open(sealed, len(command)) is None  # a copy
+    assert link.open(end(incarnation=0).seal(8, command), len(command)) is None
+
+
+@pytest.mark.parametrize(
+    ("given", "taken", "setpoint"),
+    [(50, False, 1), (49, True, 1.01), (40, True, 1.01), (39, True, 1)],
+)
+def test_a_converter_follows_no_command_from_its_future_or_from_long_ago(given, taken, setpoint):
+    model = scenarios.loads(scenario(10))
+    plant = Plant(model, model.islands[0])
+    assert Terminal(plant, 2, 0).follow(wires.command(1.01, given), 50) == taken
+    assert list(plant.setpoints) == [1, 1, setpoint, 1]
+
+
+def test_a_port_passes_any_size_in_order_and_names_one_that_cannot_leave():
+    own = socket.socket(type=socket.SOCK_DGRAM)
+    own.bind(("127.0.0.1", 0))
+    addresses = [own.getsockname(), ("127.0.0.1", 0)]
+    port = udp.Port(own.detach(), addresses)
+    datagrams = [os.urandom(size) for size in (0, 1, 511, 512, 513, 65507, *range(20))]
+    refused = [(1, b"to port zero"), (0, bytes(70000))]
+    with pytest.raises(OSError, match="127.0.0.1"):
+        port.send([*refused, *((0, datagram) for datagram in datagrams), *refused])
+    due = time.monotonic() + 0.2
+    assert port.receive(due) == datagrams
+    assert time.monotonic() >= due
+    assert port.receive(-5.0) == []
+    with pytest.raises(IndexError):
+        port.send([(2, b"")])
+
+
+HEAP_TRIAL = """
+import random
+from gridsieve._native import heap
+
+def churn(held, seed):
+    draw = random.Random(seed)
+    for _ in range(150_000):
+        place = draw.randrange(len(held))
+        held[place] += draw.randbytes(draw.randrange(300))  # resizes in place
+        if draw.random() < 0.1:
+            held[place] = bytearray(draw.randrange(3000))
+    return held
+
+older = [bytearray(b"from before") for _ in range(6000)]
+expected = churn([bytearray(b"from before") for _ in range(6000)], 1)
+heap.warm()
+heap.adopt()
+places = [id(one) for one in [object() for _ in range(100)]]
+assert max(places) - min(places) < 1 << 14 and not any(place % 16 for place in places)
+assert churn(older, 1) == expected and sum(map(len, older)) > 4 << 20
+heap.warm()
+"""
+
+
+@pytest.mark.parametrize("allocator", ["pymalloc", "debug"])
+def test_the_heap_keeps_objects_whole_when_they_grow_and_when_it_is_full(allocator):
+    environment = os.environ | {"PYTHONMALLOC": allocator}
+    subprocess.run([sys.executable, "-c", HEAP_TRIAL], env=environment, check=True)
+
+
+def test_rows_outlast_their_writer_and_are_split_where_rounds_were_skipped():
+    with closing(spool.Spool(1)) as records:
+        area, _ = records.add_node(0, 7, 2)
+        for rounds in ([3, 4, 5, 9], [9, 10]):  # the second process repeats a round
+            log = spool.SpooledRoundLog(spool.Ring(records.descriptor, area))
+            for round in rounds:
+                log.write(round, 0, 1.0, 0.0, 0.0, 1.0, 1.0, 3, 0, 0.0)
+        found = [
+            (r.island, r.node, r.first_round, len(r.data) / ROW_SIZE) for r in records.take_rows()
+        ]
+        assert found == [(7, 2, 3, 3), (7, 2, 9, 1), (7, 2, 9, 2)]
+        assert records.take_rows() == []
+
+
+def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence():
+    piece = os.urandom(spool.RING_BYTES // 16 + 1000)
+    with closing(spool.Spool(1)) as records:
+        ring = spool.Ring(records.descriptor, records.add_node(0, 7, 2)[1])
+        for _ in range(17):
+            ring.append(piece)
+            assert records.take_notes() == [(7, piece)]
+            assert os.fstat(records.descriptor).st_blocks * 512 < 1 << 17
+        for _ in range(16):
+            ring.append(piece)
+        with pytest.raises(SimulatorError, match="overwritten"):
+            records.take_notes()
+
+
+@pytest.mark.parametrize(
+    ("calls", "spans"),
+    [
+        (dict.fromkeys(range(10, 15), 1), []),
+        (dict.fromkeys(range(10, 16), 1), [(10, 16), (10, 16)]),
+        ({round: round // 4 for round in range(10, 50)}, []),  # many quick ones in a row
+        (dict.fromkeys(range(10, 50, 10), 1), []),  # slow code, which ran four rounds meanwhile
+    ],
+)
+def test_a_sync_is_slow_only_by_the_rounds_that_ran_meanwhile(calls, spans):
+    with closing(spool.Spool(1)) as records:
+        ring = spool.Ring(records.descriptor, records.observers[0])
+        timer = SyncTimer(Observer(ring.append, ""), "a/0")
+        for round, call in [*calls.items(), (max(calls) + 1, 0)]:
+            timer.see(round, call)
+        assert [(seen.round, seen.until) for seen in records.take_observations()] == spans
+
+
+def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
+    _, configs, controllers, _ = configs_of_host_1(tmp_path)
+    keyring = Keyring.create(configs.checked_keys())
+    keyring.lend()
+    keyring.fill()
+    os.close(keyring.descriptor)
+    made = seal._own_table.cache_info().misses
+    for config in controllers:
+        for keys in (config.kit.keys, config.warm_up_keys):
+            signed = seal.sign(keys.signing, b"a reading")
+            passed = [seal.verify_signature(key, signed) for key in (*keys.public, keys.operator)]
+            assert passed == [place == config.kit.place for place in range(7)]
+    assert seal._own_table.cache_info().misses == made

@@ -1,0 +1,174 @@
+"""What hosts accept of each other, what their heartbeats tell, and how logs are copied."""
+
+import math
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from live_rigs import NAMES, free_port, wait_for
+
+from gridsieve.engine.cluster.backup import Backup
+from gridsieve.engine.cluster.channel import Channel, WrongSecret
+from gridsieve.engine.cluster.client import Caller, Client, Refusal
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.messages import Abandon, Done, Keys, List, Put, Welcome
+from gridsieve.engine.cluster.server import Server
+from gridsieve.engine.live.heartbeats import SILENT_ROUNDS, Heartbeats
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.observer import Observer
+from gridsieve.errors import Superseded
+from gridsieve.runfolder import log
+from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
+
+
+@pytest.fixture
+def connect():
+    """Shakes hands over a real connection. Returns each end's socket and its channel or error."""
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        ends = [socket.create_connection(server.getsockname(), 10), server.accept()[0]]
+
+        def connect(*secrets):
+            shakes = [pool.submit(Channel, ends[n], secrets[n], n == 0) for n in (0, 1)]
+            return ends, [shake.exception() or shake.result() for shake in shakes]
+
+        yield connect
+        for end in ends:
+            end.close()
+
+
+def test_both_ends_refuse_another_secret(connect):
+    _, outcomes = connect(b"one secret", b"another")
+    assert [type(outcome) for outcome in outcomes] == [WrongSecret, WrongSecret]
+
+
+@pytest.mark.parametrize("mishap", ["none", "altered", "repeated", "reflected", "endless"])
+def test_a_message_counts_once_and_only_as_it_was_sent(connect, mishap):
+    (near, far), (client, host) = connect(b"secret", b"secret")
+    client.send(Abandon("a reason"))
+    wire = far.recv(4096)
+    assert b"reason" not in wire
+    if mishap in ("none", "repeated"):
+        near.sendall(wire)
+        assert host.receive() == Abandon("a reason")
+    if mishap != "none":
+        spoiled = {"altered": wire[:-1] + bytes([wire[-1] ^ 1]), "endless": b"\xff" * 4}
+        (far if mishap == "reflected" else near).sendall(spoiled.get(mishap, wire))
+        with pytest.raises(ConnectionError):
+            (client if mishap == "reflected" else host).receive()
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    """Each of three hosts' caller and log. All serve their logs."""
+    port, made = free_port(), []
+    with ExitStack() as exits:
+        for index in range(3):
+            caller = Caller(Hosts(NAMES, index=index, port=port), NAMES, b"secret", "digest", "run")
+            held = exits.enter_context(closing(HostLog(tmp_path / str(index), index)))
+            exits.enter_context(closing(Server(caller, held, lambda *_: Welcome())))
+            made.append((caller, held))
+        yield made
+
+
+def frames(numbers, run="run"):
+    return [log.encode(run, Segment(SegmentKey(0, 0, number))) for number in numbers]
+
+
+def test_a_new_backup_gets_the_newest_segments_first_and_then_all(hosts, tmp_path):
+    (caller, own), (_, first), (_, second) = hosts
+    target = [(1, 0)]
+    with closing(Backup(caller, own, lambda: target[0])) as backup:
+        own.add(frames(range(200)))
+        wait_for(backup.idle)
+        target[0] = 2, 0
+        own.add(frames([200]))
+        wait_for(backup.idle)
+    assert len(first.keys) in (200, 201)
+    assert len(log.index([tmp_path / "2"])) == 201
+    order = [key.number for key in second.keys]
+    assert sum(order[:100]) > sum(order[-100:])
+
+
+def test_nothing_is_acknowledged_that_is_not_synced(hosts, monkeypatch):
+    def fail(descriptor):
+        raise OSError(5, os.strerror(5))
+
+    (caller, _), (_, far), _ = hosts
+    monkeypatch.setattr(os, "fdatasync", fail)
+    with Client(caller, 1) as client, pytest.raises(ConnectionError):
+        client.ask(Put(frames([0])), Done)
+    with pytest.raises(OSError, match=r"Input/output error.*\.log"):
+        far.sync()
+    assert far.frames(far.keys) == frames([0])  # it can still be collected
+
+
+def test_a_host_takes_nothing_damaged_or_from_another_run_whoever_else_knocks(hosts):
+    (caller, _), (_, far), _ = hosts
+    with (
+        socket.create_connection((NAMES[1], caller.hosts.port)) as noisy,
+        Client(caller, 1) as client,
+    ):
+        noisy.sendall(b"GET / HTTP/1.1\r\n\r\n" * 10)
+        client.ask(Put(frames([0])), Done)
+        for bad in (frames([1], "another run"), [frames([1])[0][:-1]]):
+            with pytest.raises(ConnectionError):
+                client.ask(Put(bad), Done)
+        caller.nonce = "another run"
+        with pytest.raises(Refusal, match="another run"):
+            client.ask(List(), Keys)
+    assert far.keys == [SegmentKey(0, 0, 0)]
+
+
+@given(st.sets(st.builds(SegmentKey, st.integers(0, 2), st.integers(0, 2), st.integers(0, 9))))
+def test_a_list_of_keys_survives_its_packing(keys):
+    assert Keys.of(list(keys)).keys() == sorted(keys)
+
+
+def monitor(host, first=0, key=b"k", told=None):
+    slots = {other: other for other in range(3) if other != host}
+    return Heartbeats(
+        host, first, slots, key, Observer([].append if told is None else told.append, "")
+    )
+
+
+def test_heartbeats_that_are_lost_or_late_are_logged():
+    told = []
+    near, far = monitor(0, told=told), monitor(1)
+    for round in range(60):
+        for sent, delay in [(round, 0), (round - 5, 5), (round - 6, 6)]:
+            wanted = {10: 5, 11: 6, 20: None, 21: None}.get(sent, 0)
+            if delay == wanted and sent >= 0:
+                assert near.hear(far.beat(sent, sent + 0.5)[0][1], round) == sent + 0.5
+        near.review(round - 5, False)
+    seen = msgspec.json.Decoder(Observation).decode_lines(b"".join(told))
+    assert [(one.round, one.until) for one in seen if one.peer == 1] == [(11, 12), (20, 22)]
+    assert [one.until for one in seen if one.peer == 2] == [10, 20, 30, 40, 50]
+
+
+def test_only_a_hosts_latest_incarnation_is_heard_and_an_earlier_one_learns_so():
+    near, old, new = monitor(0), monitor(1), monitor(1, first=40)
+    assert near.hear(monitor(1, key=b"x").beat(50, 50.0)[0][1], 50) == -math.inf
+    assert near.hear(new.beat(50, 50.0)[1][1], 50) == -math.inf  # meant for host 2
+    assert near.hear(new.beat(50, 50.0)[0][1], 50) == 50
+    assert near.hear(old.beat(51, 99.0)[0][1], 51) == -math.inf
+    answer = near.beat(51, 51.0)[0][1]
+    assert new.hear(answer, 51) == 51
+    with pytest.raises(Superseded):
+        old.hear(answer, 51)
+
+
+@pytest.mark.parametrize("deaf", [0, 1])
+def test_a_host_that_is_silent_either_way_is_passed_over_as_the_backup(deaf):
+    monitors, chosen = [monitor(host) for host in range(3)], []
+    for round in range(2 * SILENT_ROUNDS):
+        for sender, own in enumerate(monitors):
+            for receiver, datagram in own.beat(round, float(round)):
+                if (receiver, sender) != (deaf, 1 - deaf):
+                    monitors[receiver].hear(datagram, round)
+        chosen.append(monitors[0].backup(round, [1, 2])[0])
+    assert chosen == [1] * (SILENT_ROUNDS + 1) + [2] * (SILENT_ROUNDS - 1)

@@ -1,0 +1,130 @@
+"""The faults that follow from made-up logs: a witness is needed, and excuses only what it saw."""
+
+from types import SimpleNamespace
+
+import pytest
+from live_rigs import hijack, scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve.runfolder import tables
+from gridsieve.runfolder.history import Incarnation
+from gridsieve.runfolder.measured import measure
+from gridsieve.runfolder.segment import Host, Observation
+from gridsieve.runfolder.series import Gaps
+
+ROUNDS = 1000
+A, B = "isle-0/0", "isle-0/1"  # on host 0, with the plant; and on host 1
+HOSTS = [Host("a", [A, "isle-0/2"], ["isle-0"]), Host("b", [B, "isle-0/3"], [])]
+
+
+def life(host, *seen, first=0, rounds=ROUNDS, end="finished", **more):
+    return Incarnation(host, first, rounds=rounds, end=end, observations=list(seen), **more)
+
+
+def derive(*lives, events=(), injected=(), **gaps):
+    """A host that is not named ran from start to end, and saw nothing."""
+    lives += tuple(life(host) for host in {0, 1} - {own.host for own in lives})
+    history = SimpleNamespace(
+        rounds=ROUNDS,
+        start=SimpleNamespace(hosts=HOSTS),
+        injected=dict.fromkeys(injected),
+        incarnations={(own.host, own.first_round): own for own in lives},
+    )
+    model = scenarios.loads(scenario(ROUNDS, *events))
+    return measure(model, history, Gaps(**gaps), tables.hits(model, {"isle-0": ROUNDS}))
+
+
+def spans(found, kind, node=B):
+    return sorted({(f.round, f.until) for f in found.faults if (f.kind, f.node) == (kind, node)})
+
+
+def out(start, until, waited=0):
+    return Observation("monitor_gap", start, until, detail=str(waited))
+
+
+def missed(sender, *rounds):
+    return [Observation("missed", start, until, peer=sender) for start, until in rounds]
+
+
+@pytest.mark.parametrize(
+    ("seen", "skipped"),
+    [
+        ([], []),
+        ([out(100, 160)], [(100, 160)]),
+        ([out(100, 160, waited=58)], []),  # starved, as slow code would leave it
+        ([out(100, 120)], [(100, 130)]),
+        ([out(300, 360)], []),
+        (
+            [Observation("stopped", 100, node=B), Observation("continued", 159, node=B)],
+            [(100, 160)],
+        ),
+        ([Observation("stopped", 100, node="isle-0/3")], []),
+    ],
+)
+def test_missing_rows_are_skipped_only_as_far_as_a_witness_saw(seen, skipped):
+    assert spans(derive(life(1, *seen), rows={B: [(100, 160)]}), "skipped") == skipped
+
+
+@pytest.mark.parametrize(
+    ("unheard", "near", "far", "silent"),
+    [
+        ([(100, 110)], [], [], []),
+        ([(100, 110), (110, 111)], [], [], [(100, 111)]),
+        ([(100, 150)], [], [out(100, 150, waited=50)], []),  # the sender did not run
+        ([(100, 150)], [out(105, 150, waited=45)], [], []),  # the receiver did not
+        ([(100, 150)], [out(120, 121)], [out(140, 141)], [(100, 150)]),
+        ([(at, at + 1) for at in range(100, 400, 5)], [], [], []),
+        ([(at, at + 1) for at in range(100, 400, 4)], [], [], [(100, 397)]),
+        ([(900, 994)], [], [], [(900, None)]),
+    ],
+)
+def test_silence_is_between_two_monitors_that_ran(unheard, near, far, silent):
+    found = derive(life(1, *missed(0, *unheard), *near), life(0, *far))
+    assert spans(found, "silence") == silent
+    assert spans(found, "silence", A) == []
+    assert {f.peer for f in found.faults if f.kind == "silence"} <= set(HOSTS[0].nodes)
+
+
+@pytest.mark.parametrize(
+    ("lives", "covered"),
+    [
+        ([], False),
+        ([life(0, out(100, 150, waited=50))], False),
+        ([life(0, out(100, 150))], True),
+        ([life(1, *missed(0, (100, 150)))], True),
+    ],
+)
+def test_old_samples_need_a_cause_or_the_plant_is_named(lives, covered):
+    found = derive(*lives, samples={B: [(0, 2), (110, 152)]})
+    assert spans(found, "no_plant") == [(100, 152)] * covered
+    assert [(at, "the plant of isle-0" in text) for at, text in found.failures] == [(110, True)] * (
+        not covered
+    )
+
+
+def test_a_restart_reaches_from_the_last_row_and_says_what_the_disk_held():
+    seen = (
+        Observation("disk", 0, detail="keep"),
+        Observation("found", 0, node=A, detail="notices=2"),
+    )
+    lives = life(0, rounds=298, end=None, successor=400), life(0, *seen, first=400)
+    gaps = {A: [(300, 400)], "isle-0/2": [(200, 400)]}
+    found = derive(*lives, rows=gaps, plant={"isle-0": [(301, 400), (700, 701)]})
+    restarts = [(f.round, f.until, f.detail) for f in found.faults if f.kind == "restart"]
+    assert restarts == [(300, 400, "disk=keep notices=2"), (288, 400, "disk=keep")]
+    assert spans(found, "no_plant") == [(301, 400)]
+
+
+@pytest.mark.parametrize(("unheard_from", "kept"), [(300, False), (520, True)])
+def test_a_hijack_on_a_lost_host_counts_if_anybody_may_have_heard_it(unheard_from, kept):
+    lives = life(0, *missed(1, (unheard_from, 994))), life(1, rounds=290, end=None)
+    found = derive(*lives, events=[hijack(500, B)], rows={B: [(292, ROUNDS)]})
+    assert spans(found, "lost") == [(292, None)]
+    assert len(found.hits) == kept
+
+
+@pytest.mark.parametrize(("obeyed", "rounds"), [([500], [500]), ([620], [620]), ([], [])])
+def test_an_injected_event_hits_when_its_host_obeyed(obeyed, rounds):
+    seen = [Observation("obeyed", round, detail="0") for round in obeyed]
+    found = derive(life(1, *seen), events=[hijack(500, B)], injected=[0])
+    assert [hit.round for hit in found.hits] == rounds
