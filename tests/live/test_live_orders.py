@@ -72,6 +72,7 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
     for each in commands:
         each.ends(0)
 
+    assert "but it is honest" not in run.text
     assert run.summary["rounds_run"] == stopped["rounds"]
     hits = {row["do"]: row for row in run.rows("events")}
     assert hits["hijack"]["first_lie"] == hijack["at"] and hits["hijack"]["until"] == mended

@@ -13,7 +13,6 @@ from contextlib import closing
 from itertools import groupby
 
 import pytest
-from gridsieve.runfolder.logs import ROW_SIZE
 from hypothesis import given
 from hypothesis import strategies as st
 from live_rigs import NAMES, scenario
@@ -32,6 +31,7 @@ from gridsieve.engine.live.observer import Observer, SyncTimer
 from gridsieve.engine.live.part import Part
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plant import Plant
+from gridsieve.runfolder.raw import ROW_SIZE
 
 SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
 
@@ -228,7 +228,7 @@ def test_a_port_passes_any_size_in_order_and_names_one_that_cannot_leave():
     port = udp.Port(own.detach(), addresses)
     datagrams = [os.urandom(size) for size in (0, 1, 511, 512, 513, 65507, *range(20))]
     refused = [(1, b"to port zero"), (0, bytes(70000))]
-    with pytest.raises(OSError, match="127.0.0.1"):
+    with pytest.raises(OSError, match=r"127\.0\.0\.1"):
         port.send([*refused, *((0, datagram) for datagram in datagrams), *refused])
     due = time.monotonic() + 0.2
     assert port.receive(due) == datagrams

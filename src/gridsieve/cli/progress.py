@@ -8,7 +8,7 @@ from rich import progress
 
 from gridsieve.cli import terminal
 from gridsieve.cli.verdict import pace
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Event, Scenario
 
 REDRAW_SECONDS = 0.1
 
@@ -82,6 +82,14 @@ class RunBar(Bar):
 
     def advanced(self, round: int) -> None:
         self.count(round, self._rounds)
+
+    def injected(self, event: Event) -> None:
+        self.note(f"round {event.at}: {event.do} {', '.join(event.named)} (injected)")
+        for node in event.nodes:
+            if event.do == "hijack":
+                self._hijacked_from[node] = min(event.at, self._hijacked_from.get(node, event.at))
+            elif event.do == "reinstate":
+                self._isolated.discard(node)
 
     def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
         if subject not in self._isolated and self._honest(observer, round):

@@ -1,6 +1,8 @@
 """What an engine tells its caller while it runs."""
 
-from typing import Protocol
+from typing import Protocol, runtime_checkable
+
+from gridsieve.scenario.model import Event
 
 
 class Progress(Protocol):
@@ -17,6 +19,14 @@ class Progress(Protocol):
 
     def note(self, text: str) -> None:
         """Something that the user should know, as plain text."""
+
+
+@runtime_checkable
+class Injections(Protocol):
+    """A progress may have this too."""
+
+    def injected(self, event: Event) -> None:
+        """An event has been added to a live run, for a round to come."""
 
 
 class Silent:

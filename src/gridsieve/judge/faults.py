@@ -130,6 +130,7 @@ class Faults:
                 self._add("away", start, min(ends, default=NEVER), node)
             case "skipped":
                 self._add("away", start, until, node)
+                self._add("starting", until, until + START_UP, node)
             case "no_plant":
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)

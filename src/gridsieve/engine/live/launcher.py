@@ -22,7 +22,7 @@ from gridsieve.engine.live.operator import Desk
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
 from gridsieve.engine.live.status import CALM_COST, FORKED, MEAN_COST, WARM
-from gridsieve.engine.progress import Progress, Silent
+from gridsieve.engine.progress import Injections, Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.gather import gather
@@ -125,6 +125,7 @@ class Launcher:
         self._failure: str | None = None
         self._superseded = False
         self._shown: set[str] = set()
+        self._injections = 0  # that have been shown
         self._epoch = self._slowdown = 0.0  # at the start
         self._sound = 0  # the rounds that are known to have been run before any failure
 
@@ -384,6 +385,10 @@ class Launcher:
                     recorder.add(seen)
                 if seen.what in ("isolated", "killed", "note"):
                     shown.append(seen)
+        for event in self._dispatcher.orders.events[self._injections :]:
+            self._injections += 1
+            if isinstance(self._progress, Injections):
+                self._progress.injected(event)
         for seen in shown + self._peers.exchange(shown):
             self._show(seen)
 
