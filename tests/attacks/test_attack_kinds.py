@@ -396,3 +396,15 @@ def test_a_users_attack_that_declares_its_options_has_others_refused(tmp_path):
 def test_malware_needs_no_numpy():
     code = "import sys, gridsieve.attacks; sys.exit('numpy' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code], check=False).returncode == 0
+
+
+def test_hijacks_that_are_far_off_or_over_cost_a_round_nothing(monkeypatch):
+    watched = []
+    monkeypatch.setattr(ATTACKS["offset"], "watch", lambda self, _: watched.append(self.round))
+    lie = {"attack": "offset", "share": 0.1}
+    events = [lie | {"at": at, "until": at + 1} for at in range(10, 1000, 100)]
+    bench = Bench(island_with(*events, controllers=4))
+    assert [round for round in bench.rounds(0, 420) if events_of(bench) != {-1}] == [
+        *range(10, 420, 100)
+    ]
+    assert max(map(watched.count, range(420))) == 3

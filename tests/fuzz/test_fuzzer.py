@@ -161,7 +161,6 @@ def test_a_crash_is_a_failure_and_not_the_end_of_the_search(tmp_path):
     assert len(scenario.load(outcome.failed[0].file).events) == 0
 
 
-@pytest.mark.xfail(reason="the verdict lists no incidents yet")
 def test_files_are_counted_by_kind_and_an_incident_with_a_cause_is_no_failure(shell):
     heavy = {"rounds": 300, "island": [{"name": "isle", "controllers": 4, "load": 1.2}]}
     api.save(api.build(heavy), shell.folder / "heavy.toml")
