@@ -142,6 +142,18 @@ def test_a_neighbor_that_hears_only_the_cleaned_node_learns_of_its_new_key():
     assert rig.uses("c", "a") and rig.uses("a", "c")
 
 
+@pytest.mark.parametrize("full", [False, True])
+def test_an_old_disk_does_not_bring_back_the_isolation_of_a_cleaned_node(full):
+    rig = with_liar()
+    old, order = rig["b"].disk.copy(), rig.order("a")
+    rig.hand(order, "abcd")
+    rig.run(30).changes.clear()
+    old.full = full
+    rig.start("b", old)
+    rig.hand(order, "b")
+    assert not rig.run(30).isolations() and rig.uses("b", "a")
+
+
 def test_a_reinstated_accuser_withdraws_its_word():
     rig = with_liar(3)
     assert "b" in excluding(rig, "a")
@@ -157,7 +169,7 @@ def test_however_often_nodes_are_cleaned_only_a_few_records_must_stay():
     stored, retired = [], set()
     for round in range(800):
         isolation.accuse(round, 0, "wrong result", [b"..."])
-        isolation.order(round, keying.reinstatement(SECRET, rig.island, round % 3, round, 1))
+        isolation.order(keying.reinstatement(SECRET, rig.island, round % 3, round, 1))
         isolation.take_rekeyed()
         commit = isolation.commits.take(round, 1.0)
         stored += commit.records

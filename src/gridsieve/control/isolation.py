@@ -42,11 +42,18 @@ class Isolation:
         if not held and subject not in self.rekeyed:  # what its old key sent is forgiven
             self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
 
-    def order(self, round: i64, order: bytes) -> None:
-        """Take an order from the operator. One for this node ends in its new signing key."""
+    def order(self, order: bytes, starting: bool = False) -> None:
+        """Take an order from the operator. One for this node ends in its new signing key.
+
+        A node that is ``starting`` has reported nothing yet, and so need not report an isolation
+        that only an old disk still holds.
+        """
         self.hear(order[:ORDER_BYTES])
         if order[ORDER_BYTES:] and self._keyring.adopt(order[ORDER_BYTES:]):
             self.rekeyed.append(self._site.index)
+        for neighbor in self._site.neighbors if starting else []:
+            if topic_of(self._site.index, neighbor) not in self.records:
+                self.isolated[neighbor] = ""
 
     def hear(self, signed: bytes) -> bool:
         """Take a record from anybody. True if it is news. No bad record is held against a relay."""
