@@ -1,5 +1,7 @@
 # How long a restarted node waits, and how an absent one returns
 
+The waits and the records have since changed: see [isolation-records.md](isolation-records.md).
+
 ## The problem
 
 The last campaigns of 5,000 fuzz seeds had no break of `durable`. Two of 25,000 each (9400000 and 9430000 on, at 11c22bf)

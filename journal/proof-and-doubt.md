@@ -1,5 +1,7 @@
 # Proof isolates, doubt only leaves out
 
+The proofs and the gate have since been replaced: see [one-datagram-proofs.md](one-datagram-proofs.md), and [naming.md](naming.md) for the sensors.
+
 ## The problem
 
 No false isolation ever, and yet a forger with the node's keys must be out in 50 rounds.
