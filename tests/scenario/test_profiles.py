@@ -114,6 +114,7 @@ def test_times_become_rounds(build, notes, heading, times, keys):
         ("time,mill\n0,5", {"drives": "max_kw"}, "unknown converter 'mill'"),
         ("time,quay,QUAY\n0,1,2", {}, "would drive h/quay"),
         ("time,feeder W\n0,5", {}, "columns = "),
+        ("time,feeder\n0,5", {"columns": {"quay": []}}, "no heading"),
         ("time,bus,kw\n0,quay,5", {}, "bus_column"),
         ("time,feeder\n0,5", {"columns": {"quay": "feder"}}, "did you mean 'feeder'"),
         ("time,all\n0,1\n60,2\n\nTotal,3", {}, "line 5: time"),

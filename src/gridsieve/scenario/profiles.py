@@ -175,6 +175,8 @@ class _Reader:
             own = [*own, names]
         elif profile.columns:
             for bus, given in profile.columns.items():
+                if given == []:
+                    raise (self._place / "columns" / bus).error("the list has no heading")
                 sources[bus] = every, [table.column(heading) for heading in _several(given)]
         else:
             for at, heading in enumerate(table.headings):
