@@ -1,6 +1,6 @@
 """The designs that lost to `screened`, and `screened` less one term each, as plug-ins.
 
-    python experiments/law.py settle heavy --policy experiments/variants.py:ByEstimate
+    python experiments/law.py settle heavy --policy experiments/variants.py:ByBoard
     gridsieve fuzz --seeds 1000 --policy experiments/variants.py:NoUrge
 
 journal/small-law.md has the figures.
@@ -9,32 +9,43 @@ journal/small-law.md has the figures.
 from math import inf
 
 from gridsieve.control import params
-from gridsieve.control.params import MARGIN, REACH_SHARE, SHED_PER_ROUND, clip
+from gridsieve.control.consensus import pull
+from gridsieve.control.params import MARGIN, SHED_PER_ROUND, clip
 from gridsieve.control.screened import Screened
 from gridsieve.control.secondary import filtered, setpoint_bounds, share_error, wanted_move
 
 
-class ByEstimate(Screened):
-    """The share is steered to the node's estimate, and not to the board's figure."""
+class ByPlainEstimate(Screened):
+    """The share is steered to the estimate, however new the gap. A heavy step sags the buses."""
 
-    def error(self, m):
-        return clip(m.est_share - m.share, m.room_down, m.room_up)
+    def steer(self, own, m):
+        grid, error = self.site.grid, clip(m.est_share - m.share, m.room_down, m.room_up)
+        return filtered(grid, m, wanted_move(grid, m, error))
+
+
+class ByBoard(Screened):
+    """The share is steered to the board's median, and by the neighbors' pull. It is faster."""
 
     def steer(self, own, m):
         grid = self.site.grid
-        return filtered(grid, m, wanted_move(grid, m, self.error(m)))
+        errors = m.target_share - m.share, pull(m.last_share, m.quoted_shares, m.aim_share)
+        move = wanted_move(grid, m, sum(clip(error, m.room_down, m.room_up) for error in errors))
+        creep = inf if m.majority else grid.droop / params.RANGE_WINDOW_ROUNDS
+        return filtered(grid, m, clip(move, -creep, creep))
 
 
-class ByLastingEstimate(ByEstimate):
-    """The same, but no further than the gap that has lasted. That mends the sag."""
+class NoPull(Screened):
+    """Neighbors' estimates count for nothing, and every gain stays as it is."""
 
-    def error(self, m):
-        lasting = m.target_share - m.share
-        least, most = min(lasting, -REACH_SHARE), max(lasting, REACH_SHARE)
-        return clip(super().error(m), least, most)
+    def prepare(self, own, m):
+        for at, node in enumerate(m.quoted):
+            m.set_quote(at, node, m.quoted_ages[at], m.last_voltage, m.last_share)
+        super().prepare(own, m)
 
 
 class NoNeighbors(Screened):
+    """Nobody is quoted, so the board's figure gets their weight too."""
+
     def prepare(self, own, m):
         m.keep_quotes(0)
         super().prepare(own, m)
@@ -83,7 +94,7 @@ class NoFarEnds(Screened):
 class Spelled(Screened):
     """The setpoint law written out, so that a subclass can switch a term off."""
 
-    creep, urge = params.CREEP_SHARE_PER_ROUND, params.URGE_PER_ROUND
+    urge, haste = params.URGE_PER_ROUND, 2.0
     impedance = blocked = collapse = bounds = True
 
     def steer(self, own, m):
@@ -93,8 +104,6 @@ class Spelled(Screened):
         if m.majority:
             move += params.LIFT_PER_ROUND * grid.droop * error
             move += self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
-        else:
-            move = clip(move, -self.creep * grid.droop, self.creep * grid.droop)
         least = shed * (grid.low_voltage + MARGIN / 2 - m.lowest_voltage)
         most = shed * (grid.high_voltage - MARGIN / 2 - m.highest_voltage)
         move = clip(
@@ -104,7 +113,10 @@ class Spelled(Screened):
         )
         most_share = grid.share_limit - 2 * MARGIN
         gain = shed * (grid.impedances[m.sender] if self.impedance else grid.droop)
-        move = clip(move, -gain * (most_share + m.share), gain * (most_share - m.share))
+        down, up = (
+            min(room, self.haste * room) for room in (most_share + m.share, most_share - m.share)
+        )
+        move = clip(move, -gain * down, gain * up)
         if self.collapse:
             least = shed * (grid.low_voltage - 3 * MARGIN - m.voltage)
             most = shed * (grid.high_voltage + 3 * MARGIN - m.voltage)
@@ -113,8 +125,8 @@ class Spelled(Screened):
         return clip(own.setpoint + move, *bounds)
 
 
-class NoCreep(Spelled):
-    creep = inf
+class NoHaste(Spelled):
+    haste = 1.0
 
 
 class NoUrge(Spelled):

@@ -78,8 +78,6 @@ BLOCK_ROUNDS: Final = 2 * MOST_AHEAD_ROUNDS
 """The grain of the memory of safe intervals: one block covers any skew of the clocks."""
 SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS - 1
 """That are remembered, with one left over for that skew."""
-CREEP_SHARE_PER_ROUND: Final = 1.0 / RANGE_WINDOW_ROUNDS
-"""The slowest at which a piece that is cut off still agrees in time."""
 GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2
 """Between gates at rest. Each costs a hash."""
 GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS

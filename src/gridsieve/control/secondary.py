@@ -8,10 +8,10 @@ from math import inf
 from gridsieve.control.consensus import pull
 from gridsieve.control.message import Message
 from gridsieve.control.params import (
-    CREEP_SHARE_PER_ROUND,
     LIFT_PER_ROUND,
     MARGIN,
     PULL_PER_ROUND,
+    REACH_SHARE,
     SAG_VOLTAGE,
     SHED_PER_ROUND,
     URGE_PER_ROUND,
@@ -21,22 +21,27 @@ from gridsieve.control.site import Grid
 
 
 def share_error(message: Message) -> float:
-    """The way to the target share, plus the neighbors' pull, each as far as the board bears out."""
-    own = message.target_share - message.share
+    """The way from the share to its estimate, as far as the board bears that out.
+
+    The wires show a load step at once and the estimate later, so at first every converter would
+    shed, and the voltage sag. Only a gap that has lasted, or that neighbors pull toward, counts.
+    """
+    lasting = message.target_share - message.share
     theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
-    down, up = message.room_down, message.room_up
-    return clip(own, down, up) + clip(theirs, down, up)
+    least = min(lasting, -REACH_SHARE) + min(theirs, 0.0)
+    most = max(lasting, REACH_SHARE) + max(theirs, 0.0)
+    error = clip(message.est_share - message.share, message.room_down, message.room_up)
+    return clip(error, least, most)
 
 
 def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     """du = d (a e_s + b e_v) + c (e_v beyond the sag): equal shares, and the mean at nominal.
 
-    A minority's board may be all lies, so it creeps, and restores no voltage.
+    A minority's board may be all lies, so it restores no voltage.
     """
     move = PULL_PER_ROUND * grid.droop * error_share
     if not message.majority:
-        creep = CREEP_SHARE_PER_ROUND * grid.droop
-        return clip(move, -creep, creep)
+        return move
     error = 1.0 - message.est_voltage
     sag = error - clip(error, -SAG_VOLTAGE, SAG_VOLTAGE)
     return move + LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag
@@ -51,10 +56,12 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
     most = SHED_PER_ROUND * (grid.high_voltage - MARGIN / 2.0 - message.highest_voltage)
     move = clip(move, -inf if message.at_ceiling else least, inf if message.at_floor else most)
 
-    # The converter stays inside its rating ...
+    # The converter stays inside its rating. Past the margin it sheds twice as fast, as it would
+    # otherwise trail a falling voltage by more than the margin ...
     most_share = grid.share_limit - 2.0 * MARGIN
     gain = SHED_PER_ROUND * grid.impedances[message.sender]
-    move = clip(move, -gain * (most_share + share), gain * (most_share - share))
+    down, up = most_share + share, most_share - share
+    move = clip(move, -gain * min(down, 2.0 * down), gain * min(up, 2.0 * up))
 
     # ... unless shedding more would only bring its bus down.
     least = SHED_PER_ROUND * (grid.low_voltage - 3.0 * MARGIN - voltage)

@@ -77,9 +77,8 @@ def _loop(island: Island, true_droop: float, lag: float, pull: float) -> Matrix:
     posted_share = posted_share + (share.mean(0) - posted_share) / _BOARD_DELAY_ROUNDS
     offset = offset + EASE_PER_ROUND * (posted - offset)
     gain = (INPUT_WEIGHT + pull * neighbors) / inertia
-    share_error = posted_share - share + pull * neighbors * (posted_share - est_share)
     est_share = est_share + gain * (posted_share - est_share)
     est_voltage = est_voltage + gain * (voltage + offset - est_voltage)
-    move = PULL_PER_ROUND * share_error - LIFT_PER_ROUND * est_voltage
+    move = PULL_PER_ROUND * (est_share - share) - LIFT_PER_ROUND * est_voltage
     setpoint = setpoint + island.droop * move
     return np.vstack([setpoint, reference, est_voltage, est_share, offset, posted, posted_share])
