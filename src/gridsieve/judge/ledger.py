@@ -10,7 +10,7 @@ import numpy as np
 from gridsieve.judge import assumptions
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import Array
+from gridsieve.judge.terms import NEVER, Array
 from gridsieve.judge.verdict import Finding, Margin, Violation
 
 KEPT = 5  # violations that are put into words
@@ -52,6 +52,7 @@ class Ledger:
         self.grave: list[Violation] = []
         self._promise = promise
         self._setting = setting
+        self._firsts: dict[object, int] = {}  # only each kind's first is put into words
 
     def fail(
         self,
@@ -67,6 +68,16 @@ class Ledger:
     ) -> None:
         """``grave`` is for what no gap in a controller's rows explains, as a lost isolation."""
         setting, finding = self._setting, self.finding
+        attacked = bool(round >= setting.first_attack)
+        if excuse:
+            finding.excused_count += times
+        else:
+            finding.violation_count += times
+            finding.unattacked_count += times * (not attacked)
+        kind = node, clause, attacked, excuse, grave
+        if self._firsts.get(kind, NEVER) <= round:
+            return
+        self._firsts[kind] = round
         if not culprit and self._promise in _HARMED_BY_LIARS:
             culprit = setting.culprit(node, round)
         violation = Violation(
@@ -75,19 +86,15 @@ class Ledger:
             round=int(round),
             clause=clause,
             words=words,
-            attacked=bool(round >= setting.first_attack),
+            attacked=attacked,
             culprit=culprit,
             excuse=excuse,
         )
         if excuse:
             finding.excused = earliest([*finding.excused, violation])
-            finding.excused_count += times
-            return
-        finding.violations = earliest([*finding.violations, violation])
-        finding.violation_count += times
-        finding.unattacked_count += times * (not violation.attacked)
-        if grave:
-            self.grave = earliest([*self.grave, violation])
+        else:
+            finding.violations = earliest([*finding.violations, violation])
+            self.grave = earliest([*self.grave, violation]) if grave else self.grave
 
     def measure(
         self, clause: str, worst: float, limit: float, unit: str, node: str, round: int

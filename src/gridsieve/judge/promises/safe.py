@@ -106,9 +106,7 @@ class Safe(Check):
         new, late = chunk.new, (chunk.rounds >= QUIET)[:, None]
         strict = chunk.quiet & (chunk.loads.stir <= CALM) & self.timeline.whole[chunk.stretch]
         counted = (late & chunk.bus_present)[new], (late & chunk.plant_present & chunk.honest)[new]
-        if not counted[0].any():
-            return
-        self.ledger.exercised = True
+        self.ledger.exercised |= bool(counted[0].any())
         voltage, low = self._judge(chunk, self._voltages, chunk.bus_voltage, counted[0], strict)
         share, high = self._judge(chunk, self._shares, chunk.share, counted[1], strict)
         lowest, highest, most = (_greatest(values) for values in (-voltage, voltage, np.abs(share)))
