@@ -46,7 +46,7 @@ def test_a_longer_one_needs_a_witness_and_then_ends_the_quiet(run):
 def test_a_witness_covers_only_its_own_nodes_and_rounds(run):
     run.drop("rounds", rows("isle/5", 1000, 1060))
     run.measure("skipped", 1000, 1061, "isle/6")
-    run.measure("skipped", 1000, 1050, "isle/5")
+    run.measure("skipped", 1000, 1030, "isle/5")  # and then it has 20 rounds to wake
     inconclusive(run, "controller isle/5 are missing from round 1050")
     run.set("plant", rows("holm/5", 1100), share=0.9)
     assert broken(run.judge()) == {APART}
@@ -57,6 +57,14 @@ def test_what_broke_before_a_gap_stands_and_so_does_an_unsafe_grid(run):
     run.set("rounds", rows("isle/5", 1049), status="sensor_fault")
     run.set("plant", rows("isle/5", 1100), voltage=0.94)
     assert {promise for promise, _ in broken(run.judge())} == {"agreement", "safe"}
+
+
+@pytest.mark.parametrize(("first", "status"), [(30, 0), (31, 3)])
+def test_a_real_process_has_20_rounds_more_to_start(run, first, status):
+    run.drop("rounds", rows("isle/5", 0, first - 1))
+    verdict = run.judge()
+    assert verdict.exit_code == status
+    assert verdict.missed_round_fraction > first / (16 * 1200)
 
 
 def test_a_virtual_run_has_no_allowance(run):
@@ -193,6 +201,15 @@ def test_a_folder_of_format_1_is_judged_on_what_it_has(old):
     verdict = judge.judge(old.path)
     assert (verdict.exit_code, verdict.inconclusive) == (0, [])
     assert "format 1" in verdict.notes[0]
+
+
+def test_a_gap_in_an_old_live_run_only_casts_doubt_on_what_fails_later(old):
+    node = min(old.read("rounds").node)
+    old.info(engine="live")
+    old.drop("rounds", rows(node, 21, 35))
+    assert judge.judge(old.path).exit_code == 0
+    old.set("rounds", rows(node, 40), est_share=5.0)
+    assert judge.judge(old.path).promises["range"] == "inconclusive"
 
 
 def test_its_lapses_are_read_as_silence(old):

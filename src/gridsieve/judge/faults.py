@@ -50,6 +50,7 @@ class Faults:
         self._case = case
         self._graph = graph
         self._marks = {0}
+        self._add("starting", 0, START_UP * case.live, np.ones(graph.size, bool))
         spans: dict[int, list[Hit]] = defaultdict(list)  # the hits of each cut or link event
         for hit in case.hits:
             if hit.event.do == "reinstate" and hit.node in graph.index:

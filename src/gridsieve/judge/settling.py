@@ -27,7 +27,7 @@ class Stopwatch:
     def see(self, chunk: Chunk, disagree: Array, wrong: Array) -> None:
         reached = np.minimum(self._spans[:, 1], chunk.stop)
         for last_bad, bad in zip(self._last_bad, (disagree, wrong), strict=True):
-            rounds = np.append(-1, chunk.rounds[bad])
+            rounds = np.concatenate([[-1], chunk.rounds[bad]])
             np.maximum(last_bad, rounds[np.searchsorted(rounds, reached) - 1], out=last_bad)
 
     def steps(self) -> tuple[list[Step], int]:

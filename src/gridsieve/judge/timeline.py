@@ -26,7 +26,7 @@ class Timeline:
         self.rounds = case.rounds
         cuts = {at for own in faults.effects.values() for effect in own for at in effect[:2]}
         self.starts = np.array(sorted({0} | {at for at in cuts if 0 < at < case.rounds}))
-        self.ends = np.append(self.starts[1:], case.rounds)
+        self.ends = np.concatenate([self.starts[1:], [case.rounds]])
 
         self.honest = ~self._any("hijacked", graph.size)
         self.stained = np.logical_or.accumulate(~self.honest)  # hijacked now, or ever before

@@ -43,8 +43,9 @@ def incident(found: Incident) -> str:
 def liar(found: Liar) -> str:
     """What became of it."""
     everybody = f"all {found.neighbors} of its honest neighbors in reach"
-    if found.neighbors == 1:
-        everybody = "its one honest neighbor in reach"
+    if found.neighbors <= 2:
+        few = "its one honest neighbor" if found.neighbors == 1 else "both of its honest neighbors"
+        everybody = f"{few} in reach"
     match found.fate:
         case "isolated":
             return f"isolated by {everybody} within {_rounds(found.rounds_to_isolation)}"

@@ -11,7 +11,7 @@ from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SENSOR_FAULT, STATUS_NAMES
+from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SENSOR_FAULT, STATUS_NAMES, Array
 
 ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
 
@@ -25,7 +25,7 @@ class Memory(NamedTuple):
     low: float = math.nan
     high: float = math.nan
     final: bool = False  # whether the run ended, or an event stopped the node, right after that row
-    earlier: frozenset[float] = frozenset()  # what it had lately committed before `committed`
+    lately_committed: Array = np.empty(0)
 
     def allows(self, stored: float) -> bool:
         """If the node may have run on unrecorded, its store may be newer, but never older."""
@@ -33,7 +33,8 @@ class Memory(NamedTuple):
             return True
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
-        return not math.isnan(stored) and stored not in self.earlier
+        older = stored != self.committed and stored in self.lately_committed
+        return not (math.isnan(stored) or older)
 
 
 class Start(NamedTuple):
@@ -156,5 +157,5 @@ class Commits:
         round, timeline = chunk.first + last, self._setting.timeline
         final = bool(timeline.stopped[timeline.at(round + 1), node])
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
-        earlier = frozenset(() if final else chunk.committed[:last, node].tolist()) - {committed}
-        return Memory(round, chunk.setpoint[last, node], committed, low, high, final, earlier)
+        lately = chunk.committed[:last, node].copy()
+        return Memory(round, chunk.setpoint[last, node], committed, low, high, final, lately)

@@ -31,7 +31,7 @@ class Stale(Check):
         self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
         self.false_alarms = 0
         self._framed: set[tuple[int, int]] = set()  # the same, by observers that were hijacked
-        tested = setting.case.hits or setting.faults.effects or self.timeline.rough.any()
+        tested = setting.case.hits or setting.case.faults or self.timeline.rough.any()
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
 
     def see(self, chunk: Chunk) -> None:
