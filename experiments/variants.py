@@ -30,7 +30,7 @@ class ByBoard(Screened):
         grid = self.site.grid
         errors = m.target_share - m.share, pull(m.last_share, m.quoted_shares, m.aim_share)
         move = wanted_move(grid, m, sum(clip(error, m.room_down, m.room_up) for error in errors))
-        creep = inf if m.majority else grid.droop / params.RANGE_WINDOW_ROUNDS
+        creep = inf if own.board.majority else grid.droop / params.RANGE_WINDOW_ROUNDS
         return filtered(grid, m, clip(move, -creep, creep))
 
 
@@ -63,7 +63,7 @@ class NoRoom(Screened):
         m.room_down, m.room_up = -9.0, 9.0
 
 
-class NoNearLimit(Screened):
+class NoStuck(Screened):
     def prepare(self, own, m):
         super().prepare(own, m)
         m.input_share = m.target_share
@@ -101,9 +101,8 @@ class Spelled(Screened):
         grid, shed = self.site.grid, SHED_PER_ROUND
         move = params.PULL_PER_ROUND * grid.droop * share_error(m)
         error = 1 - m.est_voltage
-        if m.majority:
-            move += params.LIFT_PER_ROUND * grid.droop * error
-            move += self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
+        move += m.lift * params.LIFT_PER_ROUND * grid.droop * error
+        move += m.lift * self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
         least = shed * (grid.low_voltage + MARGIN / 2 - m.lowest_voltage)
         most = shed * (grid.high_voltage - MARGIN / 2 - m.highest_voltage)
         move = clip(

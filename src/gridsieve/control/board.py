@@ -185,7 +185,7 @@ class Board:
                 self._expiry = min(self._expiry, entry.date + READING_LIFE_ROUNDS)
 
     def _find_stand_ins(self) -> None:
-        """A voltage counts in full if it is undisputed, or an undisputed one bears it out."""
+        """A voltage needs none if it is undisputed, or an undisputed one bears it out."""
         entries, wired = self.entries, self._grid.wired
         present = {node for node, entry in enumerate(entries) if entry.live and not entry.left_out}
         undisputed = {node for node in present if not entries[node].disputed}
@@ -217,6 +217,8 @@ class Board:
                 near = clip(typical, low, high) if stand_ins else typical
                 own_word = entry.live and not entry.left_out
                 offset = between(near, offset, typical) if own_word else near
+            elif entry.disputed:  # whoever bears it out may be an accomplice
+                offset = (offset + typical) / 2.0
             total += offset
         return total / float(self._grid.size)
 

@@ -75,7 +75,7 @@ class Estimator:
         self._grid = grid
         self._round: i64 = NEVER
         # The board's figures, eased.
-        self._mean_offset = self._lasting_gap = 0.0
+        self._mean_offset = self._lasting_gap = self._lift = 0.0
         self._low_voltage = self._high_voltage = 1.0
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
@@ -86,6 +86,7 @@ class Estimator:
         self._round = round
         self._mean_offset += ease * (board.mean_offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
+        self._lift += ease * ((1.0 if board.majority else 0.0) - self._lift)
         self._low_voltage += ease * (board.low_voltage - self._low_voltage)
         self._high_voltage += ease * (board.high_voltage - self._high_voltage)
 
@@ -96,14 +97,15 @@ class Estimator:
         message.aim_share = board.median_share
         message.target_share = clip(board.median_share, least, most)
         message.input_voltage = voltage + self._mean_offset
-        # Near a limit the filter sets this node's share, which then says nothing of the others'.
-        near_a_limit = (
-            message.lowest_voltage <= self._grid.low_voltage + MARGIN
+        # A share that stands still, or that the filter sets, says nothing of the others'.
+        stuck = (
+            not message.steering
+            or message.lowest_voltage <= self._grid.low_voltage + MARGIN
             or message.highest_voltage >= self._grid.high_voltage - MARGIN
         )
-        message.input_share = message.aim_share if near_a_limit else message.target_share
+        message.input_share = message.aim_share if stuck else message.target_share
 
-        message.majority = board.majority
+        message.lift = self._lift
         message.room_down = min(board.low_share - share, 0.0) - REACH_SHARE
         message.room_up = max(board.high_share - share, 0.0) + REACH_SHARE
 

@@ -120,6 +120,7 @@ class Controller:
         links.review(round)
         own.board.refresh(round)
         self.mode = mode = self._choose_mode()
+        message.steering = mode is STEER
         if mode is CATCHING_UP:
             self._abstain(message)
         else:
@@ -225,7 +226,6 @@ class Controller:
     def _drive(self, mode: Mode, message: Message) -> None:
         own, committed = self.own, self.isolation.commits.committed
         message.setpoint_before = 0.0 if isnan(own.setpoint) else own.setpoint
-        message.steering = mode is STEER
         if mode is STEER:
             lowest, highest = setpoint_bounds(self.site.grid, CURRENT_LIMIT)
             own.setpoint = clip(_sendable(self.policy.steer(own, message)), lowest, highest)
@@ -261,6 +261,7 @@ def _make_lawful(message: Message) -> None:
     message.input_voltage = _sendable(message.input_voltage)
     message.input_share = _sendable(message.input_share)
     message.aim_share = _sendable(message.aim_share)
+    message.lift = _sendable(message.lift)
     message.target_share = _sendable(message.target_share)
     message.room_down, message.room_up = _sendable(message.room_down), _sendable(message.room_up)
     message.low_voltage = min(_sendable(message.low_voltage), message.voltage)

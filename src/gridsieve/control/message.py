@@ -66,7 +66,7 @@ class Message:
         self.setpoint_before = 0.0
         self.setpoint_after = 0.0
         self.steering = False  # whether the policy chose the move
-        self.majority = False  # whether the sender's board has over half of the island
+        self.lift = 0.0  # 1 with over half of the island on the sender's board, and else 0; eased
         self.target_share = 0.0
         self.room_down = 0.0  # the most that a share's error counts for
         self.room_up = 0.0

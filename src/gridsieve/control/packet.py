@@ -30,7 +30,7 @@ LARGEST_FIELD: Final = 1e15
 _SENDER: Final = 1
 _VALUES: Final = 2  # the first of those per unit
 _COUNTS: Final = 23  # the first word after them
-_HEAD: Final = 42
+_HEAD: Final = 43
 _QUOTE_WORDS: Final = 3
 _UNFRAGMENTED_WORDS: Final = 175  # a frame of 1,400 bytes, without its tag
 _FEWEST_READINGS: Final = 2  # a pair for one turn travels together
@@ -40,7 +40,6 @@ _FEWEST_RECORD_BYTES: Final = 600
 _AT_FLOOR: Final = 4
 _AT_CEILING: Final = 8
 _STEERING: Final = 16
-_MAJORITY: Final = 32
 
 
 @final
@@ -89,7 +88,7 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     _write_values(message, words)
     state = message.flags & (JOINING | SENSOR_FAULT)
     state |= (_AT_FLOOR if message.at_floor else 0) | (_AT_CEILING if message.at_ceiling else 0)
-    state |= (_STEERING if message.steering else 0) | (_MAJORITY if message.majority else 0)
+    state |= _STEERING if message.steering else 0
     quotes: i64 = len(message.quoted)
     fields: i64 = len(message.fields)
     readings: i64 = len(packet.readings)
@@ -108,6 +107,7 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     words[39] = float(packet.received)
     words[40] = float(packet.after)
     words[41] = float(packet.upto)
+    words[42] = message.lift
     at: i64 = _HEAD
     for i in range(quotes):
         words[at] = float(message.quoted[i] << 8 | message.quoted_ages[i] + MOST_AHEAD_ROUNDS)
@@ -143,13 +143,13 @@ def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: P
     end = _HEAD + _QUOTE_WORDS * quotes + fields + READING_WORDS * readings + _in_words(records)
     if size != WORD_BYTES * (end - 1) or quotes > MOST_NEIGHBORS or fields > MOST_FIELDS:
         raise Malformed("the datagram's length does not fit its counts")
-    if state >= 2 * _MAJORITY:
+    if state >= 2 * _STEERING:
         raise Malformed("the message has unknown flags")
     message.sender = whole(words[_SENDER], grid.size - 1)
     _read_values(message, words)
     message.flags = state & (JOINING | SENSOR_FAULT)
     message.at_floor, message.at_ceiling = state & _AT_FLOOR != 0, state & _AT_CEILING != 0
-    message.steering, message.majority = state & _STEERING != 0, state & _MAJORITY != 0
+    message.steering = state & _STEERING != 0
     message.incarnation = whole(words[24], LARGEST_WHOLE)
     message.round = whole(words[26], MOST_ROUNDS)
     message.serial = whole(words[25], message.round)
@@ -161,6 +161,7 @@ def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: P
     packet.received = whole(words[39], LARGEST_WHOLE)
     packet.after = whole(words[40], LARGEST_WHOLE)
     packet.upto = whole(words[41], LARGEST_WHOLE)
+    message.lift = _bounded(words[42])
     at: i64 = _HEAD
     for i in range(quotes):
         who = whole(words[at], (grid.size << 8) - 1)

@@ -35,16 +35,14 @@ def share_error(message: Message) -> float:
 
 
 def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
-    """du = d (a e_s + b e_v) + c (e_v beyond the sag): equal shares, and the mean at nominal.
+    """du = a d e_s + lift (b d e_v + c (e_v beyond the sag)): equal shares, and a nominal mean.
 
     A minority's board may be all lies, so it restores no voltage.
     """
-    move = PULL_PER_ROUND * grid.droop * error_share
-    if not message.majority:
-        return move
     error = 1.0 - message.est_voltage
     sag = error - clip(error, -SAG_VOLTAGE, SAG_VOLTAGE)
-    return move + LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag
+    lift = LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag
+    return PULL_PER_ROUND * grid.droop * error_share + message.lift * lift
 
 
 def filtered(grid: Grid, message: Message, move: float) -> float:
