@@ -1,5 +1,7 @@
 # When to hold a census
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 A census costs each of 16 controllers one signature and 15 checks, about 0.8 ms, where a round without

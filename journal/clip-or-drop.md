@@ -1,5 +1,7 @@
 # Clipping or dropping a neighbor's value
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 W-MSR drops the `f` highest and lowest neighbors. On a graph of degree 3 that leaves one neighbor in

@@ -1,5 +1,7 @@
 # Every node must take the same voltage step
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 An independent check put a delay of 5 rounds on every link, which still connects. True shares were then 0.04 apart at

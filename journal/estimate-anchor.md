@@ -1,5 +1,7 @@
 # How an estimate follows the census
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 Connected nodes count the same census up to 25 rounds apart. Whatever its figure changes by, their estimates differ by

@@ -1,5 +1,7 @@
 # Keeping liars from steering through the census
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 The first stealth colluders broke agreement in Tarnvale at once, with share estimates 0.038 apart. They

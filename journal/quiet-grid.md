@@ -1,5 +1,7 @@
 # Why a quiet grid was not quiet
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 At 7e27185, 92 of 5,000 fuzzed scenarios broke `agreement`. I had put that down to f = 2 on sparse graphs, and expected

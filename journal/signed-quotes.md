@@ -1,5 +1,7 @@
 # Signing quotes
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 A message quotes the neighbors' estimates that went into it. The receiver can check only the quote of

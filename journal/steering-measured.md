@@ -1,5 +1,7 @@
 # Steering, measured
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 The question was whether the census's target earns its code, next to a plain integrator on the neighbors'
 estimates. update-rule.md has the design. `python -m experiments.steering`, at 90d324e, compares:
 

@@ -1,5 +1,7 @@
 # Estimates follow surveys, not counts
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 At 923bc24, 83 of 18,000 fresh fuzz seeds failed. I printed every count that the two disagreeing nodes had made in

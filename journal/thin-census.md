@@ -1,5 +1,7 @@
 # A census that liars may be half of
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 A fence is sound if liars are a minority of the readings in it. I had taken any majority of the island for that. But liars

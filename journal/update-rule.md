@@ -1,5 +1,7 @@
 # The update rule, and what steers the setpoint
 
+This describes the census, which [one small law](small-law.md) replaced. Its code and experiments are at 199df50.
+
 ## The problem
 
 Estimates must stay in the healthy range in every round, agree within 0.005 on degree-3 graphs, and

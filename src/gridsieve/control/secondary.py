@@ -35,14 +35,14 @@ def share_error(message: Message) -> float:
 
 
 def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
-    """du = a d e_s + lift (b d e_v + c (e_v beyond the sag)): equal shares, and a nominal mean.
+    """du = a g e_s + lift (b d e_v + c (e_v beyond the sag)): equal shares, and a nominal mean.
 
     A minority's board may be all lies, so it restores no voltage.
     """
     error = 1.0 - message.est_voltage
     sag = error - clip(error, -SAG_VOLTAGE, SAG_VOLTAGE)
     lift = LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag
-    return PULL_PER_ROUND * grid.droop * error_share + message.lift * lift
+    return PULL_PER_ROUND * grid.share_gains[message.sender] * error_share + message.lift * lift
 
 
 def filtered(grid: Grid, message: Message, move: float) -> float:

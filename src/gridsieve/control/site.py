@@ -1,5 +1,6 @@
 """What a controller is told when it is commissioned. Nothing here changes during a run."""
 
+from math import fsum
 from typing import Final, final
 
 from mypy_extensions import i64, mypyc_attr
@@ -101,6 +102,12 @@ class Grid:
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
         self.impedances = impedances
+        # The share loop's gain: the droop, unless long lines would leave it under half its speed.
+        # A converter that is large against the rest gains nothing, as its step is theirs too.
+        self.share_gains = [
+            max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings)))
+            for impedance, rating in zip(impedances, ratings, strict=True)
+        ]
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({int(line.far) for line in row} - {-1}) for row in feeders]

@@ -11,6 +11,7 @@ from math import exp, inf, log
 import numpy as np
 from numpy.typing import NDArray
 
+from gridsieve import commission
 from gridsieve.control.params import (
     EASE_PER_ROUND,
     INPUT_WEIGHT,
@@ -27,11 +28,12 @@ _BOARD_DELAY_ROUNDS = SHORTEST_TURN_ROUNDS / 2  # a reading's mean age once its 
 
 def spectral_radius(scenario: Scenario, island: Island) -> float:
     """What is left of the slowest small disturbance after a round. Under 1 is stable."""
+    gains = np.array(commission.sites(scenario, island)[0].grid.share_gains)[:, None]
     error = scenario.converters.droop_error
     lag_ms = scenario.converters.lag_ms
     lag = exp(-scenario.round_ms / lag_ms) if lag_ms else 0.0
     return max(
-        float(abs(np.linalg.eigvals(_loop(island, island.droop * scale, lag, pull))).max())
+        float(abs(np.linalg.eigvals(_loop(island, gains, island.droop * scale, lag, pull))).max())
         for scale, pull in product({1 - error, 1 + error}, (0.0, 1.0))
     )
 
@@ -61,7 +63,7 @@ def _response(island: Island, droop: float) -> Matrix:
     return response
 
 
-def _loop(island: Island, true_droop: float, lag: float, pull: float) -> Matrix:
+def _loop(island: Island, gains: Matrix, true_droop: float, lag: float, pull: float) -> Matrix:
     """One round, as a matrix. Each variable below is its own row of that, over the old state."""
     size = len(island.converters)
     state = np.eye(6 * size + 1)
@@ -79,6 +81,6 @@ def _loop(island: Island, true_droop: float, lag: float, pull: float) -> Matrix:
     gain = (INPUT_WEIGHT + pull * neighbors) / inertia
     est_share = est_share + gain * (posted_share - est_share)
     est_voltage = est_voltage + gain * (voltage + offset - est_voltage)
-    move = PULL_PER_ROUND * (est_share - share) - LIFT_PER_ROUND * est_voltage
-    setpoint = setpoint + island.droop * move
+    setpoint = setpoint + PULL_PER_ROUND * gains * (est_share - share)
+    setpoint = setpoint - LIFT_PER_ROUND * island.droop * est_voltage
     return np.vstack([setpoint, reference, est_voltage, est_share, offset, posted, posted_share])
