@@ -27,7 +27,10 @@ from gridsieve.scenario.model import Event, Island, Scenario
 _HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
 _FORMAT_1_CLAIMS = 3000  # rounds of lying that it kept, by event and neighbor
 _CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
-_SIZES = ("share", "voltage", "age", "direction", "every", "size", "scale", "loss", "delay_ms")
+_SIZES = (
+    *("share", "voltage", "age", "direction", "every"),
+    *("size", "scale", "loss", "delay_ms", "min_kw", "max_kw"),
+)
 
 
 class Change(NamedTuple):

@@ -21,6 +21,7 @@ from gridsieve.tools.report import fleet, page
 from gridsieve.tools.report.section import Drawing
 from gridsieve.workers import each
 
+_TWINS: Final = ["with the attacks", "without them"]
 _ATTACKS: Final = ("hijack", "reinstate")
 
 Side = tuple[Case, Dossier]
@@ -87,7 +88,7 @@ def compare(
                 runs.append(
                     api.run(todo, folder / name, engine="virtual", workers=workers, report=False)
                 )
-    titles = ["with the attacks", "without them"] if twin else [str(run.folder) for run in runs]
+    titles = _TWINS if twin else [str(run.folder) for run in runs]
     return _write(runs, titles, folder, workers)
 
 
@@ -155,6 +156,7 @@ def _write(runs: list[api.Run], titles: list[str], folder: Path, workers: int | 
     html = pages.render(
         "compare/page.html",
         comparison=result,
+        twins=titles == _TWINS,
         verdict=runs[0].verdict,
         drawn=list(zip(result.islands, each(_pack, jobs, workers), strict=False)),
     )

@@ -44,8 +44,8 @@ _PANELS: Final = {
     "voltage": Panel("Bus voltage", 125, "voltage", "V"),
     "share": Panel("Share", 125, "share", "% of rating"),
     "current": Panel("Converter current", 85, "share", "A"),
-    "est_voltage": Panel("Estimated mean voltage, as sent", 95, "est_voltage", "V"),
-    "est_share": Panel("Estimated share, as sent", 95, "est_share", "% of rating"),
+    "est_voltage": Panel("Voltage estimate, as sent", 95, "est_voltage", "V"),
+    "est_share": Panel("Share estimate, as sent", 95, "est_share", "% of rating"),
     "gap": Panel("Widest gap between connected healthy nodes' estimates", 60, "gap", "per unit"),
 }
 
@@ -198,7 +198,7 @@ class Traces:
 _KEY: Final = {
     "orient": "none",
     "direction": "horizontal",
-    "legendX": 245,
+    "legendX": 215,
     "legendY": -18,
     "symbolOpacity": 1,
 }

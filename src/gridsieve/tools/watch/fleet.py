@@ -7,8 +7,10 @@ from typing import Any, Final
 import msgspec
 
 from gridsieve.engine.live.dispatcher import LEAD_ROUNDS, LEAD_S
+from gridsieve.runfolder.archive import describe
 from gridsieve.runfolder.segment import PLANT, Segment
 from gridsieve.scenario import Scenario, extended
+from gridsieve.scenario.model import Event
 from gridsieve.tools.watch.island import Island, Item
 
 _MOST_ITEMS: Final = 80
@@ -28,6 +30,7 @@ class Fleet:
 
     def take(self, segments: list[Segment]) -> None:
         notes: dict[int, list[list[Any]]] = defaultdict(list)
+        before = self._round
         for segment in segments:
             self._round = max(self._round, segment.rounds)
             self._ended |= segment.end is not None and segment.key.host == 0
@@ -44,6 +47,11 @@ class Fleet:
                     self._islands[rows.island].ran(rows)
             for number, lines in segment.notes:
                 notes[number] += map(msgspec.json.decode, _VERDICT_NOTE.findall(lines))
+        for event in self._scenario.events:
+            if before <= event.at < self._round:
+                first, *others = dict.fromkeys(event.named or [""])
+                more = f", and at {len(others):,} more" if others else ""
+                self._items.append(Item(event.at, "event", first, describe(event) + more))
         for number, island in enumerate(self._islands):
             island.advance(self._round, sorted(notes[number], key=lambda note: note[0]))
         self._items.sort(key=lambda item: item.round)
@@ -73,9 +81,11 @@ class Fleet:
         return self._named[node.partition("/")[0]].held_of(node)
 
     def _schedule(self) -> None:
-        events = defaultdict(list)
-        for number, event in enumerate(self._scenario.events):
+        events: dict[str, list[tuple[str, Event]]] = defaultdict(list)
+        for event in sorted(self._scenario.events, key=lambda event: event.at):
             for node in dict.fromkeys(event.named):
-                events[node.partition("/")[0]].append((number, node, event))
+                own = events[node.partition("/")[0]]
+                if event.do != "load" or not own or own[-1][1] is not event:  # loads share a lane
+                    own.append((node, event))
         for island in self._islands:
             island.events = events[island.name]

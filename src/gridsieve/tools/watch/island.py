@@ -57,7 +57,7 @@ class _Incident(Struct):
 class Island:
     def __init__(self, island: model.Island, settings: model.Settings, feed: list[Item]) -> None:
         self.name = island.name
-        self.events: list[tuple[int, str, model.Event]] = []  # index, node and event
+        self.events: list[tuple[str, model.Event]] = []  # with each node that it names, by round
         self._island, self._settings, self._feed = island, settings, feed
         self._names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
         self._size = count = len(island.converters)
@@ -150,7 +150,7 @@ class Island:
         events = [
             {"node": "loads" if event.do == "load" else node, "cause": ring.cause(event.do)}
             | {"what": describe(event), "round": event.at, "until": until, "room": end}
-            for _, node, event in self.events
+            for node, event in self.events
             if event.at < end and (until := self._until(event)) > first
         ][-_MOST_SPANS:]
         worst = [span | {"until": span["until"] or end} for span in self._spans]
@@ -190,14 +190,11 @@ class Island:
         return float(low - (below + 0.4) * step), float(high + (above + 0.4) * step)
 
     def _follow_events(self, before: int, round: int) -> tuple[set[int], set[int]]:
-        """Tell of the events that have just begun, and give the nodes hijacked and down."""
-        hijacked, down, told = set(), set(), set()
-        for number, name, event in sorted(self.events, key=lambda hit: hit[2].at):
+        """The nodes that are hijacked, and those that are down."""
+        hijacked, down = set(), set()
+        for name, event in self.events:
             if event.at >= round:
                 break
-            if event.at >= before and number not in told:
-                told.add(number)
-                self._feed.append(Item(event.at, "event", name, describe(event)))
             if event.do == "hijack":
                 hijacked.add(self._names.index(name))
             elif event.do == "reinstate":
@@ -304,7 +301,7 @@ class Island:
         at = plant[:, 0].astype(np.int64) - 1 - first
         count = int(at.max(initial=0)) + 1
         health = list(HEALTH)
-        broken = {name for _, name, e in self.events if e.do == "sensor" and e.active(end - 1)}
+        broken = {name for name, e in self.events if e.do == "sensor" and e.active(end - 1)}
         for quantity, columns in self._columns.items():
             band = Band(Columns(count, count), len(columns))
             band.low[at] = band.high[at] = plant[:, columns]

@@ -28,7 +28,7 @@ from gridsieve.tools.explain import explain
 from gridsieve.tools.watch.fleet import Fleet
 from gridsieve.tools.watch.process import LOOPBACK, Brief, Ending
 
-_POLL_S: Final = 0.04
+_POLL_S: Final = 0.02
 _LONGEST_WAIT_S: Final = 1.0  # of a request for news
 _ABSENT_S: Final = 2 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
 _LONGEST_EVENT_BYTES: Final = 1 << 16
