@@ -32,11 +32,13 @@ class Mishaps:
 
     def __init__(self, library, folder):
         self._library = library
-        self.cut, self.lossy, self.slow_disk = (folder / name for name in ("cut", "lossy", "slow"))
+        self._flags = {name: folder / name for name in ("CUT", "LOSSY", "SLOW_DISK", "BAD_DISK")}
+        self.cut, self.lossy, self.slow_disk, self.bad_disk = self._flags.values()
 
     def env(self) -> dict:
-        flags = {"CUT": self.cut, "LOSSY": self.lossy, "SLOW_DISK": self.slow_disk}
-        return {name: str(path) for name, path in flags.items()} | {"LD_PRELOAD": self._library}
+        return {name: str(path) for name, path in self._flags.items()} | {
+            "LD_PRELOAD": self._library
+        }
 
 
 @pytest.fixture(scope="session")

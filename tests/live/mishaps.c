@@ -2,9 +2,11 @@
  *   CUT        no datagram passes to or from another address
  *   LOSSY      two in five of those are lost
  *   SLOW_DISK  a sync of a store takes 0.3 s
+ *   BAD_DISK   a sync of a log fails
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -45,7 +47,11 @@ int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags
 int fdatasync(int descriptor) {
     char link[64], path[4096] = {0};
     sprintf(link, "/proc/self/fd/%d", descriptor);
-    if (on("SLOW_DISK") && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store"))
-        usleep(300000);
+    if (readlink(link, path, sizeof path - 1) < 0) return -1;
+    if (on("SLOW_DISK") && strstr(path, "/store")) usleep(300000);
+    if (on("BAD_DISK") && strstr(path, ".log")) {
+        errno = EIO;
+        return -1;
+    }
     return REAL(fdatasync)(descriptor);
 }

@@ -172,6 +172,20 @@ def test_records_are_handed_over_and_gathered_after_the_run(part, write, start):
         assert max(command.rounds_of("isle-0/0")) > 20  # from its backup
 
 
+def test_a_failed_sync_of_a_log_ends_the_run_and_deletes_nothing(part, write, mishaps):
+    write(scenario(ENDLESS))
+    first, second = (
+        part(index, 2, *SPREAD, env=mishaps.env() if index else {}) for index in (0, 1)
+    )
+    first.reach(40)
+    mishaps.bad_disk.touch()
+    for command in (first, second):
+        command.ends(3)
+        assert "Input/output error" in command.text and "host-1/records/1-0-" in command.text
+    assert "broken" not in first.summary["promises"].values()
+    assert max(first.rounds_of("isle-0/1")) >= 40 and log.index([second.out / "host-1"])
+
+
 def test_strangers_are_turned_away_and_the_roll_call_says_so(part, write):
     write(scenario(100))
     stranger = part(1, 3, secret="some other people's secret")

@@ -143,7 +143,7 @@ def test_heartbeats_that_are_lost_or_late_are_logged():
         for sent, delay in [(round, 0), (round - 5, 5), (round - 6, 6)]:
             wanted = {10: 5, 11: 6, 20: None, 21: None}.get(sent, 0)
             if delay == wanted and sent >= 0:
-                assert near.hear(far.beat(sent, sent + 0.5)[0][1], round) == sent + 0.5
+                assert near.hear(far.beat(sent, sent + 0.5)[0][1]) == sent + 0.5
         near.review(round - 5, False)
     seen = msgspec.json.Decoder(Observation).decode_lines(b"".join(told))
     assert [(one.round, one.until) for one in seen if one.peer == 1] == [(11, 12), (20, 22)]
@@ -152,14 +152,14 @@ def test_heartbeats_that_are_lost_or_late_are_logged():
 
 def test_only_a_hosts_latest_incarnation_is_heard_and_an_earlier_one_learns_so():
     near, old, new = monitor(0), monitor(1), monitor(1, first=40)
-    assert near.hear(monitor(1, key=b"x").beat(50, 50.0)[0][1], 50) == -math.inf
-    assert near.hear(new.beat(50, 50.0)[1][1], 50) == -math.inf  # meant for host 2
-    assert near.hear(new.beat(50, 50.0)[0][1], 50) == 50
-    assert near.hear(old.beat(51, 99.0)[0][1], 51) == -math.inf
+    assert near.hear(monitor(1, key=b"x").beat(50, 50.0)[0][1]) == -math.inf
+    assert near.hear(new.beat(50, 50.0)[1][1]) == -math.inf  # meant for host 2
+    assert near.hear(new.beat(50, 50.0)[0][1]) == 50
+    assert near.hear(old.beat(51, 99.0)[0][1]) == -math.inf
     answer = near.beat(51, 51.0)[0][1]
-    assert new.hear(answer, 51) == 51
+    assert new.hear(answer) == 51
     with pytest.raises(Superseded):
-        old.hear(answer, 51)
+        old.hear(answer)
 
 
 @pytest.mark.parametrize("deaf", [0, 1])
@@ -169,6 +169,6 @@ def test_a_host_that_is_silent_either_way_is_passed_over_as_the_backup(deaf):
         for sender, own in enumerate(monitors):
             for receiver, datagram in own.beat(round, float(round)):
                 if (receiver, sender) != (deaf, 1 - deaf):
-                    monitors[receiver].hear(datagram, round)
+                    monitors[receiver].hear(datagram)
         chosen.append(monitors[0].backup(round, [1, 2])[0])
     assert chosen == [1] * (SILENT_ROUNDS + 1) + [2] * (SILENT_ROUNDS - 1)

@@ -52,7 +52,7 @@ def missed(sender, *rounds):
         ([], []),
         ([out(100, 160)], [(100, 160)]),
         ([out(100, 160, waited=58)], []),  # starved, as slow code would leave it
-        ([out(100, 120)], [(100, 130)]),
+        ([out(100, 120)], [(100, 134)]),
         ([out(300, 360)], []),
         (
             [Observation("stopped", 100, node=B), Observation("continued", 159, node=B)],

@@ -27,6 +27,7 @@ _HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
 _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
+_LONGEST_THAW_ROUNDS = 40
 
 
 class Measured(NamedTuple):
@@ -59,7 +60,9 @@ class _Host:
         self._holes = _mask([hole for life in lives for hole in life.holes], rounds)
         self.logged = _mask([(own.first_round, own.rounds) for own in lives], rounds) & ~self._holes
         absences = self.seen["monitor_gap"]
-        self.monitored = self.logged & ~_mask(map(_span, absences), rounds)
+        self.beating = self.logged & ~_mask(map(_span, absences), rounds)
+        overflows = [span for span in map(_span, absences) if span[1] - span[0] > TIMELY_ROUNDS]
+        self.listening = self.logged & ~_mask(overflows, rounds)  # a socket keeps a few rounds
         # Slow code starves the monitor as well, so the time that it waited for a core is taken off.
         out = [(one.round, _span(one)[1] - round(float(one.detail))) for one in absences]
         self._frozen = [(start, until) for start, until in out if until - start > _WITNESSED_ROUNDS]
@@ -89,8 +92,8 @@ class _Host:
             yield from self._outages(node)
             if gaps := self._gaps.rows.get(node):
                 missing = _mask(gaps, rounds)
-                stalls = [*self._frozen, *self._stops.get(node, [])]
-                witnessed = _mask((_with_waking(span) for span in stalls), rounds)
+                stalls = [*map(_with_thaw, self._frozen), *self._stops.get(node, [])]
+                witnessed = _mask(map(_with_waking, stalls), rounds)
                 yield from _faults(missing & witnessed, node, None, "skipped")
                 lost = missing & _widened(self._holes, TIMELY_ROUNDS, TIMELY_ROUNDS)
                 yield from _faults(lost, node, None, "lost", "records")
@@ -154,8 +157,8 @@ class _Run:
     def _silence(self, receiver: int, sender: int) -> "_Silence":
         if (receiver, sender) not in self._silences:
             near, far = self.hosts[receiver], self.hosts[sender]
-            judged = ~_widened(~near.monitored, _HEARTBEAT_ROUNDS, 0)
-            judged &= ~_widened(~far.monitored, 1, 0)
+            judged = ~_widened(~near.listening, _HEARTBEAT_ROUNDS, 0)
+            judged &= ~_widened(~far.beating, 1, 0)
             judged[-_HEARTBEAT_ROUNDS:] = False
             self._silences[receiver, sender] = _Silence(near.missed(sender), judged)
         return self._silences[receiver, sender]
@@ -195,7 +198,7 @@ class _Run:
             causes |= one.stalled | _widened(~one.logged, _UNTOLD_ROUNDS, 0)
         if host != plant:
             causes |= _mask(self._silence(host, plant).suspect, rounds)
-        witnessed = _mask((_with_catching_up(span) for span in _spans(causes)), rounds)
+        witnessed = _mask(map(_with_catching_up, _spans(causes)), rounds)
         late = _mask(old, rounds)
         for start, _ in _spans(late & ~witnessed)[:1]:
             text = (
@@ -281,6 +284,12 @@ class _Silence:
         self.suspect = in_rounds(
             lossy + [run for run in runs if run[1] - run[0] > _WITNESSED_ROUNDS]
         )
+
+
+def _with_thaw(span: Span) -> Span:
+    """All of a machine's controllers catch up at once, and keep each other waiting."""
+    start, until = span
+    return start, until + min(int((until - start) * _CATCHING_UP), _LONGEST_THAW_ROUNDS)
 
 
 def _with_waking(span: Span) -> Span:

@@ -60,7 +60,7 @@ class Heartbeats:
             outgoing.append((peer.slot, body + self._tag(body)))
         return outgoing
 
-    def hear(self, datagram: bytes, now: i64) -> float:
+    def hear(self, datagram: bytes) -> float:
         """The time at which it was sent; minus infinity if it is no heartbeat of this run."""
         body = datagram[:-_TAG]
         if len(body) != _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
@@ -73,12 +73,16 @@ class Heartbeats:
             raise Superseded(f"another host {self._host} has taken over, in round {known_as}")
         peer.incarnation = incarnation
         peer.newest, peer.echo = max(peer.newest, round), max(peer.echo, echo)
-        if round >= max(self._reviewed, now - TIMELY_ROUNDS):
+        if round >= self._reviewed:
             peer.timely.add(round)
         return float(position)
 
     def review(self, until: i64, last: bool) -> None:
-        """Log the heartbeats of the rounds before ``until`` that have not come in time."""
+        """Log the heartbeats of the rounds before ``until`` that have not come.
+
+        The socket must have been emptied since they were overdue. So a monitor that reads late
+        may take a late heartbeat for a timely one, but never the reverse.
+        """
         for peer in self._peers.values():
             for round in range(self._reviewed, until):
                 if round in peer.timely:

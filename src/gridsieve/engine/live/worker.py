@@ -12,6 +12,7 @@ import secrets
 import select
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from copy import deepcopy
 from functools import partial
 from pathlib import Path
@@ -183,6 +184,7 @@ class PlantConfig(NamedTuple):
     areas: list[Area]
 
     def run(self, birth: Birth, shared: Shared) -> None:
+        _go_first()
         clock, pages = SharedClock(shared.clock), StatusPages(shared.pages, 0, birth.worker + 1)
         port = Port(birth.socket, [config.far for config, _ in self.links])
         observer = shared.observer(birth.worker)
@@ -250,6 +252,7 @@ class MonitorConfig(NamedTuple):
     phase: float = 0.0
 
     def run(self, birth: Birth, shared: Shared) -> None:
+        _go_first()
         clock = SharedClock(shared.clock, writable=True)
         pages = StatusPages(shared.pages, 0, birth.worker + 1)
         port = Port(birth.socket, [*(end.link.far for end in self.ends), *self.peers.values()])
@@ -274,6 +277,12 @@ class MonitorConfig(NamedTuple):
         if self.round_s is not None:
             real.governor = Governor(rounded_up(clock.period / self.round_s), clock.end)
         real.run(min(now, clock.first), clock.end)
+
+
+def _go_first() -> None:
+    """Many controllers wait for a plant or a monitor, so those get a core first, where allowed."""
+    with suppress(PermissionError):
+        os.nice(-10)
 
 
 def _calm(part: Scenario) -> Scenario:
