@@ -129,6 +129,28 @@ def test_a_fault_is_named_and_stays_so(run, sensor, kind, droop_error, off, due)
     assert run.judge().exit_code == due
 
 
+@pytest.mark.parametrize(
+    ("sensor", "errors", "off", "stays"),
+    [
+        ("current", (0.005, 0.01), 0.264, False),
+        ("current", (0.005, 0.01), 0.266, True),
+        ("voltage", (0.005, 0.01), 0.021, True),
+        ("voltage", (0.02, 0.01), 0.024, False),
+        ("voltage", (0.02, 0.01), 0.026, True),
+    ],
+)
+def test_one_that_coarse_sensors_can_hide_is_named_but_need_not_stay_so(
+    run, sensor, errors, off, stays
+):
+    sense(run, sensor, "drift", off)
+    coarse = {"voltage_error": errors[0], "current_error": errors[1]}
+    run.plan(lambda plan: setattr(plan, "sensors", replace(plan.sensors, **coarse)))
+    fails(run, "caught", "rounds until a sensor is faulty")
+    run.mark(260, "holm/2", "holm/3", "faulty")
+    run.mark(261, "holm/2", "holm/3", "trusted")
+    assert run.judge().exit_code == stays
+
+
 def test_rounds_at_a_limit_do_not_count_toward_the_50(run):
     sense(run, "voltage", "dead", -1)
     run.add_event(260, "limit", "holm/3", until=290, max_kw=20.0)

@@ -41,6 +41,15 @@ def test_a_silent_neighbor_is_stale_within_20_rounds(run, observer, subject, sin
     assert fails(run, "stale", "rounds until stale").round == since + 20
 
 
+@pytest.mark.parametrize("hijacked", [False, True])
+def test_a_long_delay_silences_any_neighbor_but_one_that_may_date_ahead(still, hijacked):
+    still.add_event(300, "link", links=[("i/0", "i/1")], delay_ms=120.0)
+    still.mark(310, "i/0", "i/1", "stale")
+    if hijacked:
+        still.add_event(100, "hijack", "i/0", attack="stealth")
+    holds(still) if hijacked else fails(still, "stale", "rounds until stale")
+
+
 def test_it_is_not_faulty_instead(run):
     run.set("verdicts", f"{pair('isle/5', 'isle/4')} and verdict == 'stale'", verdict="faulty")
     fails(run, "stale", "rounds until stale")

@@ -20,6 +20,7 @@ START_UP: Final = 20  # what a real process may take to start or wake
 HOPS: Final = 8
 CALM: Final = 0.01  # the most stir in a round that counts as judged
 NEAR_LIMIT: Final = 0.01  # per unit, of a voltage or a share
+SIGMAS: Final = 4  # where a sensor's noise is cut off
 CONNECTS_LOSS: Final = 0.2
 CONNECTS_DELAY: Final = 5
 

@@ -78,7 +78,9 @@ class Timeline:
         self.connects = good & good[:, graph.back]
         self.rough = ~passes | (loss > 0) | (self.flight > 0)
 
-        silent = self.stopped[:, graph.subject] | cut | (loss == 1) | (ordered > TIMELY + _EPSILON)
+        # A liar can date its messages ahead, so a delay does not prove that they are late.
+        too_late = (ordered > TIMELY + _EPSILON) & self.honest[:, graph.subject]
+        silent = self.stopped[:, graph.subject] | cut | (loss == 1) | too_late
         arrives = np.where(silent, 0, self.ends[:, None] + self.flight + _KILL_LAG * case.live)
         # On a silent edge, the last round in which a timely message can have come in.
         last = np.minimum(np.maximum.accumulate(arrives), NEVER)

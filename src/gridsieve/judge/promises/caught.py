@@ -1,5 +1,6 @@
 """Promise 6: liars are isolated, and broken sensors named, in time."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from gridsieve.judge.terms import (
     NEVER,
     PHYSICS,
     QUIET,
+    SIGMAS,
     START_UP,
     TRUSTED,
     VERDICT_NAMES,
@@ -24,6 +26,7 @@ from gridsieve.judge.terms import (
 )
 from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
+from gridsieve.scenario.schedule import CURRENT_LIMIT
 
 VOLTAGE_OFF = 0.02
 SHARE_OFF = 0.15
@@ -199,20 +202,21 @@ class Caught(Check):
 
     def _broken_sensors(self, chunk: Chunk) -> None:
         graph, held, new = self.graph, chunk.held, chunk.new
-        off = self._far_off(chunk)
+        off, glaring = self._far_off(chunk, unhidable=False), self._far_off(chunk, unhidable=True)
         if not off.any():
             self._unnamed[:] = 0
             return
         counts = ~(chunk.at_floor | chunk.at_ceiling)[:, graph.subject]
         named = held & (FAULTY | HIJACKED) != 0
-        # It must be named in time. After that it may be stale or suspect, but not trusted.
+        # It must be named in time. After that it is not trusted, unless the fault is so small that
+        # it shows only as a change: then its samples are those of a sensor that was mended.
         unnamed = np.zeros(off.shape, np.int64)
         unnamed[new] = windows.accrued(counts[new], (off & ~named)[new], self._unnamed)
         self._unnamed = unnamed[-1]
         never_named = windows.streak(~named) >= windows.streak(off)
         waited = np.maximum(
-            np.where(off & counts & (never_named | (held == TRUSTED)), unnamed, -1),
-            np.where(off & counts & (held == TRUSTED), windows.streak(off & counts), -1),
+            np.where(off & counts & never_named, unnamed, -1),
+            np.where(held == TRUSTED, windows.streak(glaring & counts), -1),
         )
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
@@ -227,16 +231,31 @@ class Caught(Check):
         clause = "rounds until a sensor is faulty"
         self.ledger.gauge(chunk, clause, waited, (PHYSICS, "rounds"), describe)
 
-    def _far_off(self, chunk: Chunk) -> Array:
+    def _size(self, event: Event, *, unhidable: bool) -> float:
+        """The error that must be named; or the one that healthy sensors' errors cannot hide.
+
+        The check on a sensor must allow for both sensors' gain errors, and the sound one's error
+        may also point against the fault. So that counts twice.
+        """
+        settings, droop = self.setting.case.settings, self.setting.case.island.droop
+        sensors, steady = settings.sensors, event.fault != "noise"
+        voltmeter = steady * sensors.voltage_error * settings.limits.voltage[1]
+        ammeter = steady * sensors.current_error * CURRENT_LIMIT * droop
+        noise = SIGMAS * math.hypot(sensors.voltage_noise, droop * sensors.current_noise)
+        if event.sensor == "voltage":
+            return max(VOLTAGE_OFF, unhidable * (voltmeter + 2 * ammeter + noise))
+        promised = SHARE_OFF + _PER_DROOP_ERROR * settings.converters.droop_error
+        return max(promised, unhidable * (2 * voltmeter + ammeter + noise) / droop)
+
+    def _far_off(self, chunk: Chunk, *, unhidable: bool) -> Array:
         """The edges that the promise binds, whose subject has a sensor dead or far off."""
-        droop_error = self.setting.case.settings.converters.droop_error
         off = np.zeros(chunk.present.shape, bool)
         for node, hit in self._sensors:
-            event = hit.event
-            sensed, truth, limit = (
-                (chunk.sensed_voltage, chunk.voltage, VOLTAGE_OFF)
+            event, limit = hit.event, self._size(hit.event, unhidable=unhidable)
+            sensed, truth = (
+                (chunk.sensed_voltage, chunk.voltage)
                 if event.sensor == "voltage"
-                else (chunk.sensed_share, chunk.share, SHARE_OFF + _PER_DROOP_ERROR * droop_error)
+                else (chunk.sensed_share, chunk.share)
             )
             error = np.abs(sensed[:, node] - truth[:, node])
             # By its size, for a sound sensor's noise may take single readings under the limit.

@@ -7,14 +7,13 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, NOTICE, OK, Array
+from gridsieve.judge.terms import DEGRADED, NOTICE, OK, SIGMAS, Array
 from gridsieve.judge.verdict import Excursion
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
 WINDOW = 200
 SHORT_WINDOW = 50
 TOLERANCE = 0.0001
-_SIGMAS = 4  # where a sensor's noise is cut off
 
 
 def honest_range(sensed: Array, healthy: Array, window: int) -> tuple[Array, Array]:
@@ -104,8 +103,8 @@ class Range(Check):
         sensors, asked = settings.sensors, chunk.asked_share
         voltmeter = sensors.voltage_error * settings.limits.voltage[1]
         ammeter = sensors.current_error + settings.converters.droop_error
-        room = (2 * voltmeter + 3 * _SIGMAS * sensors.voltage_noise) / droop
-        room += ammeter * CURRENT_LIMIT + _SIGMAS * sensors.current_noise + TOLERANCE
+        room = (2 * voltmeter + 3 * SIGMAS * sensors.voltage_noise) / droop
+        room += ammeter * CURRENT_LIMIT + SIGMAS * sensors.current_noise + TOLERANCE
         true = (chunk.followed - chunk.voltage) / droop
         both = np.fmin(true, chunk.share), np.fmax(true, chunk.share)
         low, high = _over(both, NOTICE)
