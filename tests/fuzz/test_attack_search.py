@@ -111,3 +111,10 @@ def test_the_climb_reaches_what_no_random_plan_does():
     )
     assert not any(result.failures for result in results[:400])
     assert any(result.failures for result in results[400:])
+
+
+def test_a_node_that_is_down_for_good_is_never_chosen_to_lie():
+    down = [f"isle/{node}" for node in range(4)]
+    target = Target(island(16, event=[{"at": 5, "do": "crash", "nodes": down}]), None, None)
+    assert target.gangs
+    assert not {node for gang in target.gangs for node in gang} & set(down)

@@ -36,6 +36,8 @@ class Target:
         self.peace = peace
         (self.island,) = peace.islands
         self._standing = Standing(self.island, peace)
+        lasting = (event for event in peace.events if event.until is None)
+        self._down = {node for e in lasting if e.kind.target == "process" for node in e.nodes}
         self.gangs = [(victim,)] if victim else self._gangs(liars)
 
     def _gangs(self, liars: int | None) -> list[tuple[str, ...]]:
@@ -44,7 +46,7 @@ class Target:
         drawn: set[tuple[str, ...]] = {(node,) for node in island.nodes}
         for _ in range(_GANG_DRAWS):
             most = liars or random.randint(1, max(1, gangs.largest(island)))
-            drawn.add(tuple(gangs.draw(island, self.peace.control.f, most, random)))
+            drawn.add(tuple(gangs.draw(island, self.peace.control.f, most, random, self._down)))
         lawful = [gang for gang in sorted(drawn) if self.allows(gang)]
         size = max(map(len, lawful), default=0)
         return [gang for gang in lawful if liars is None or len(gang) == size]
@@ -53,6 +55,7 @@ class Target:
         hijack = Event(at=0, do="hijack", nodes=list(gang))
         return (
             bool(gang)
+            and self._down.isdisjoint(gang)
             and self._standing.walled_in(self._standing.hit(hijack)) < len(gang)
             and bounds.withstands(self.island, [*self.peace.events, hijack], self.peace)
         )

@@ -1,6 +1,6 @@
 """Sets of liars that keep to the assumptions, placed where they can do the most harm."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from random import Random
 
 from gridsieve.scenario import graph
@@ -14,7 +14,9 @@ def largest(island: Island) -> int:
     return (len(island.converters) - 1) // 2
 
 
-def draw(island: Island, f: int, most: int, random: Random) -> list[str]:
+def draw(
+    island: Island, f: int, most: int, random: Random, spared: Container[str] = ()
+) -> list[str]:
     """Up to `most` nodes, such that no other node has more than `f` of them as neighbors."""
     links = [graph.mask(row) for row in island.neighbors()]
     order = random.sample(range(len(links)), len(links))
@@ -28,8 +30,10 @@ def draw(island: Island, f: int, most: int, random: Random) -> list[str]:
         walled = graph.mask(order[: random.randint(1, max(1, len(links) // 2))])
         wall = graph.union(links[node] for node in graph.members(walled)) & ~walled
         order = [*graph.members(wall), *(node for node in order if not walled >> node & 1)]
+    nodes = island.nodes
+    order = [node for node in order if nodes[node] not in spared]
     gang = _lawful(links, f, order, min(most, largest(island)))
-    return [island.nodes[node] for node in graph.members(gang)]
+    return [nodes[node] for node in graph.members(gang)]
 
 
 def _spreading(links: graph.Graph, order: list[int]) -> list[int]:
