@@ -1,13 +1,14 @@
 """`gridsieve attack` on many islands of 16 controllers: how often it breaks a promise."""
 
 import itertools
+import math
 from collections import Counter
 from typing import NamedTuple
 
 from gridsieve import api
 from gridsieve.scenario.model import Scenario
 from gridsieve.tools import attack
-from studies.trials import KINDS, LADDER, WEATHER, Plan, Tables, table
+from studies.trials import KINDS, LADDER, ROUGH, WEATHER, Plan, Tables, table
 
 TRIALS = 20_000
 TRIALS_PER_SEARCH = 96
@@ -34,8 +35,7 @@ WORLDS = {kind["name"]: World(kind) for kind in (*KINDS, LADDER)} | {
 }
 
 
-def scenario_for(name: str, seed: int) -> Scenario:
-    """Every other seed has droop error and lag."""
+def scenario_for(name: str, seed: int, rough: bool) -> Scenario:
     world, half = WORLDS[name], [f"isle/{bus}" for bus in range(8)]
     events = [{"at": _STEP, "do": "load", "nodes": half, "scale": world.scale}]
     if world.mishap:
@@ -46,7 +46,7 @@ def scenario_for(name: str, seed: int) -> Scenario:
             "seed": seed,
             "rounds": _ROUNDS,
             "network": WEATHER,
-            "converters": {"droop_error": 0.1, "lag_ms": 20.0} if seed % 2 else {},
+            "converters": ROUGH if rough else {},
             "island": [world.island | {"name": "isle"}],
             "event": events,
         }
@@ -61,10 +61,11 @@ def _search(job: tuple[Scenario, int, int]) -> attack.Outcome:
 def study(plan: Plan) -> None:
     """20,000 trials of the search, with one liar, three, and as many as the assumptions bear."""
     trials = min(TRIALS_PER_SEARCH, plan.scaled(TRIALS))
-    settings = itertools.product(range(plan.seed, plan.seed + plan.scaled(TRIALS)), WORLDS, LIARS)
+    seeds = range(plan.seed, plan.seed + math.ceil(plan.scaled(TRIALS) / trials))
+    settings = itertools.cycle(itertools.product((True, False), WORLDS, LIARS))
     jobs = [
-        (scenario_for(name, seed), liars, trials)
-        for seed, name, liars in itertools.islice(settings, -(-plan.scaled(TRIALS) // trials))
+        (scenario_for(name, seed, rough), liars, trials)
+        for seed, (rough, name, liars) in zip(seeds, settings, strict=False)
     ]
     done: dict[int, list[attack.Outcome]] = {liars: [] for liars in LIARS}
     for (scenario, liars, _), outcome in zip(jobs, plan.each(_search, jobs), strict=True):

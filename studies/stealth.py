@@ -28,7 +28,7 @@ SMALL_LIE, VOLTAGE, VOLTAGE_OF_ANY_LIE, SPREAD, PEAK = 0.01, 0.004, 0.01, 0.005,
 GROWTH = 0.1  # of those limits, from the first quarter of the attack to the last
 LIES = (0.002, 0.004, 0.006, 0.01, 0.05)  # in a signed voltage
 SHAPES: dict[str, Tables] = {"random": {"degree": 3}, "ladder": LADDER}
-_ISLANDS = 6  # of each shape; a variant runs on one of them
+ISLANDS = 6  # of each shape; a variant runs on one of them
 
 Series = NDArray[np.float64]
 
@@ -137,7 +137,7 @@ def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
             scenario_for(
                 "-".join(["stealth", shape, "up" if direction > 0 else "down", *map(str, choice)]),
                 shape,
-                plan.seed + draw.randrange(_ISLANDS),
+                plan.seed + draw.randrange(ISLANDS),
                 plan.scaled(ROUNDS),
                 {"attack": "stealth", "direction": direction, "options": options},
                 policy,
@@ -149,7 +149,7 @@ def variants(plan: Plan, policy: str = "screened") -> list[Scenario]:
 def signers(plan: Plan) -> list[Scenario]:
     """Liars whose signed voltage is off by each of `LIES`, and whose other lies are gross."""
     scenarios = []
-    for lie, shape, seed in itertools.product(LIES, SHAPES, plan.seeds(_ISLANDS)):
+    for lie, shape, seed in itertools.product(LIES, SHAPES, plan.seeds(ISLANDS)):
         up = {"est_voltage": 0.05, "est_share": 0.2, "voltage": lie, "share": 1.0, "relay": "none"}
         down = {key: -size if isinstance(size, float) else size for key, size in up.items()}
         manners: dict[str, Tables] = {

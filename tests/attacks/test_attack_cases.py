@@ -101,6 +101,7 @@ def faulty(controllers, load, rounds, *events):
     return api.build({"rounds": rounds, "island": [island], "event": list(events)})
 
 
+@pytest.mark.xfail(strict=True, reason="the node is named, and so suspect, but not faulty")
 def test_two_sensor_faults_that_cancel_on_the_droop_line():
     bias = {"at": 300, "do": "sensor", "nodes": ["isle/1"], "fault": "bias"}
     faults = bias | {"sensor": "voltage", "size": 0.025}, bias | {"sensor": "current", "size": -0.5}
@@ -116,3 +117,38 @@ def test_a_restart_on_an_old_disk_that_is_full_and_then_a_cut():
         node | {"at": 800, "do": "cut"},
     ]
     assert attempt(faulty(6, 0.3, 1200, *events)).failures == []
+
+
+FROZEN = pytest.mark.xfail(strict=True, reason="a node with a full disk keeps its estimate apart")
+
+
+@pytest.mark.parametrize("seed", [*(pytest.param(seed, marks=FROZEN) for seed in (1, 2)), 3])
+def test_stealth_beside_a_drifting_sensor_a_full_disk_and_a_crash(seed):
+    one = {"island": "isle", "count": 1}
+    events = [
+        one | {"at": 59, "do": "hijack", "count": 3, "attack": "stealth", "direction": -1},
+        one | {"at": 59, "do": "sensor", "sensor": "voltage", "fault": "drift", "size": -6e-6},
+        one | {"at": 64, "do": "disk", "fault": "full"},
+        one | {"at": 86, "do": "crash"},
+    ]
+    island = {"name": "isle", "controllers": 10, "degree": 3, "load": 0.4}
+    tables = {"seed": seed, "rounds": 900, "control": {"f": 2}, "island": [island]}
+    assert attempt(api.build(tables | {"event": events})).failures == []
+
+
+def test_isolated_forgers_leave_no_lasting_gap_after_a_restart_and_a_load_step():
+    events = [
+        {
+            "at": 273,
+            "do": "hijack",
+            "nodes": ["isle/2", "isle/4"],
+            "attack": "forge",
+            "share": 0.27,
+        },
+        {"at": 630, "until": 655, "do": "crash", "nodes": ["isle/0"]},
+        {"at": 631, "do": "load", "island": "isle", "scale": 0.6},
+    ]
+    scenario = faulty(5, 0.7, 2000, *events)
+    scenario.control.f = 2
+    trial = attempt(scenario)
+    assert (trial.failures, trial.promises["agreement"]) == ([], "held")

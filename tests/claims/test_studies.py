@@ -7,7 +7,7 @@ from click.testing import CliRunner
 
 import gridsieve
 from gridsieve.attacks.stealth import Stealth
-from studies import confusion, ladder, settling, soak, stealth, tarnvale
+from studies import confusion, ladder, search, settling, soak, stealth, tarnvale
 from studies.__main__ import main
 
 FLEET = """
@@ -129,7 +129,22 @@ def test_the_soak_restarts_on_every_disk_and_breaks_every_sensor_in_every_way():
 def test_stealth_is_measured_against_its_peaceful_twin(one_variant):
     rows, _ = study("stealth")
     assert 0 < float(rows["edge"][0]) <= stealth.VOLTAGE
-    assert rows["edge"][8] == "6"
+    assert rows["edge"][9] == "6"
+
+
+def test_unnamed_liars_are_measured_by_the_size_of_their_lie(one_variant, monkeypatch):
+    monkeypatch.setattr(stealth, "LIES", (0.002,))
+    monkeypatch.setattr(stealth, "ISLANDS", 1)
+    assert 0 < float(study("unnamed")[0]["0.002"][0]) <= stealth.VOLTAGE
+    monkeypatch.setattr(stealth, "VOLTAGE", 1e-5)
+    assert "the mean voltage moved" in study("unnamed", expect=1)[1]
+
+
+def test_the_search_counts_its_trials_and_misses_under_a_weak_policy(monkeypatch):
+    assert study("search")[0]["trials"] == ["2"]
+    build = search.api.build
+    monkeypatch.setattr(search.api, "build", lambda tables: build(tables, policy="average"))
+    assert "up to 1 liars" in study("search", "--scale", 0.0003, expect=1)[1]
 
 
 def test_the_probe_walks_an_undefended_island_away(one_variant, monkeypatch):

@@ -73,7 +73,7 @@ class _Script:
             self._cut: 2,
             self._link: 3,
             self._disk: 1,
-            self._reinstate: 1,
+            self._reinstate: 3,
         }
         (propose,) = self._random.choices(list(kinds), list(kinds.values()))
         for _ in range(PROPOSALS):
@@ -154,8 +154,11 @@ class _Script:
         if attack != "drive":
             keys["every"] = random.choice((1,) * 8 + (2, 5, 20))
         count = 1 if attack == "drive" else random.choice((1, 1, 2, 3))
-        event = self._event("hijack", start, count, 0.7, **keys)
-        if attack != "drive" and random.random() < 0.5:
+        event = self._event("hijack", start, count, 0.6, **keys)
+        cleaned = [other for other in self.events if other.do == "reinstate"]
+        if cleaned and random.random() < 0.5:
+            event.nodes = random.choice(cleaned).nodes
+        elif attack != "drive" and random.random() < 0.5:
             most = random.choice((1, 3, 3, gangs.largest(island), gangs.largest(island)))
             event.nodes = gangs.draw(island, self._settings.control.f, most, random) or event.nodes
         return event
@@ -226,7 +229,8 @@ class _Script:
         ]
         if not over:
             return None
-        nodes = self._random.choice(over).nodes[:1]
+        nodes = self._random.choice(over).nodes
+        nodes = self._random.sample(nodes, self._random.choice((1, len(nodes))))
         return Event(at=start + self._random.randrange(BURST), do="reinstate", nodes=nodes)
 
 
@@ -235,7 +239,9 @@ def _masks(event: Event, other: Event) -> bool:
     if not set(event.nodes) & set(other.nodes):
         return False
     if event.do == other.do == "hijack":
-        return True
+        return event.overlaps(other)
+    if event.do == "reinstate" and other.do == "hijack":
+        return other.active(event.at)
     if event.do in _DOWN and other.do == "hijack":
         return event.active(other.at) or other.at <= event.at <= other.at + other.every
     same = event.do in _DOWN and other.do in _DOWN
