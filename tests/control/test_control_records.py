@@ -210,3 +210,50 @@ def test_any_bytes_in_place_of_records_harm_nobody(seed):
     rig.run(70)
     assert real and not rig.isolations(but="a")
     assert (rig["b"].status, rig.transcript("b", "a")[-1].verdict) == ("ok", "hijacked")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_hijacks_orders_and_lost_disks_in_any_order_frame_nobody_and_end_in_agreement(seed):
+    rig, draw = Rig(6, "ab bc cd de ef fa ad be cf").settle(), random.Random(seed)
+    near = {n: n + "".join(NAMES[i] for i in node.site.neighbors) for n, node in rig.nodes.items()}
+    for link in rig.sent:
+        rig.delays[link] = lambda: draw.choices([0, 0, 0, 2, 12], k=draw.choice([0, 1, 1, 1, 2]))
+    dirty, orders, disks, slanders = set(), [], [], [b""]
+
+    def malware(packet):
+        if draw.random() < 0.1:
+            false_share(packet)
+        carrying(draw.choice(slanders))(packet)
+
+    for _ in rig.each(500):
+        for observer, change in rig.changes:
+            assert change.verdict != "hijacked" or {observer, NAMES[change.subject]} & dirty
+        rig.changes.clear()
+        name, dice = draw.choice(sorted(rig.nodes)), draw.random()
+        links, node = [name + other for other in near[name][1:]], rig[name]
+        if dice < 0.02:
+            dirty.add(name)
+            rig.lie(" ".join(links), malware)
+            victim, keyring = draw.choice(node.site.neighbors), node.controller.keyring
+            slanders.append(sign_isolation(keyring, victim, rig.round, "wrong result", [b"..."]))
+        elif dice < 0.2 and name in dirty:
+            dirty.remove(name)
+            rig.malware = {link: edit for link, edit in rig.malware.items() if link not in links}
+            orders.append((name, rig.order(name)))
+            rig.hand(orders[-1][1], near[name])
+        elif dice > 0.97:
+            disks.append((name, node.disk.copy()))
+            old = draw.choice([disk for owner, disk in disks if owner == name])
+            kept = [signed for signed in old.records if draw.random() < 0.7]
+            rig.start(name, Disk(old.setpoint, kept, delay=draw.choice([0, 0, 3])))
+            for subject, order in orders:
+                if subject in near[name]:
+                    rig.hand(order, name)
+    rig.mend()
+    rig.run(80)
+    held = [
+        {topic: record.version for topic, record in node.controller.isolation.records.items()}
+        for node in rig.nodes.values()
+    ]
+    assert len(orders) > 2 and all(each == held[0] for each in held)
+    assert not any(rig.packet(link).records for link in rig.sent)
