@@ -4,7 +4,7 @@ import random
 from itertools import combinations, product
 
 import pytest
-from control_rig import NAMES, Rig
+from control_rig import NAMES, Rig, false_share
 
 from gridsieve.control.doubts import refuted
 from gridsieve.control.params import FLOOD_ROUNDS, READING_LIFE_ROUNDS
@@ -211,3 +211,54 @@ def test_no_compromised_set_inside_the_assumptions_can_get_a_healthy_node_named(
             if all(len(bad.intersection(grid.links[node])) <= f for node in healthy):
                 for node, some in product(healthy, range(count + 1)):
                     assert not any(refuted(grid, node, set(x)) for x in combinations(bad, some))
+
+
+def test_a_setpoint_that_no_sample_showed_raises_no_doubt():
+    site = Rig(**ROUGH)["a"].site
+    sensors, lag = Sensors(site), site.grid.lag
+    for round in range(30):
+        sensors.sense(Sample(round, 0.975 + 1e-6 * round, 0.5 + 1e-6 * round, 0.0, 1.0, [0.0]))
+    left = 0.1 * (1 - lag) * lag  # of a setpoint of 1.1 in round 30
+    sensors.sense(Sample(31, 0.975 + left, 0.5, 0.0, 1.0, [0.0]))
+    assert not sensors.faulty
+
+
+def test_a_small_bias_from_the_start_shows_against_the_data_sheet():
+    site = Rig()["a"].site
+    sensors = Sensors(site)
+    for sample in samples(site.grid, random.Random(1), 50, 1.0, 1.0, 0.05, 0.0, lambda _: 0.043):
+        sensors.sense(sample)
+    assert sensors.faulty
+
+
+def test_a_sensor_that_was_mended_during_a_long_pause_is_not_flagged_afterward():
+    site = Rig(**COARSE)["a"].site
+    sensors, draw = Sensors(site), random.Random(1)
+    for sample in samples(site.grid, draw, 600, 0.997, 1.0, 0.05, 0.0, lambda k: 0.1 * (k < 100)):
+        if not 90 <= sample.round < 400:
+            sensors.sense(sample)
+            assert not sensors.faulty
+
+
+def test_no_line_is_judged_by_a_sample_that_a_broken_sensor_may_have_given():
+    rig = Rig(6, None, RING, [fault("voltage", "dead", at=62, until=63, node="b")]).settle()
+    doubts = rig.run(10)["b"].controller.links.doubts
+    doubts.watch_reading(rig.round + 50, 0, 61, 1.04, ())
+    doubts.watch_reading(rig.round + 50, 2, 65, 1.04, ())
+    rig.run(READING_LIFE_ROUNDS)
+    assert doubts.mine(rig.round) == (2,)
+
+
+def test_a_node_that_owns_up_to_a_broken_sensor_has_no_opponent_but_itself():
+    rig = Rig(6, None, RING).settle()
+    signing(rig, "a", voltage=0.03, doubts="a")
+    assert rig.run(100)["d"].controller.links.doubts.opponents == {0: {0}}
+
+
+def test_the_doubts_of_a_node_that_is_cut_out_count_no_more():
+    rig = Rig(6, None, RING).settle()
+    signing(rig, "a", doubts="b")
+    doubts = rig.run(100)["d"].controller.links.doubts
+    assert doubts.disputed[1]
+    rig.lie("ae af", false_share)
+    assert rig.run(10) and not doubts.disputed[1]

@@ -257,3 +257,21 @@ def test_hijacks_orders_and_lost_disks_in_any_order_frame_nobody_and_end_in_agre
     ]
     assert len(orders) > 2 and all(each == held[0] for each in held)
     assert not any(rig.packet(link).records for link in rig.sent)
+
+
+def test_a_record_under_a_generation_to_come_is_not_taken():
+    """No order would void it."""
+    rig = Rig(3)
+    for node in (0, 2):
+        keyring = old_keyring(rig, "a")
+        keyring.generations[node] = 10**6
+        signed = sign_isolation(keyring, 2, 7, "wrong result", [b"..."])
+        assert not rig["b"].controller.isolation.hear(signed)
+
+
+def test_a_datagram_that_brings_its_senders_order_is_not_held_against_the_new_key():
+    rig = Rig(3).settle()
+    isolation = rig["b"].controller.isolation
+    assert isolation.hear(rig.order("a")("b"))
+    isolation.accuse(rig.round, 0, "a plug-in's hunch", [b"..."])
+    assert not rig.run(5).isolations()

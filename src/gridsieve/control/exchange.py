@@ -56,7 +56,6 @@ class Peer:
         self.index = index
         self.heard_at: i64 = NEVER
         self.their_digest: i64 = 0
-        self.offers_nothing = False  # under that digest, it has listed all and nothing was news
         self.digest: i64 = 0
         self.offers: dict[int, Offer] = {}  # by topic
         self.pages: list[bytes] = []
@@ -91,9 +90,6 @@ class Peer:
         for topic, offer in self.offers.items():
             if first <= topic <= last:
                 offer.owed = listed.get(topic, -1) < offer.rank
-        if (first, last) == (0, _LAST_TOPIC):
-            ranks = {topic: offer.rank for topic, offer in self.offers.items()}
-            self.offers_nothing = all(listed[topic] <= ranks.get(topic, -1) for topic in listed)
 
     def due(self, round: i64) -> list[Offer]:
         """Orders go first, as all else depends on them, then the longest due, then its own."""
@@ -129,7 +125,7 @@ class Exchange:
         first_in_round = peer.heard_at != round
         peer.heard_at = round
         if digest != peer.their_digest:
-            peer.their_digest, peer.offers_nothing = digest, False
+            peer.their_digest = digest
             if digest == self.digest(slot):
                 for offer in peer.offers.values():
                     offer.owed = False
@@ -188,7 +184,7 @@ class Exchange:
                 silent = True
                 continue
             heard = True
-            awaited |= not (peer.offers_nothing or peer.their_digest in (0, peer.digest))
+            awaited |= peer.their_digest != peer.digest
         if silent and not heard:
             self._linked_at = NEVER
             return False
