@@ -51,5 +51,31 @@ blamed on an intact file.
   Only files over 1 MiB go to threads now.
 - "Gathering can always be repeated" lost data in the first draft: with the logs deleted by hand to make room, it
   replaced good tables by empty ones. Tables whose logs are gone are now replaced only from a whole set of logs.
-- `cpu_seconds` used to include writing the tables. A pure function cannot time itself, so it no longer does. Figures of
-  CPU from before and after differ by that much: see the table below.
+- `cpu_seconds` used to include writing the tables. A pure function cannot time itself, so it no longer does. Gathering
+  takes about 1.1 µs for each controller-round, which figures of CPU from before and after must allow for.
+
+## What it costs
+
+Compiled at 53b8dc6, at load averages of 60 to 95 on 32 cores, so the ranges are wide.
+
+| what | time |
+|---|---|
+| `run`, virtual, 6 controllers for 400 rounds, no report; 199df50 in turn with it | 0.7 to 1.5 s; 1.2 to 1.8 s |
+| `verify` of that | 0.7 to 1.0 s |
+| `run tarnvale --engine virtual --workers 6`, no report | 9.5 and 10.0 s |
+| `verify` of that | 2.4 and 2.6 s, of which digests take under 0.2 |
+| gathering a killed live Tarnvale, 1,425 rounds in 54 MB of log; with 6 workers | 2.3 and 2.5 s in 186 MB; 1.5 and 1.7 s |
+| `api.record` of 5 rounds, median of 40: 199df50; now without syncs; with them | 18 to 48 ms; 40 to 71; 95 to 118 |
+
+The last row is a loss. At a load average near 30 it was 16 ms against 27. The profile is flat: four more tables, five
+more folders, the log and the manifest. A campaign of very short runs pays that for each.
+
+## Killed at random
+
+90 virtual runs got SIGKILL, SIGINT, SIGTERM or SIGHUP at a random time, or had just ended, and then a `gather` that was
+itself killed. After a second `gather`, 88 had no broken promise, and their `rounds` and `plant` were an exact prefix of
+the undisturbed run's. The other two had died between writing `scenario.toml` and `run.json`, and were taken for no run
+at all. Both files are now written together.
+
+Copying a mounted ext4 image shows what a power loss leaves. Three live runs, copied 0.1 to 2.3 s after they announced
+an isolation, all kept it with its evidence. Virtual runs keep what their last sync covered, which in their first 2 s is nothing.

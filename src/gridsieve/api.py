@@ -16,6 +16,7 @@ from gridsieve import notebook
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
 
@@ -206,7 +207,7 @@ def record(
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
     precheck(scenario, source or scenario.name, plug_ins=True)
-    with _claim(scenario, out, hosts, sync):
+    with _claim(scenario, out, engine, hosts, sync):
         if engine == "virtual":
             from gridsieve.engine import virtual
 
@@ -254,7 +255,7 @@ def _check_room(scenario: Scenario, out: Path) -> None:
 
 
 def _claim(
-    scenario: Scenario, out: Path, hosts: Hosts | None, sync: bool
+    scenario: Scenario, out: Path, engine: str, hosts: Hosts | None, sync: bool
 ) -> AbstractContextManager[None]:
     """The hosts of one run may share a file system, and each may come back to its own part."""
     if hosts is not None and hosts.is_guest:
@@ -263,6 +264,8 @@ def _claim(
         return nullcontext()
     shared = hosts is not None and hosts.may_use(out)
     text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
+    if hosts is None:  # from here on it is a run's folder, however soon the run is killed
+        beside["run.json"] = RunInfo(engine=engine).encode()
     return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)
 
 

@@ -27,6 +27,7 @@ from gridsieve.engine.node import outfit
 from gridsieve.engine.progress import Silent
 from gridsieve.engine.virtual import island, world
 from gridsieve.errors import SimulatorError
+from gridsieve.runfolder.gather import gather
 from gridsieve.scenario.model import Bus, Line
 
 TABLES = ["rounds", "plant", "verdicts", "events", "links", "lies", "claims"]
@@ -296,7 +297,7 @@ def test_no_worker_outlives_a_killed_launcher(tmp_path):
     while any(map(running, children)) and time.monotonic() < deadline:
         time.sleep(0.01)
     assert [running(child) for child in children] == [False, False]
-    assert manifest(tmp_path / "out")["interrupted"]
+    assert gather(tmp_path / "out").interrupted
 
 
 def test_a_controller_process_needs_neither_numpy_nor_pyarrow():

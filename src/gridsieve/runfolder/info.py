@@ -40,8 +40,11 @@ class RunInfo(msgspec.Struct, kw_only=True):
     failed_round: int | None = None  # the first that any of them may have affected
     hosts: list[dict[str, Any]] = []
 
+    def encode(self) -> bytes:
+        return _json(self)
+
     def save(self, out: Path, *, sync: bool = True) -> None:
-        folders.replace(out / "run.json", _json(self), sync=sync)
+        folders.replace(out / "run.json", self.encode(), sync=sync)
 
 
 class PublicKeys(msgspec.Struct):

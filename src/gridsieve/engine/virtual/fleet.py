@@ -19,7 +19,6 @@ from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.gather import gather
-from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
 
 _ECHO_S = 1.0  # `timeout` and shells send one signal twice: to the process, and to its group
@@ -51,7 +50,6 @@ def run(
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))
     with folders.running(out), _deferred_signals(tally.stop):
-        RunInfo(engine="virtual").save(out, sync=sync)
         tally.progress.started(tally.controllers, 1.0)
         if count > 1 or foreign:
             Supervisor(job, tally, count).run()
