@@ -1,5 +1,7 @@
 # What the judge excuses
 
+The rules on `safe`, quiet, stalls and lapses have since changed: see [A verdict that cannot hide harm](verdict-and-harm.md).
+
 About 18% of fuzz seeds left an assumption for a time, and nobody knew how much that hid. We recorded
 seeds 700000 to 700599 with the controller of c892c94, and judged the same folders before and after
 47c18cf. The shares are of all node-rounds; those before are from the first 495 seeds.

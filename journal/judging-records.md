@@ -1,5 +1,7 @@
 # Judging from the records
 
+The rules on `safe`, quiet, stalls and lapses have since changed: see [A verdict that cannot hide harm](verdict-and-harm.md).
+
 The judge has three needs that pull apart. An hour of Tarnvale is 230 million rows a table, so it
 must stream. The fuzzer judges thousands of small runs, so it must cost next to nothing to start.
 And a controller is tuned against it, so a wrong verdict in either direction does lasting harm.

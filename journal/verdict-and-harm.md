@@ -61,7 +61,7 @@ already replaced.
   trusted again. Naming it within 50 rounds is promised; keeping it named is not. The size came back.
 - **That a delay proves silence.** A hijacked sender can date its messages 5 rounds ahead, and over a
   delay of 12 they are heard. A wild attack showed this in 4 of 537 runs. Now a delay silences only an honest sender.
-- **That start-up needs no allowance.** In a live Tarnvale on an overloaded machine, 43 gaps of 11 to 22
+- **That start-up needs no allowance.** In a live Tarnvale on an overloaded machine, 45 gaps of 11 to 22
   rounds all lay in the first 23, before the pace had slowed. A process now has the same 20 rounds at
   round 0 as after a restart, and they count as missed.
 - **That old live folders could meet the new rule on gaps.** They measured no faults, so a run that

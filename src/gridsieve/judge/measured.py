@@ -13,7 +13,7 @@ from gridsieve.scenario.model import Scenario
 _COLUMNS = ("kind", "round", "until", "node", "peer", "detail")
 _WORDS = {
     "restart": "restarted with its host",
-    "lost": "lost",
+    "lost": "killed, or its records are gone",
     "skipped": "stopped from outside",
     "silence": "cut off from a neighbor",
     "no_plant": "without its plant",
