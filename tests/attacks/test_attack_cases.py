@@ -101,7 +101,6 @@ def faulty(controllers, load, rounds, *events):
     return api.build({"rounds": rounds, "island": [island], "event": list(events)})
 
 
-@pytest.mark.xfail(strict=True, reason="the node is named, and so suspect, but not faulty")
 def test_two_sensor_faults_that_cancel_on_the_droop_line():
     bias = {"at": 300, "do": "sensor", "nodes": ["isle/1"], "fault": "bias"}
     faults = bias | {"sensor": "voltage", "size": 0.025}, bias | {"sensor": "current", "size": -0.5}

@@ -166,7 +166,7 @@ def test_a_false_signed_voltage_is_named_by_all_and_isolated_by_none():
 def test_a_reading_that_is_ahead_of_the_witnesses_samples_is_still_checked():
     rig = Rig(6, None, RING).settle()
     doubts = rig["b"].controller.links.doubts
-    doubts.watch_reading(rig.round, 0, rig.round, 1.04, ())
+    doubts.watch_reading(0, rig.round, 1.04, ())
     assert doubts.mine(rig.round) == ()
     assert rig.run(1) and doubts.mine(rig.round) == (0,)
 
@@ -243,10 +243,9 @@ def test_a_sensor_that_was_mended_during_a_long_pause_is_not_flagged_afterward()
 def test_no_line_is_judged_by_a_sample_that_a_broken_sensor_may_have_given():
     rig = Rig(6, None, RING, [fault("voltage", "dead", at=62, until=63, node="b")]).settle()
     doubts = rig.run(10)["b"].controller.links.doubts
-    doubts.watch_reading(rig.round + 50, 0, 61, 1.04, ())
-    doubts.watch_reading(rig.round + 50, 2, 65, 1.04, ())
-    rig.run(READING_LIFE_ROUNDS)
-    assert doubts.mine(rig.round) == (2,)
+    doubts.watch_reading(0, 61, 1.04, ())
+    doubts.watch_reading(2, 69, 1.04, ())
+    assert doubts._until == {2: 69 + READING_LIFE_ROUNDS}
 
 
 def test_a_node_that_owns_up_to_a_broken_sensor_has_no_opponent_but_itself():

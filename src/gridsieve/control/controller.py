@@ -92,7 +92,7 @@ class Controller:
         if sample is not None and sensors.round < sample.round <= round:
             own.sample, self._sample_is_new = sample, True
             sensors.sense(sample)
-            own.sensor_fault = sensors.faulty
+            own.sensor_fault = self.links.doubts.doubts_itself()
         age = round - sensors.round
         own.blind = age > TIMELY_ROUNDS
         if own.round == NEVER and round > 0:

@@ -61,6 +61,7 @@ class Doubts:
         self._until: dict[int, int] = {}  # this node's doubts of others
         self._mine: tuple[int, ...] = ()
         self._mine_until: i64 = _NOT_YET
+        self._outvoted = False  # its voltage is at odds with more far ends than can be wrong
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
@@ -78,7 +79,7 @@ class Doubts:
             self._doubt(round, later.sender)
 
     def watch_reading(
-        self, round: i64, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
+        self, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
     ) -> None:
         """Take a reading that has entered the board, this node's own too."""
         if doubts:
@@ -87,7 +88,7 @@ class Doubts:
         else:
             self.disregard(origin)
         if origin not in doubts:
-            self._watch_lines(round, origin, date, voltage)
+            self._watch_lines(origin, date, voltage)
 
     def disregard(self, origin: i64) -> None:
         """Its entry on the board is void, and with it its doubts."""
@@ -112,14 +113,20 @@ class Doubts:
         if self._early:
             early, self._early = self._early, {}
             for origin, (date, voltage) in early.items():
-                self._watch_lines(round, origin, date, voltage)
+                self._watch_lines(origin, date, voltage)
         if round >= self._mine_until:
             self._until = {node: until for node, until in self._until.items() if round < until}
             self._mine_until = min(self._until.values(), default=_NOT_YET)
             doubted = tuple(sorted(self._until))
             if doubted != self._mine:
                 self._mine = doubted
-        return self._myself if self._sensors.faulty else self._mine
+                far_ends = set(doubted).intersection(self._grid.wired[self._me])
+                self._outvoted = refuted(self._grid, self._me, far_ends)
+        return self._myself if self.doubts_itself() else self._mine
+
+    def doubts_itself(self) -> bool:
+        """Two faults may cancel on the droop line, but not on the lines as well."""
+        return self._sensors.faulty or self._outvoted
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed."""
@@ -154,14 +161,15 @@ class Doubts:
         names = [self._grid.names[other] for other in sorted(self.opponents[node])]
         return f"it cannot be healthy, as it is at odds with {', '.join(names)}"
 
-    def _doubt(self, round: i64, node: i64) -> None:
+    def _doubt(self, date: i64, node: i64) -> None:
+        """It lasts as long as a reading of that date, so a late one cannot revive an old fault."""
         if node not in self._until:
             if node not in self._grid.witnessed[self._me]:
                 return
             self._mine_until = NEVER
-        self._until[node] = round + READING_LIFE_ROUNDS
+        self._until[node] = max(self._until.get(node, 0), date + READING_LIFE_ROUNDS)
 
-    def _watch_lines(self, round: i64, origin: i64, date: i64, voltage: float) -> None:
+    def _watch_lines(self, origin: i64, date: i64, voltage: float) -> None:
         """Ohm's law. A line without current may be open, and shows nothing."""
         sensors = self._sensors
         for place, line in enumerate(self._lines):
@@ -174,4 +182,4 @@ class Doubts:
                 room = ohm_room(self._grid, line.resistance, current, near, voltage)
                 flows = abs(current) > self._grid.accuracy.current_tolerance(current)
                 if flows and abs(near - line.resistance * current - voltage) > room:
-                    self._doubt(round, origin)
+                    self._doubt(date, origin)

@@ -238,7 +238,7 @@ class Flooding:
     def _accept(self, round: i64, origin: Origin, reading: Reading, holders: i64) -> None:
         node, date, sensors = origin.index, reading.date, self._sensors
         standing = self.standing[node]
-        self._doubts.watch_reading(round, node, date, reading.voltage, reading.doubts)
+        self._doubts.watch_reading(node, date, reading.voltage, reading.doubts)
         if standing is not None and standing.turn == reading.turn:
             origin.twin, origin.holders = reading, _NOBODY
             self._board.void(node)
