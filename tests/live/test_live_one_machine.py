@@ -145,7 +145,7 @@ BURN = "while time.monotonic() < until: pass"
     ids=["one sleeps", "one burns", "all burn"],
 )
 def test_slow_code_is_no_fault(start, write, tmp_path, hit, delay):
-    """The test above holds with gaps of the same length. One core starves the monitor too."""
+    """The test above holds with gaps of the same length. The monitor shares the one core."""
     (tmp_path / "mine.py").write_text(SLOW_AT_THE_LIE.format(hit=hit, delay=delay))
     write(scenario(130, hijack(60, "isle-0/0")))
     one_core = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})

@@ -105,6 +105,19 @@ def test_a_controller_leaves_its_core_only_while_it_is_late():
     assert os.sched_getaffinity(0) == everywhere
 
 
+def test_a_controller_is_not_pinned_beside_busy_programs():
+    def masks():
+        affinity = Affinity(min(everywhere))
+        for roaming in [True] * 10 + [False] * AWAY_ROUNDS:
+            affinity.note(0.1, roaming)
+            yield os.sched_getaffinity(0)
+
+    everywhere = os.sched_getaffinity(0)
+    with ThreadPoolExecutor(1) as thread:
+        seen = thread.submit(list, masks()).result()
+    assert seen == [*[everywhere] * (9 + AWAY_ROUNDS), {min(everywhere)}]
+
+
 def configs_of_host_1(folder):
     """Its part, and the configs of its controllers and of its other workers."""
     model = scenarios.loads(scenario(10, controllers=6, islands=2))

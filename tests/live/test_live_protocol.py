@@ -144,7 +144,7 @@ def test_heartbeats_that_are_lost_or_late_are_logged():
             wanted = {10: 5, 11: 6, 20: None, 21: None}.get(sent, 0)
             if delay == wanted and sent >= 0:
                 assert near.hear(far.beat(sent, sent + 0.5)[0][1]) == sent + 0.5
-        near.review(round - 5, False)
+        near.review(round, False)
     seen = msgspec.json.Decoder(Observation).decode_lines(b"".join(told))
     assert [(one.round, one.until) for one in seen if one.peer == 1] == [(11, 12), (20, 22)]
     assert [one.until for one in seen if one.peer == 2] == [10, 20, 30, 40, 50]

@@ -8,6 +8,8 @@ from mypy_extensions import i64
 
 LATE: Final = 0.4  # of a round
 AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
+CROWDED_ROUNDS: Final = 3.0  # one worker so late is a sign of other busy programs
+ROAMING_ROUNDS: Final = 300  # for which none is pinned after that
 
 
 @final
@@ -15,7 +17,8 @@ class Affinity:
     """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
 
     A core that is slower than the rest, or that serves the disk, makes some of its controllers
-    late. Those then run wherever there is room, until they have been on time again.
+    late. Those then run wherever there is room, until they have been on time again. Beside busy
+    programs all roam, since the scheduler can keep one that is pinned waiting for many rounds.
     """
 
     def __init__(self, core: int | None) -> None:
@@ -24,9 +27,9 @@ class Affinity:
         self._away: i64 = 0  # rounds left
         self._move(self._core)
 
-    def note(self, lateness: float) -> None:
+    def note(self, lateness: float, roaming: bool = False) -> None:
         """Call this after each round, with the part of a round by which it was late."""
-        if lateness > LATE:
+        if lateness > LATE or roaming:
             if not self._away:
                 self._move(self._anywhere)
             self._away = AWAY_ROUNDS

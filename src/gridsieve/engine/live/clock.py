@@ -1,7 +1,7 @@
 """Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-The launcher sets it going. After that only the monitor changes the time, and only the launcher
-the rest. Controllers and plants cannot write to it.
+The launcher sets it going. After that only the monitor changes the time and the roaming, and
+only the launcher the rest. Controllers and plants cannot write to it.
 """
 
 from __future__ import annotations
@@ -19,7 +19,8 @@ _TIME: Final = struct.Struct("<3d")  # epoch, period, and their sum to show a to
 _FIRST: Final = 24
 _END: Final = 32
 _ORDERS: Final = 40
-SIZE: Final = 48
+_ROAMING: Final = 48
+SIZE: Final = 56
 _ALL: Final = slice(0, SIZE)
 _now: Final = time.monotonic
 
@@ -36,6 +37,7 @@ class SharedClock:
         self.first: i64 = 0  # the first round of this start of the host
         self.end: i64 = 0  # the first round that is not to be run
         self.orders: i64 = 0  # how many bytes the file of orders holds
+        self.roaming: i64 = 0  # the round until which no controller is to be pinned
         self.reached = 0.0  # the position at which the last wait ended
 
     def set(self, epoch: float, period: float) -> None:
@@ -50,6 +52,9 @@ class SharedClock:
 
     def set_orders(self, size: int) -> None:
         self._store(_ORDERS, size)
+
+    def set_roaming(self, round: int) -> None:
+        self._store(_ROAMING, round)
 
     def _store(self, offset: int, value: int) -> None:
         """One aligned word, which no reader can see half written."""
@@ -88,5 +93,5 @@ class SharedClock:
             self.epoch, self.period = read_f64_le(page, 0), read_f64_le(page, 8)
             if self.epoch + self.period == read_f64_le(page, 16):
                 self.first, self.end = read_i64_le(page, _FIRST), read_i64_le(page, _END)
-                self.orders = read_i64_le(page, _ORDERS)
+                self.orders, self.roaming = read_i64_le(page, _ORDERS), read_i64_le(page, _ROAMING)
                 return

@@ -77,12 +77,12 @@ class Heartbeats:
             peer.timely.add(round)
         return float(position)
 
-    def review(self, until: i64, last: bool) -> None:
-        """Log the heartbeats of the rounds before ``until`` that have not come.
+    def review(self, now: i64, last: bool) -> None:
+        """Log the heartbeats that are overdue. The socket has been emptied in the round ``now``.
 
-        The socket must have been emptied since they were overdue. So a monitor that reads late
-        may take a late heartbeat for a timely one, but never the reverse.
+        So a monitor that reads late may take a late heartbeat for timely, but never the reverse.
         """
+        until = now - TIMELY_ROUNDS + 1
         for peer in self._peers.values():
             for round in range(self._reviewed, until):
                 if round in peer.timely:

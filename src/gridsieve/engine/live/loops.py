@@ -121,7 +121,7 @@ class ControllerLoop:
             due = clock.epoch + (float(round) + phase) * period
             late = max(0.0, _now() - due)
             node.finish(round, late * 1000.0)
-            self._affinity.note(float(skipped) + late / period)
+            self._affinity.note(float(skipped) + late / period, round < clock.roaming)
             if writer.disk_call or timer.call:
                 timer.see(round, writer.disk_call)
             if node.isolating:

@@ -17,8 +17,9 @@ from mypy_extensions import i64
 
 from gridsieve._native.udp import Port
 from gridsieve.engine.live import heartbeats, wires
+from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
-from gridsieve.engine.live.heartbeats import TIMELY_ROUNDS, Heartbeats
+from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.pacing import LOOK_ROUNDS, Governor
 from gridsieve.engine.live.status import (
@@ -54,7 +55,7 @@ class LinkEnd:
 class Monitor:
     """A link end's place in the list is also the index of its plant's address.
 
-    The warm-up has neither heartbeats nor a governor, and nor has a run that needs none.
+    The warm-up has no heartbeats and no pacing. Only one machine may have a governor.
     """
 
     def __init__(
@@ -78,6 +79,7 @@ class Monitor:
         self._waited_s = self._waits_s()
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
+        self.pacing = False
         self.governor: Governor | None = None
 
     def run(self, first: i64, end: i64) -> int:
@@ -95,12 +97,12 @@ class Monitor:
                 self._send(round, outgoing)
             if beats is not None:
                 self._review(beats, round)
-            if self.governor is not None and round % LOOK_ROUNDS == 0:
-                self._govern(self.governor)
+            if self.pacing and round % LOOK_ROUNDS == 0:
+                self._pace(round, self._pages.take(BEHIND))
             count += 1
             round = self._next(round + 1)
             if beats is not None and round >= clock.end:
-                beats.review(clock.end - TIMELY_ROUNDS - 1, True)
+                beats.review(clock.end - 1, True)
             self._pages.set(self._worker, DONE, float(round))
         return count
 
@@ -158,16 +160,22 @@ class Monitor:
             self._observer.unsent(round, error)
 
     def _review(self, beats: Heartbeats, round: i64) -> None:
-        beats.review(round - TIMELY_ROUNDS, False)
+        beats.review(round, False)
         host, incarnation = beats.backup(round, self.backups)
         self._pages.set(self._worker, BACKUP, float(host))
         self._pages.set(self._worker, BACKUP_INCARNATION, float(incarnation))
 
-    def _govern(self, governor: Governor) -> None:
+    def _pace(self, round: i64, behind: list[float]) -> None:
+        if max(behind) >= CROWDED_ROUNDS:
+            self._clock.set_roaming(round + ROAMING_ROUNDS)
+        if self.governor is not None:
+            self._govern(self.governor, behind)
+
+    def _govern(self, governor: Governor, behind: list[float]) -> None:
         clock, before = self._clock, governor.slowdown
         now = time.monotonic()
         position = (now - clock.epoch) / clock.period
-        governor.see(max(position, 0.0), self._pages.take(BEHIND))
+        governor.see(max(position, 0.0), behind)
         if governor.slowdown != before and position < float(clock.end):
             period = clock.period * governor.slowdown / before
             clock.set(now - position * period, period)

@@ -268,6 +268,7 @@ class MonitorConfig(NamedTuple):
         _wait(birth.gate)
         now = math.floor(clock.position())  # the clocks are to agree before the first round
         real = monitor(observer, clock.first)
+        real.pacing = True
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
             real.heartbeats = Heartbeats(
