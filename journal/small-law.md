@@ -42,7 +42,7 @@ I built both forms in the real engine. These are 10 seeds from 5100000 (20 for t
 The sag came from every converter shedding at once toward an estimate that the step had not reached yet. The last form mends it, and
 the project's aim is control by neighbor consensus, so it is the default at twice the rounds. It failed 11 of 1,500 fuzzed scenarios
 (seeds from 5200000) where `ByBoard` failed 14. I expected it to resist accomplices that swing each other's converters, and it does not:
-with up to seven liars, 384 trials of the search found 59 failures of `agreement` against it and 71 against `ByBoard`.
+with up to seven liars, 384 trials of the search found 59 failures of `agreement` against it and 60 to 71 against two forms of `ByBoard`.
 
 ## What the neighbors' average is worth
 
@@ -78,7 +78,7 @@ to fit any move, or say that it did not steer. It does catch one that only edits
 
 ## Each term, switched off
 
-ABLATIONS
+`experiments/variants.py` has each as a plug-in.
 
 ## The wire
 
