@@ -12,6 +12,7 @@ from gridsieve.attacks.malware import ATTACKS
 from gridsieve.control import gate, screen
 from gridsieve.control.frame import Malformed
 from gridsieve.control.packet import sender_of
+from gridsieve.control.reading import drop_at
 from gridsieve.control.seal import unseal
 from gridsieve.errors import InputError
 from gridsieve.scenario.model import Event
@@ -282,6 +283,14 @@ def byzantine(**options):
 def test_two_readings_for_one_turn_void_the_liars_entry():
     assert byzantine(first={"share": 0.5}).run_until(80).board(3).live
     assert not byzantine(first={"share": 0.5}, equivocate=True).run_until(80).board(3).live
+
+
+def test_a_liar_can_misplace_the_far_ends_of_its_lines():
+    true, false = (
+        drop_at(byzantine(first={"share": 0.5, "far_voltage": far}).run_until(80).board(3).drops, 0)
+        for far in (0.0, 0.05)
+    )
+    assert false == pytest.approx(true - 0.05, abs=0.002)
 
 
 def test_liars_fall_silent_by_the_clock():

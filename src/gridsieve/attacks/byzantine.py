@@ -25,6 +25,7 @@ class Tactic(Struct, forbid_unknown_fields=True):
     est_share: Lie = 0.0
     voltage: Lie = 0.0  # how far off their signed readings are
     share: Lie = 0.0
+    far_voltage: Lie = 0.0  # how far off their signed line drops place the far ends
     relay: Literal["all", "none", "high", "low", "old"] = "all"  # high and low are by voltage
     # The far end of one line, by voltage; of all lines; those and the neighbors; or themselves.
     doubt: Literal["none", "high", "low", "lines", "all", "self"] = "none"
@@ -90,7 +91,8 @@ class Byzantine(Disguised):
         way = self.side(self.site.index) if self.strategy.aim == "liar" else 1
         ways = (way, -way) if self.strategy.equivocate else (way,)
         if tactic.sign:
-            self.signer.offer(*(self.readings(each) for each in ways), doubts=self.doubted())
+            faces = map(self.readings, ways)
+            self.signer.offer(*faces, doubts=self.doubted(), far=way * tactic.far_voltage)
         if self.slander and tactic.isolate:
             self.slander.accuse(truth)
 

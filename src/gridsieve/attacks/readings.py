@@ -13,7 +13,7 @@ from gridsieve.control.params import (
     NEWS_VOLTAGE,
     TURNS_AHEAD,
 )
-from gridsieve.control.reading import Reading, sign_reading
+from gridsieve.control.reading import Reading, drop_at, sign_reading, with_drop
 
 
 class Signer:
@@ -31,8 +31,13 @@ class Signer:
         self._waiting: deque[tuple[int, Sequence[Reading]]] = deque()
         self._shown: Sequence[Reading] = ()
 
-    def offer(self, *faces: Pair, doubts: Sequence[int] = (), eager: bool = False) -> None:
-        """Sign these if a turn is open and, unless ``eager``, an honest node would call it news."""
+    def offer(
+        self, *faces: Pair, doubts: Sequence[int] = (), far: float = 0.0, eager: bool = False
+    ) -> None:
+        """Sign these if a turn is open and, unless ``eager``, an honest node would call it news.
+
+        The drops on its lines are true, but for placing their far ends ``far`` higher.
+        """
         attack = self._attack
         grid, me, date = attack.site.grid, attack.site.index, attack.controller.sensors.round
         true = attack.controller.links.flooding.standing[me]
@@ -46,7 +51,13 @@ class Signer:
         if eager or self._is_news(date, faces[0], doubted):
             self._spent_turn, keys = turn, attack.keys
             head = keys.signing, grid, me, keys.generations[me], turn, date
-            self._signed = [sign_reading(*head, bounded(v), bounded(s), doubted) for v, s in faces]
+            drops = attack.controller.links.flooding.drops()
+            for place in range(len(grid.wired[me]) if far else 0):
+                drops = with_drop(drops, place, drop_at(drops, place) - far)
+            self._signed = [
+                sign_reading(*head, bounded(voltage), bounded(share), doubted, drops)
+                for voltage, share in faces
+            ]
             self.hand_in(self._signed)
 
     def hand_in(self, faces: Sequence[Reading]) -> None:

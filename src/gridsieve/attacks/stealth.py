@@ -29,8 +29,8 @@ class Stealth(Byzantine):
     With option ``voltage = "against"`` the voltage goes to the other side: a high share and a low
     voltage both make the neighbors raise their setpoints, where two high values partly cancel.
 
-    Its signed share is far off, and it relays no reading that would pull the other way. Option
-    ``readings`` says what it signs for its voltage:
+    Its signed share and line drops are far off, and it relays no reading that would pull the
+    other way. Option ``readings`` says what it signs for its voltage:
 
         edge        as far off as no line at its bus shows
         unchecked   far off, if too few witness it to name it; else the same
@@ -138,6 +138,7 @@ class Stealth(Byzantine):
             self.strategy.first,
             voltage=lying * self.voltage_sign * min(map(self.unseen_voltage, signs)),
             share=lying * self.share_sign * _GROSS_SHARE,
+            far_voltage=lying * self.voltage_sign * _GROSS_VOLTAGE,
         )
 
     def estimates(self, slot: int) -> Pair:

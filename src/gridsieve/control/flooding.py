@@ -152,7 +152,7 @@ class Flooding:
             self._spent_turn = turn
             key, generation = self._keyring.signing, self._keyring.generations[me]
             reading = sign_reading(
-                key, grid, me, generation, turn, date, voltage, share, doubts, self._drops()
+                key, grid, me, generation, turn, date, voltage, share, doubts, self.drops()
             )
             self._accept(round, self._origins[me], reading, _NOBODY)
         elif not self._board.entries[me].live:
@@ -183,7 +183,7 @@ class Flooding:
         link.drained = at == len(log)
         packet.upto = link.sent
 
-    def _drops(self) -> i64:
+    def drops(self) -> i64:
         """What its lines say of their far ends, in case those nodes' own readings are lost."""
         grid, me = self._site.grid, self._site.index
         drops: i64 = 0

@@ -133,7 +133,7 @@ def _cross(keys: Keys, other: Keys, rate: float, random: Random) -> Keys:
     return crossed
 
 
-_NUDGED = ("share", "voltage", "est_share", "est_voltage", "period", "flip", "late")
+_NUDGED = ("share", "voltage", "est_share", "est_voltage", "far_voltage", "period", "flip", "late")
 
 
 def _nudge(value: float, random: Random) -> float:

@@ -68,6 +68,7 @@ def _tactic(random: Random) -> Keys:
     )
     return (
         sizes
+        | _some(random, 0.3, far_voltage=size(random, 0.01, 0.2))
         | _some(random, 0.6, relay=random.choice(("none", "none", "high", "low", "old")))
         | _some(random, 0.3, doubt=random.choice(("high", "low", "all", "self")))
         | _some(random, 0.12, talk=False, sign=False, isolate=True)

@@ -9,6 +9,8 @@ from itertools import islice
 
 from msgspec import structs
 
+from gridsieve import api
+from gridsieve.errors import InputError
 from gridsieve.scenario import islands
 from gridsieve.scenario.events import fitting
 from gridsieve.scenario.model import Converters, Event, Island, Network, Scenario, Sensors
@@ -43,6 +45,7 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                 if (
                     smaller != scenario
                     and _least_degree(smaller) >= degree
+                    and _valid(smaller)
                     and bounds.inside(smaller)
                     and _carried(smaller) >= carried
                 ):
@@ -54,6 +57,15 @@ def shrink(scenario: Scenario, failure: Failure, attempt: Judge) -> tuple[Scenar
                         continue
                 offered += 1
     return scenario, failure
+
+
+def _valid(scenario: Scenario) -> bool:
+    """Whether a file may say this: an event may name a link that has gone with a bus."""
+    try:
+        api.resolve(scenario)
+    except InputError:
+        return False
+    return True
 
 
 def _carried(scenario: Scenario) -> bool:

@@ -126,9 +126,11 @@ def _extremes(verdict: Verdict) -> Extremes:
     voltages = [each for each in (harm.voltage_min, harm.voltage_max) if each is not None]
     return Extremes(
         peak_share=harm.share_max or 0.0,
-        share_spread=max(island.share_spread or 0.0 for island in islands),
+        share_spread=max((island.share_spread or 0.0 for island in islands), default=0.0),
         bus_voltage_error=max((abs(voltage - 1) for voltage in voltages), default=0.0),
-        mean_voltage_error=max(island.mean_voltage_error or 0.0 for island in islands),
+        mean_voltage_error=max(
+            (island.mean_voltage_error or 0.0 for island in islands), default=0.0
+        ),
     )
 
 
