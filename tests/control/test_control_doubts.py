@@ -261,3 +261,11 @@ def test_the_doubts_of_a_node_that_is_cut_out_count_no_more():
     assert doubts.disputed[1]
     rig.lie("ae af", false_share)
     assert rig.run(10) and not doubts.disputed[1]
+
+
+def test_a_self_doubt_that_outlives_its_signer_does_not_make_it_faulty_again():
+    rig = Rig(6, None, RING, [fault("voltage", "dead", at=62, until=63)]).settle()
+    rig.run(125)["a"].running = False  # its last reading still doubts it
+    rig.run(20).start("a")
+    rig.changes.clear()
+    assert "a" in named(rig) and rig.run(10).story("b", "a") == "trusted"

@@ -33,8 +33,8 @@ def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
 
     One opponent is never enough: it may only have a broken line sensor.
     """
-    if node in opponents or len(opponents) < 2:
-        return node in opponents
+    if len(opponents) < 2:
+        return False
     compromised, unvisited = set(opponents), list(opponents)
     counts = [0] * grid.size
     while unvisited:
@@ -52,7 +52,7 @@ class Doubts:
         size = site.grid.size
         # By index:
         self.named = [False] * size  # it is compromised, if the promises' assumptions hold
-        self.self_doubting = [False] * size
+        self.named_by_others = [False] * size  # even without its doubt of itself
         self.disputed = [False] * size  # it has an opponent along a line, who is not named
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
         self._grid, self._me = site.grid, site.index
@@ -149,8 +149,9 @@ class Doubts:
         self.opponents = opponents
         nobody: set[int] = set()
         for node in range(len(self.named)):
-            self.named[node] = refuted(self._grid, node, opponents.get(node, nobody))
-            self.self_doubting[node] = node in opponents.get(node, nobody)
+            others = opponents.get(node, nobody)
+            self.named_by_others[node] = refuted(self._grid, node, others - {node})
+            self.named[node] = self.named_by_others[node] or node in others
         for node, wired in enumerate(self._grid.wired):
             others = opponents.get(node, nobody)
             self.disputed[node] = any(far in others and not self.named[far] for far in wired)
@@ -158,7 +159,7 @@ class Doubts:
 
     def why(self, node: int) -> str:
         """The reason for which a node is named."""
-        names = [self._grid.names[other] for other in sorted(self.opponents[node])]
+        names = [self._grid.names[other] for other in sorted(self.opponents[node] - {node})]
         return f"it cannot be healthy, as it is at odds with {', '.join(names)}"
 
     def _doubt(self, date: i64, node: i64) -> None:

@@ -13,7 +13,6 @@ from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import WITHHELD, Message
 from gridsieve.control.neighbor import (
-    BROKEN,
     EXCLUDED,
     FAULTY,
     HIJACKED,
@@ -220,7 +219,6 @@ class Links:
                 on_record = Finding(HIJACKED, isolation.isolated[node])
             elif isolation.pending[node]:
                 on_record = SYNCING
-            on_board = BROKEN if doubts.self_doubting[node] else None
-            if on_board is None and doubts.named[node]:
-                on_board = Finding(SUSPECT, doubts.why(node))
+            # Whether it doubts itself is in its message, which is newer than any reading.
+            on_board = Finding(SUSPECT, doubts.why(node)) if doubts.named_by_others[node] else None
             neighbor.note_standing(on_record, on_board)
