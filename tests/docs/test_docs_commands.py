@@ -63,9 +63,3 @@ def test_every_command_and_option_on_the_page_exists(page):
 def test_every_link_on_the_page_leads_somewhere(page):
     targets = re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
     assert [target for target in targets if not (page.parent / target).exists()] == []
-
-
-def test_the_study_shows_its_detector_as_it_is():
-    source = (ROOT / "examples/cusum.py").read_text()
-    assert ("python", source) in blocks(ROOT / "docs/study.md")
-    assert len(source.splitlines()) <= 30

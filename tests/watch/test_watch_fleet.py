@@ -2,7 +2,7 @@
 
 import socket
 
-import pytest
+import pandas as pd
 
 import gridsieve
 from gridsieve.runfolder import log
@@ -39,7 +39,9 @@ def test_the_page_shows_what_the_records_show(monkeypatch):
 
     plant = run.frame("plant").set_index(["node", "round"]).voltage
     for line in news["island"]["rows"]["voltage"]:
-        assert line["value"] == pytest.approx(plant[line["node"]][line["round"]].tolist(), abs=1e-4)
+        points = pd.Series(line["value"], line["round"]).dropna()
+        assert (points - plant[line["node"]][points.index]).abs().max() < 1e-4
+        assert (line["health"] == "hijacked") == (line["node"] == "i/1" and points.index[0] == 50)
     assert "side" not in fleet.news("i", news["island"]["key"])["island"]
 
 

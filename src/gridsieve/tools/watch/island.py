@@ -20,6 +20,7 @@ WINDOW_ROUNDS: Final = 1500  # that the charts show
 
 _ABSENT_ROUNDS: Final = 100  # without a row, after which a node shows as down
 _TOLERANCE: Final = {"voltage": 4e-4, "share": 4e-3}  # per unit; about half a pixel
+_UNBOUNDED: Final = (-np.inf, np.inf)
 _MOST_POINTS: Final = 2500
 _MOST_SPANS: Final = 400
 _PANELS: Final = (*FIGURES["timeline"], *FIGURES["grid"])
@@ -161,7 +162,7 @@ class Island:
             for (observer, subject), (verdict, *_) in self._doubts.items()
             if self._counts(observer)
         ]
-        rows = {"events": events, "worst": worst, "held": held} | self._lines(first, end)
+        rows = {"events": events, "worst": worst, "held": held} | self._lines(first)
         lanes = sorted({str(row["node"]) for row in (*events, *worst)})
         domains = {quantity: self._domain(quantity, rows[quantity]) for quantity in self._limits}
         key = f"{hash((self.name, *lanes, *domains.values())):x}"
@@ -292,7 +293,7 @@ class Island:
             f"at worst {incident.worst * base:.1f} {unit} ({incident.worst:.0%})"
         )
 
-    def _lines(self, first: int, end: int) -> dict[str, list[dict[str, Any]]]:
+    def _lines(self, first: int) -> dict[str, list[dict[str, Any]]]:
         found: dict[str, list[dict[str, Any]]] = {quantity: [] for quantity in self._limits}
         if not self._plant:
             return found
@@ -300,15 +301,27 @@ class Island:
         plant = plant[plant[:, 0] > first]
         at = plant[:, 0].astype(np.int64) - 1 - first
         count = int(at.max(initial=0)) + 1
-        health = list(HEALTH)
-        broken = {name for name, e in self.events if e.do == "sensor" and e.active(end - 1)}
+        health = self._health(first, count)[at]
         for quantity, columns in self._columns.items():
-            band = Band(Columns(count, count), len(columns))
-            band.low[at] = band.high[at] = plant[:, columns]
-            for bus, line in band.lines((-np.inf, np.inf), _TOLERANCE[quantity], _MOST_POINTS):
-                name = self._names[bus]
-                state = 3 if bus >= self._size else 2 if bus in self._hijacked else name in broken
-                line["round"] = [round + first for round in line["round"]]
-                row = {"node": name, "health": health[state], "rated_a": self._amperes[bus]}
-                found[quantity].append(line | row)
+            for code, word in enumerate(HEALTH):
+                if (members := health[:, : len(columns)] == code).any():
+                    band = Band(Columns(count, count), len(columns))
+                    band.low[at] = band.high[at] = np.where(members, plant[:, columns], np.nan)
+                    for bus, line in band.lines(_UNBOUNDED, _TOLERANCE[quantity], _MOST_POINTS):
+                        line["round"] = [round + first for round in line["round"]]
+                        row = {"node": self._names[bus], "rated_a": self._amperes[bus]}
+                        found[quantity].append(line | row | {"health": word})
         return found
+
+    def _health(self, first: int, count: int) -> Array:
+        """By round and bus, an index into ``HEALTH``."""
+        broken, hijacked = np.zeros((2, count, len(self._names)), bool)
+        for name, event in self.events:
+            start = max(event.at - first, 0)
+            if event.do == "sensor":
+                stop = event.until and max(event.until - first, 0)
+                broken[start:stop, self._names.index(name)] = True
+            elif event.do in ("hijack", "reinstate"):
+                hijacked[start:, self._names.index(name)] = event.do == "hijack"
+        plain = np.arange(len(self._names)) >= self._size
+        return np.select(np.broadcast_arrays(plain, hijacked, broken), [3, 2, 1])
