@@ -1,5 +1,7 @@
 # Many hosts: every request can be repeated
 
+This describes 199df50. [One log per host](one-log-per-host.md) replaced host 0 and its guests, the mirror and the lapses.
+
 A host may be paused, cut off or lose power at any moment, host 0 too, and no other may stall. The design
 avoids having a recovery protocol at all. One machine is the case of one host, on the same code.
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import gridsieve
 from gridsieve.engine.live import clock, status
+from gridsieve.engine.live.affinity import ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.forkserver import Child, Plan
@@ -117,6 +118,7 @@ class ProcessGroup:
         self.pages.wipe()
         self.clock.set(epoch, period)
         self.clock.set_first(first)
+        self.clock.set_roaming(first + ROAMING_ROUNDS)  # the start-up is the busiest time
         self.clock.set_end(end)
 
     def start(self) -> None:
