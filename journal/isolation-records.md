@@ -29,11 +29,15 @@ reinstatement notices: an order voids what was held against a node and what its 
 800 hijacks and reinstatements on 6 nodes now hold every promise that they test. A store ends at 11 MB, of which a handful of
 records must stay.
 
-## Two wrong guesses
+## Three wrong guesses
 
 I first flooded whole records, since evidence is usually 450 bytes. `garbage` makes it 2 KB, and with 20% loss the fuzzer found records
 that took 58, 79 and up to 100 rounds to cross an island, where 50 are promised. A record now signs a digest of its evidence (597a796).
-It is about 110 bytes without it, six fit in a datagram, and evidence passes only between an accuser and its neighbors.
+It is about 110 bytes without it, and six fit in a datagram.
+
+Then I guessed that evidence need go no further than the accuser's neighbors. That broke `durable` in 13 of 2,500 fuzzed runs: all who held
+it lost their disks together, and the bare record came back from farther away and took effect. Evidence now follows its record over
+the whole island, last in the queue and in memory only, and a node acts on its own record only when that is whole.
 
 I kept the old waits for joining: 60 rounds after the last record, and 120 in all. But promise 7 now counts on a converter that has
 been beside a healthy neighbor for 50 rounds, and one stayed `joining` for 70 while it was overloaded. There is now one wait of 56 rounds. That still outlasts a keeper that is deaf

@@ -52,31 +52,34 @@ def test_f_records_leave_nobody_out(f, links):
     assert rig.story("d", "a") == ""
 
 
-def test_evidence_is_kept_by_the_accusers_neighbors_and_goes_no_further():
-    rig = Rig(8, TAILED).settle()
-    rig.lie("ad", lambda packet: bytes(2000))
-    rig.run(30)
-    for name in "cde":
-        assert [record.whole for record in rig[name].stored()] == [True]
-    for name in "fgh":
-        (record,) = rig[name].controller.isolation.records.values()
-        assert len(record.signed) < 150 and not rig[name].stored()
+def test_a_record_runs_ahead_of_its_evidence_which_only_the_accusers_neighbors_store():
+    rig, seen = Rig(8, TAILED).settle(), []
+    rig.lie("ad", lambda packet: bytes(packet_start(packet)) + bytes(2000))
+    for _ in rig.each(50):
+        seen += [record.whole for record in rig["h"].controller.isolation.records.values()]
+    assert seen == sorted(seen) and set(seen) == {False, True}
+    for name in "cdefgh":
+        assert [record.whole for record in rig[name].stored()] == [True] * (name in "cde")
     assert not any(rig.packet(link).records for link in rig.sent if "a" not in link)
 
 
-def test_an_isolation_that_comes_back_bare_counts_and_gets_its_evidence_later():
-    rig = Rig(4, "ab bc cd bd").settle()
-    rig.cut("bd")
+def test_the_evidence_comes_back_when_all_who_stored_it_lose_their_disks_at_once():
+    rig = with_liar(5, "ab bc cd de")
+    stored = rig["b"].disk.records
+    for name in "abc":
+        rig.start(name, Disk())
+    assert rig.run(30).transcript("b", "a")[-1].verdict == "hijacked"
+    assert rig["b"].disk.records == stored
+
+
+def test_no_isolation_takes_effect_without_its_evidence():
+    rig = Rig(3).settle()
+    bare = Record(sign_isolation(old_keyring(rig, "b"), 0, 7, "wrong result", [b"..."])).bare
+    assert rig["c"].controller.isolation.hear(bare)
+    assert not rig.run(20).isolations() and not rig["b"].stored()
     rig.lie("ab", false_share)
-    rig.run(1).malware.clear()
-    rig.run(25).cut("ab bc cb")
-    rig.start("b", Disk())
-    del rig.delays["bd"]
-    assert rig.run(10).transcript("b", "a")[-1].verdict == "hijacked"
-    assert [record.whole for record in rig["b"].stored()] == [False]
-    rig.mend()
-    assert [record.whole for record in rig.run(30)["b"].stored()] == [False, True]
-    assert [record.whole for record in rig["d"].stored()] == [True]
+    assert rig.run(2).isolations() == {("b", "a", "wrong result")}
+    assert [record.whole for record in rig.run(10)["c"].stored()] == [True]
 
 
 @pytest.mark.parametrize("seed", range(3))

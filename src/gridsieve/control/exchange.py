@@ -2,8 +2,8 @@
 
 Each end then lists the topics and versions that it holds, and sends what the other's list lacks,
 in pieces. That needs no memory of the link, so it is the same after any restart: a node that lost
-its disk gets its own signed words back, and need take nobody else's. Evidence passes only between
-an accuser and its neighbors, who keep it. Beyond them a record travels bare, several to a datagram.
+its disk gets its own signed words back, and need take nobody else's. Beyond the accuser's neighbors
+a record travels bare, several to a datagram, and its evidence follows when the link has room.
 """
 
 import struct
@@ -32,6 +32,8 @@ _PIECE_BYTES: Final = 384
 _MOST_PIECES: Final = LARGEST_RECORD_BYTES // _PIECE_BYTES + 1
 _PIECES_PER_DATAGRAM: Final = 6  # which bounds the signature checks that a liar can ask for
 _MOST_UNFINISHED: Final = 64
+_URGENT_BITS: Final = 31  # of a digest: they cover all but the evidence that follows
+_URGENT: Final = (1 << _URGENT_BITS) - 1
 LEAST_ROOM_BYTES: Final = _PAGE.size + _PAGE_ENTRIES * _ENTRY.size + _PIECE.size + _PIECE_BYTES
 
 
@@ -41,13 +43,21 @@ class Offer:
 
     def __init__(self, record: Record, ends: tuple[int, int]) -> None:
         self.record = record
-        attested = record.whole and record.accuser in ends and not record.is_order
-        self.data = record.signed if attested else record.bare
-        self.rank = 2 * record.version + attested
-        self.mark = record.mark * (1 + attested)
-        self.owed = True  # the neighbor is not known to have it
+        self.rank = 2 * record.version + record.whole
+        self.direct = record.accuser in ends or record.is_order  # then it is never sent bare
+        mark = record.mark & _URGENT
+        spare = record.whole and not self.direct
+        self.mark = mark << _URGENT_BITS | mark if spare else mark * (1 + record.whole) & _URGENT
+        self.their_rank = -1  # as far as is known
         self.due_at: i64 = 0
         self.piece: i64 = 0  # the next to send
+
+    def is_spare(self) -> bool:
+        """Whether the neighbor lacks only evidence, of which it would be one keeper more."""
+        return not self.direct and self.their_rank >= 2 * self.record.version
+
+    def data(self) -> bytes:
+        return self.record.signed if self.direct or self.is_spare() else self.record.bare
 
 
 @final
@@ -68,7 +78,9 @@ class Peer:
         for topic in sorted(records):
             offer = old.get(topic)
             if offer is None or offer.record is not records[topic]:
+                their_rank = -1 if offer is None else offer.their_rank
                 offer = Offer(records[topic], self._ends)
+                offer.their_rank = their_rank
             self.offers[topic] = offer
             self.digest ^= offer.mark
         self.pages = []
@@ -89,14 +101,15 @@ class Peer:
         """Take a page of the neighbor's list."""
         for topic, offer in self.offers.items():
             if first <= topic <= last:
-                offer.owed = listed.get(topic, -1) < offer.rank
+                offer.their_rank = listed.get(topic, -1)
 
     def due(self, round: i64) -> list[Offer]:
-        """Orders go first, as all else depends on them, then the longest due, then its own."""
+        """Orders go first, as all else depends on them, and spare evidence last."""
         return sorted(
-            [offer for offer in self.offers.values() if offer.owed and offer.due_at <= round],
+            [o for o in self.offers.values() if o.their_rank < o.rank and o.due_at <= round],
             key=lambda offer: (
                 not offer.record.is_order,
+                offer.is_spare(),
                 offer.due_at,
                 offer.record.accuser != self.index,
                 offer.mark % (257 + self._ends[0]),  # so that its neighbors send different ones
@@ -128,7 +141,7 @@ class Exchange:
             peer.their_digest = digest
             if digest == self.digest(slot):
                 for offer in peer.offers.values():
-                    offer.owed = False
+                    offer.their_rank = offer.rank
         if data and first_in_round:
             try:
                 self._read(peer, data)
@@ -152,13 +165,15 @@ class Exchange:
         parts = [peer.page(round)]
         room -= len(parts[0])
         for offer in peer.due(round):
+            data = offer.data()
+            offer.piece %= _count(data)
             while offer.due_at <= round:
-                piece = _piece(offer.data, offer.piece)
+                piece = _piece(data, offer.piece)
                 room -= len(piece)
                 if room < 0 or len(parts) > _PIECES_PER_DATAGRAM:
                     return b"".join(parts)
                 parts.append(piece)
-                offer.piece = (offer.piece + 1) % _count(offer.data)
+                offer.piece = (offer.piece + 1) % _count(data)
                 if offer.piece == 0:
                     offer.due_at = round + RESEND_ROUNDS
         return b"".join(parts)
@@ -184,7 +199,7 @@ class Exchange:
                 silent = True
                 continue
             heard = True
-            awaited |= peer.their_digest != peer.digest
+            awaited |= (peer.their_digest ^ peer.digest) & _URGENT != 0
         if silent and not heard:
             self._linked_at = NEVER
             return False

@@ -3,7 +3,7 @@
 A record is *current* while both of its nodes have the generations that it names, so an order
 voids all that the cleaned node's old key signed, and all that was held against it. Everything
 takes effect when it is heard, except this node's own verdict `hijacked`: that begins and ends
-only once its cause is on the disk.
+only once its cause, with the evidence, is on the disk.
 """
 
 from typing import final
@@ -38,8 +38,9 @@ class Isolation:
 
     def accuse(self, round: i64, subject: i64, reason: str, evidence: list[bytes]) -> None:
         """Isolate a neighbor, as soon as the disk has this."""
-        held = self.pending[subject] or topic_of(self._site.index, subject) in self.records
-        if not held and subject not in self.rekeyed:  # what its old key sent is forgiven
+        held = self.records.get(topic_of(self._site.index, subject))
+        done = self.pending[subject] or (held is not None and held.whole)
+        if not done and subject not in self.rekeyed:  # what its old key sent is forgiven
             self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
 
     def order(self, order: bytes, starting: bool = False) -> None:
@@ -64,10 +65,10 @@ class Isolation:
         if not self._is_news(record) or not self._is_authentic(record):
             return False
         me = self._site.index
-        kept = record.whole and record.accuser in self._site.neighbors
-        if kept or record.is_order or record.accuser == me:
+        near = record.accuser == me or record.accuser in self._site.neighbors
+        if record.is_order or (near and record.whole):
             self.commits.append(record)  # the rest can be had again from the neighbors
-        if record.accuser == me and not record.is_order:
+        if record.accuser == me and record.whole and not record.is_order:
             self.pending[record.subject] = True
             self.version += 1
         else:
@@ -92,13 +93,13 @@ class Isolation:
                 records.append(Record(signed))
             except Malformed:
                 continue  # as good as lost: the neighbors hand it back
-        records.sort(key=lambda record: (not record.is_order, -record.version, not record.whole))
+        records.sort(key=lambda record: (not record.is_order, -record.version))
         void = set()
         for record in records:
-            if self._is_news(record) and self._is_authentic(record):
+            if record.whole and self._is_news(record) and self._is_authentic(record):
                 self._publish(record)
                 self._note_stored(record)
-            elif self._is_known(record) and (self._is_void(record) or not record.whole):
+            elif self._is_known(record) and self._is_void(record):
                 void.add(record)
         for record in sorted(void, key=lambda record: (record.version, record.topic)):
             self.commits.retire(record)
@@ -164,7 +165,5 @@ class Isolation:
             self.isolated[record.subject] = record.reason
             self.pending[record.subject] = False
             self._publish(record)
-        if record.topic in self._on_disk:
-            self.commits.retire(self._on_disk[record.topic])  # the same, without its evidence
         self._on_disk[record.topic] = record
         self.version += 1

@@ -133,13 +133,12 @@ class Audit:
         ]
 
     def _accusations(self, observer: int, subject: int) -> list[Accusation]:
-        held = [
-            each
+        found = {
+            each.signed: each
             for holder in (observer, *self._links[observer])
             for each in self._shelf(holder).accusations.values()
             if (each.observer, each.subject) == (observer, subject)
-        ]
-        found = {each.signed: each for each in sorted(held, key=lambda each: len(each.evidence))}
+        }
         return sorted(found.values(), key=lambda each: (each.since, each.round))
 
     def _hear(

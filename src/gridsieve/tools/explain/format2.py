@@ -56,7 +56,7 @@ class Format2:
                 records.append(Record(signed))
             except Malformed as flaw:
                 shelf.problems.append(str(flaw))
-        for record in sorted(records, key=lambda record: (not record.is_order, record.whole)):
+        for record in sorted(records, key=lambda record: not record.is_order):
             if max(record.accuser, record.subject) >= len(self._names):
                 shelf.problems.append("a record is about no node of this island")
             elif not record.is_order:
@@ -98,8 +98,6 @@ class Format2:
             screen.FORGED_GATE: self._forged_gate,
         }
         reason, data = accusation.reason, b"".join(accusation.evidence)
-        if not accusation.evidence:
-            return Evidence("observers_word", "It got the record back without its evidence.")
         try:
             if reason == screen.MALFORMED:
                 return self._malformed(data) if sender_of(data) == accusation.subject else _NO_FAULT
