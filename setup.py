@@ -2,6 +2,7 @@
 
 import os
 import sys
+import sysconfig
 from glob import glob
 from pathlib import Path
 
@@ -30,6 +31,10 @@ COMPILED = [
     "engine/live/wires.py",
 ]
 
+# The modules become one C file, so that calls between them are direct and can be inlined. GCC
+# spreads such a file over all cores only when it optimizes at link time.
+PARALLEL = ["-flto=auto", "-fno-plt"] if "gcc" in sysconfig.get_config_var("CC") else []
+
 
 def compiled() -> list[Extension]:
     sources = sorted(path for pattern in COMPILED for path in glob(f"src/gridsieve/{pattern}"))
@@ -40,7 +45,8 @@ def compiled() -> list[Extension]:
         # Neighbors redo each other's arithmetic bit for bit, so no machine may fuse a multiply-add.
         # A newer compiler's warning about generated code must not fail an install.
         flags = ["-ffp-contract=off", "-Wno-error"]
-        extension.extra_compile_args = [*extension.extra_compile_args, *flags]
+        extension.extra_compile_args = [*extension.extra_compile_args, *flags, *PARALLEL]
+        extension.extra_link_args = [*extension.extra_link_args, *flags, *PARALLEL]
     return extensions
 
 

@@ -38,7 +38,7 @@ def tenfold(bench: Bench) -> None:
 
 
 def _time(bench: Bench, name: str, *words: object, allowed: tuple[int, ...] = (0,)) -> None:
-    done = processes.python("gridsieve", *words, allowed=(*allowed, *VERDICTS))
+    done = processes.run(bench.command, *words, allowed=(*allowed, *VERDICTS))
     if done.status not in allowed:
         bench.sheet.fail(f"{name}, seed {bench.seed}: exit status {done.status}")
     bench.sheet.add("seconds for a command", name, done.seconds, 2 if allowed == REFUSED else None)

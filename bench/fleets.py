@@ -10,6 +10,7 @@ Table = dict[str, Any]
 WEATHER = {"loss": 0.05, "spike_rate": 0.01, "spike_ms": 40, "spike_rounds": 5}  # Tarnvale's
 SMALLEST, USUAL, LARGEST = 4, 16, 64
 LOAD_EVERY = 1000  # rounds, as in Tarnvale
+SWAY, SWAY_PHASES, SWAY_FILE = 0.5, 8, "sway.csv"  # of a load, over as many rounds
 STORM_AT, STORM_OVER, STORM_ROUNDS = 400, 450, 1000
 LIES: list[Table] = [
     {"attack": "constant", "share": 0.0},
@@ -34,8 +35,8 @@ def sizes(controllers: int, uneven: bool, draw: random.Random) -> list[int]:
     return found
 
 
-def fleet(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
-    """A fleet in Tarnvale's weather, with half of all loads stepping every 1,000 rounds.
+def resting(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
+    """A fleet in Tarnvale's weather, whose loads stand still.
 
     In an uneven one, every fifth island also has a hot bus and a node with hot links.
     """
@@ -51,13 +52,48 @@ def fleet(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
     events: list[Table] = []
     for number, island in enumerate(islands):
         where = {"island": island["name"]}
-        for at, scale in zip(range(300, rounds, LOAD_EVERY), cycle([1.4, 0.7])):
-            count = island["controllers"] // 2
-            events.append({"at": at, "do": "load", "count": count, "scale": scale} | where)
         if uneven and number % 5 == 0:
             island |= {"load": 0.4, "load_spread": 12}
             events.append({"at": 0, "do": "link", "count": 1, "loss": 0.15, "delay_ms": 20} | where)
     return {"seed": seed, "rounds": rounds, "network": WEATHER, "island": islands, "event": events}
+
+
+def restless(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
+    """Every other load follows a sine, which is in a different phase in the next island."""
+    scenario = resting(controllers, rounds, seed, uneven=uneven)
+    scenario["profile"] = [
+        {
+            "file": SWAY_FILE,
+            "island": island["name"],
+            "columns": {
+                str(bus): f"phase{number % SWAY_PHASES}"
+                for bus in range(0, island["controllers"], 2)
+            },
+        }
+        for number, island in enumerate(scenario["island"])
+    ]
+    return scenario
+
+
+def sway(rounds: int) -> str:
+    """The table of ``restless``, with a row for every round."""
+    phases = range(SWAY_PHASES)
+    lines = [",".join(["time_s", *(f"phase{phase}" for phase in phases)])]
+    for at in range(rounds):
+        turns = (at / LOAD_EVERY + phase / SWAY_PHASES for phase in phases)
+        scales = (f"{1 + SWAY * math.sin(math.tau * turn):.5f}" for turn in turns)
+        lines.append(",".join([str(at / 100), *scales]))
+    return "\n".join(lines)
+
+
+def fleet(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
+    """Half of all loads step in the same round, every 1,000 rounds."""
+    scenario = resting(controllers, rounds, seed, uneven=uneven)
+    for island in scenario["island"]:
+        where = {"island": island["name"], "count": island["controllers"] // 2}
+        for at, scale in zip(range(300, rounds, LOAD_EVERY), cycle([1.4, 0.7])):
+            scenario["event"].append({"at": at, "do": "load", "scale": scale} | where)
+    return scenario
 
 
 def working(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
@@ -67,6 +103,12 @@ def working(controllers: int, rounds: int, seed: int, *, uneven: bool) -> Table:
     for island, lie in zip(scenario["island"][::3], cycle(LIES)):
         scenario["event"].append(_hijack(island, draw.randrange(rounds // 5, rounds // 2), lie))
     return scenario
+
+
+def alike(controllers: int, size: int, rounds: int, seed: int) -> Table:
+    """Islands of one size, at rest in Tarnvale's weather."""
+    island = {"name": "i", "count": controllers // size, "controllers": size}
+    return {"seed": seed, "rounds": rounds, "network": WEATHER, "island": [island]}
 
 
 def storm(controllers: int, seed: int, *, uneven: bool) -> Table:

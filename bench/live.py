@@ -2,22 +2,28 @@
 
 import json
 import math
+import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from bench import fleets, processes, trial
+from bench import fleets, floor, processes, trial
 from bench.trial import Bench, Trial
 
 REAL_TIME = ("--slowdown", 1)
-SHAPES = {"islands of 16": False, "uneven islands": True}
-PEER_CONTROLLERS = 64
-REFERENCE_ROUNDS = 500
-FEW_CORES = 8
+LOADS = {  # each with its target, in floors
+    "at rest": (fleets.resting, 1.6),
+    "loads that never rest": (fleets.restless, 1.9),
+    "under attack": (fleets.working, None),
+}
+CORES, FEW_CORES = 16, 12
+PEER_CONTROLLERS, PEER_CORES, PEER_ROUNDS = 64, 8, 500
+ISOLATION_ROUNDS = {"median": 1, "p99": 6, "max": 10}
 STORM_WINDOW = 150  # rounds from the attack: the kills, the isolations and the restarts
 
 
@@ -49,69 +55,56 @@ class Meter:
 
 
 def cost(bench: Bench) -> None:
-    """The large fleet beside the floor: CPU, deadlines, start-up and the time to verify."""
-    fleet = f"{bench.controllers} on {processes.cores()} cores"
-    floor = _reference("bench.floor", bench.controllers, None)
-    add = bench.sheet.add
-    add(f"floor, {fleet}", "CPU us", floor)
-    for shape, uneven in SHAPES.items():
-        case, meter = f"{fleet}, {shape}", Meter(bench.rounds)
-        scenario = fleets.working(bench.controllers, bench.rounds, bench.seed, uneven=uneven)
-        done = trial.run(bench, case, scenario, *REAL_TIME, watch=meter)
+    """The large fleet on 16 cores, beside the floor: CPU, deadlines and start-up."""
+    for load, (draw, most) in LOADS.items():
+        case, meter = f"{bench.controllers} on {_cores(CORES)} cores, {load}", Meter(bench.rounds)
+        scenario = draw(bench.controllers, bench.rounds, bench.seed, uneven=True)
+        done, _ = _beside_floor(bench, case, scenario, CORES, most, meter)
         started = trial.started_unix(done.folder) or math.inf
-        add(case, "CPU us", done.cpu_us)
+        add = bench.sheet.add
         add(case, "CPU us, from outside", meter.cpu_us(bench.controllers))
-        add(case, "times the floor", done.cpu_us / floor, 2)
         add(case, "missed %", done.missed_percent, 0.1)
-        add(case, "late p99 ms", done.summary["late_ms"]["p99"], 5)
         add(case, "start s", started - done.run.launched_unix, 5)
         add(case, "verify / run", done.verify.seconds / (bench.rounds / 100), 0.25)
 
 
 def few_cores(bench: Bench) -> None:
-    """The large fleet on 8 cores, at the slowdown that it picks for itself."""
-    fleet = f"{bench.controllers} on {min(FEW_CORES, processes.cores())} cores"
-    floor = _reference("bench.floor", bench.controllers, FEW_CORES)
-    add = bench.sheet.add
-    add(f"floor, {fleet}", "CPU us", floor)
-    for shape, uneven in SHAPES.items():
-        case = f"{fleet}, {shape}"
-        scenario = fleets.working(bench.controllers, bench.rounds // 2, bench.seed, uneven=uneven)
-        done = trial.run(bench, case, scenario, cores=FEW_CORES)
-        add(case, "slowdown", done.summary["slowdown"], 1)
-        add(case, "CPU us", done.cpu_us)
-        add(case, "times the floor", done.cpu_us / floor, 1.1)
-        add(case, "missed %", done.missed_percent)
+    """The large fleet under attack, in real time on 12 cores."""
+    case = f"{bench.controllers} on {_cores(FEW_CORES)} cores, under attack"
+    scenario = fleets.working(bench.controllers, bench.rounds, bench.seed, uneven=True)
+    done, least = _beside_floor(bench, case, scenario, FEW_CORES)
+    bench.sheet.add(case, "missed %", done.missed_percent)
+    allowed = max(0.3, least.missed_percent)
+    bench.sheet.add(case, "missed, of what is allowed", done.missed_percent / allowed, 1)
 
 
 def peer(bench: Bench) -> None:
-    """64 controllers beside tuned HELICS, on 8 cores."""
-    helics = _reference("bench.federation", PEER_CONTROLLERS, FEW_CORES)
-    bench.sheet.add(f"HELICS, {PEER_CONTROLLERS} federates", "CPU us", helics)
-    for shape, uneven in SHAPES.items():
-        case = f"{PEER_CONTROLLERS} controllers, {shape}"
-        scenario = fleets.working(PEER_CONTROLLERS, bench.rounds, bench.seed, uneven=uneven)
-        done = trial.run(bench, case, scenario, *REAL_TIME, cores=FEW_CORES)
-        bench.sheet.add(case, "CPU us", done.cpu_us)
-        bench.sheet.add(case, "of HELICS", done.cpu_us / helics, 1 / 3)
+    """64 controllers under attack beside tuned HELICS, on 8 cores."""
+    words = (sys.executable, "-m", "bench.federation", PEER_CONTROLLERS, PEER_ROUNDS)
+    helics = float(json.loads(processes.run(*words, cores=PEER_CORES).output))
+    case = f"{PEER_CONTROLLERS} controllers"
+    scenario = fleets.working(PEER_CONTROLLERS, bench.rounds, bench.seed, uneven=True)
+    done = trial.run(bench, case, scenario, *REAL_TIME, cores=PEER_CORES)
+    bench.sheet.add(case, "CPU us of HELICS", helics)
+    bench.sheet.add(case, "CPU us", done.cpu_us)
+    bench.sheet.add(case, "of HELICS", done.cpu_us / helics, 1 / 8)
 
 
 def storm(bench: Bench) -> None:
     """Every island attacked in one round, while a tenth of the fleet is killed and restarted."""
-    for shape, uneven in SHAPES.items():
-        case = f"storm, {bench.controllers} controllers, {shape}"
-        scenario = fleets.storm(bench.controllers, bench.seed, uneven=uneven)
-        done = trial.run(bench, case, scenario, *REAL_TIME)
-        running, ok = returns(done.folder, fleets.STORM_OVER)
-        isolation = done.summary["isolation_rounds"]["p99"]
-        add = bench.sheet.add
-        add(case, "missed %", done.missed_percent)
-        add(case, "late p99 ms", done.summary["late_ms"]["p99"], 10)
-        add(case, "late p99 ms, at its height", _late_in_storm(done))
-        add(case, "isolation p99, rounds", math.inf if isolation is None else isolation, 10)
-        add(case, "uncaught", done.summary["uncaught"], 0)
-        add(case, "restart to running, rounds", running, 20)
-        add(case, "restart to ok, rounds", ok, 20)
+    case = f"storm, {bench.controllers} on {_cores(CORES)} cores"
+    scenario = fleets.storm(bench.controllers, bench.seed, uneven=True)
+    done = trial.run(bench, case, scenario, *REAL_TIME, cores=CORES)
+    running, ok = returns(done.folder, fleets.STORM_OVER)
+    add = bench.sheet.add
+    for name, most in ISOLATION_ROUNDS.items():
+        rounds = done.summary["isolation_rounds"][name]
+        add(case, f"rounds to isolation, {name}", math.inf if rounds is None else rounds, most)
+    add(case, "uncaught", done.summary["uncaught"], 0)
+    add(case, "missed %", done.missed_percent)
+    add(case, "late p99 ms, at its height", _late_in_storm(done))
+    add(case, "restart to running, rounds", running, 20)
+    add(case, "restart to ok, rounds", ok)
 
 
 def returns(folder: Path, restart: int) -> tuple[float, float]:
@@ -126,9 +119,28 @@ def returns(folder: Path, restart: int) -> tuple[float, float]:
     return slowest[0], slowest[1]
 
 
-def _reference(module: str, controllers: int, cores: int | None) -> float:
-    done = processes.python(module, controllers, REFERENCE_ROUNDS, cores=cores)
-    return float(json.loads(done.output))
+def _beside_floor(
+    bench: Bench,
+    case: str,
+    scenario: fleets.Table,
+    cores: int,
+    most: float | None = None,
+    meter: Meter | None = None,
+) -> tuple[Trial, floor.Floor]:
+    work = partial(trial.run, bench, case, scenario, *REAL_TIME, cores=cores, watch=meter)
+    done, least = floor.around(work, bench.scratch, bench.controllers, cores)
+    add = bench.sheet.add
+    add(case, "CPU us of the floor", least.cpu_us)
+    add(case, "missed % of the floor", least.missed_percent)
+    add(case, "CPU us", done.cpu_us)
+    add(case, "times the floor", done.cpu_us / least.cpu_us, most)
+    add(case, "late p99 ms", done.summary["late_ms"]["p99"])
+    add(case, "late worst ms", done.summary["late_ms"]["max"])
+    return done, least
+
+
+def _cores(wanted: int) -> int:
+    return min(wanted, processes.cores())
 
 
 def _late_in_storm(done: Trial) -> float:

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -21,18 +20,19 @@ class Finished:
     output: str
     launched_unix: float
     seconds: float
+    cpu_seconds: float  # with the processes that it has waited for
     peak_mib: float  # the resident size of its largest process
 
 
-def python(
+def run(
     *words: object,
     cores: int | None = None,
     watch: Callable[[int], None] | None = None,
     allowed: tuple[int, ...] = (0,),
 ) -> Finished:
-    """Run ``python -m WORDS`` on the first ``cores``. ``watch`` is given its id while it runs."""
+    """Run a command on the first ``cores``. ``watch`` is given its id while it runs."""
     mine = sorted(os.sched_getaffinity(0))
-    command = [sys.executable, "-m", *map(str, words)]
+    command = list(map(str, words))
     pinned = ["taskset", "-c", ",".join(map(str, mine[:cores])), *command]
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as errors:
         launched, began = time.time(), time.monotonic()
@@ -50,9 +50,8 @@ def python(
         if process.returncode not in allowed:
             said = (errors.read() + output.read())[-600:]
             raise FailedError(f"{' '.join(command)} ended with {process.returncode}:\n{said}")
-        return Finished(
-            process.returncode, output.read(), launched, seconds, usage.ru_maxrss / 1024
-        )
+        cpu_s, peak_mib = usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+        return Finished(process.returncode, output.read(), launched, seconds, cpu_s, peak_mib)
 
 
 def cpu_seconds(pid: int) -> float:

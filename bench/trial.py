@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import sys
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,12 +11,13 @@ from typing import Any
 
 import tomli_w
 
-from bench import processes
+from bench import fleets, processes
 from bench.fleets import Table
 from bench.processes import Finished
 from bench.sheet import Sheet
 
 VERDICTS = (0, 1, 3)  # exit statuses that come with one
+OWN_COMMAND = Path(sys.executable).with_name("gridsieve")
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,7 @@ class Bench:
     rounds: int
     minutes: float  # of the long run
     keep: Path | None  # for the folders of runs that fail
+    command: Path = OWN_COMMAND
 
     def folder(self) -> Path:
         return Path(tempfile.mkdtemp(dir=self.scratch))
@@ -36,6 +39,8 @@ class Bench:
     def write(self, scenario: Table) -> Path:
         path = self.folder() / "fleet.toml"
         path.write_text(tomli_w.dumps(scenario))
+        if "profile" in scenario:
+            path.with_name(fleets.SWAY_FILE).write_text(fleets.sway(scenario["rounds"]))
         return path
 
 
@@ -66,11 +71,13 @@ def run(
     """A run that ``verify`` does not pass is still measured, and listed as a failure."""
     source = bench.write(scenario)
     out = source.with_name("run")
-    words = ("gridsieve", "run", source, "--out", out, "--no-report", *options)
+    words = (bench.command, "run", source, "--out", out, "--no-report", *options)
     look = None if watch is None else lambda pid: watch(pid, out)
-    ran = processes.python(*words, cores=cores, watch=look, allowed=VERDICTS)
-    verified = processes.python("gridsieve", "verify", out, "--json", cores=cores, allowed=VERDICTS)
+    ran = processes.run(*words, cores=cores, watch=look, allowed=VERDICTS)
+    verified = processes.run(bench.command, "verify", out, "--json", cores=cores, allowed=VERDICTS)
     summary = json.loads(verified.output)
+    if ran.status != verified.status:
+        bench.sheet.fail(f"{case}, seed {scenario['seed']}: run and verify disagree")
     if verified.status != 0:
         bench.sheet.fail(f"{case}, seed {scenario['seed']}: {_reason(summary)}")
         if bench.keep is not None:
