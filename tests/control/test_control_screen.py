@@ -126,6 +126,18 @@ def test_an_old_gate_stops_holding():
     assert "did not hold then" in told(rig)[2].words
 
 
+def test_a_node_that_has_just_joined_has_left_no_gate_open():
+    rig = Rig().settle()
+    rig.start("b")
+    joining = rig.run(1).packet("ba").message
+
+    def echo(packet):
+        packet.echo_gate, packet.echo_stamp = joining.gate, joining.gate_stamp or 1
+
+    rig.run(6).lie("ab", forging(rig, share=-0.2, then=echo))
+    assert rig.run(2).isolations() == {("b", "a", screen.OUTSIDE_GATE)}
+
+
 def test_a_forgery_that_is_not_offered_is_not_used():
     rig = Rig().settle()
     rig.lie("ab", forging(rig, 0.1, 0.5, lambda packet: setattr(packet, "echo_stamp", 0)))

@@ -83,7 +83,10 @@ class Screen:
         self._gate = Gate(keyring, voltage_slack, share_slack)
 
     def issue(self, round: i64, message: Message, aim_voltage: float, aim_share: float) -> None:
-        """Put this node's gate into its message."""
+        """Put this node's gate into its message. While it joins, it takes no estimates."""
+        if message.flags & JOINING:
+            message.gate = message.gate_stamp = 0
+            return
         self._gate.follow(message, aim_voltage, aim_share)
         message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
 
