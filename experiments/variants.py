@@ -103,13 +103,14 @@ class Spelled(Screened):
         error = 1 - m.est_voltage
         move += m.lift * params.LIFT_PER_ROUND * grid.droop * error
         move += m.lift * self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
-        least = shed * (grid.low_voltage + MARGIN / 2 - m.lowest_voltage)
-        most = shed * (grid.high_voltage - MARGIN / 2 - m.highest_voltage)
-        move = clip(
-            move,
-            -inf if m.at_ceiling and self.blocked else least,
-            inf if m.at_floor and self.blocked else most,
-        )
+        for low, high in ((m.lowest_voltage, m.highest_voltage), (m.voltage, m.voltage)):
+            least = shed * (grid.low_voltage + MARGIN / 2 - low)
+            most = shed * (grid.high_voltage - MARGIN / 2 - high)
+            move = clip(
+                move,
+                -inf if m.at_ceiling and self.blocked else least,
+                inf if m.at_floor and self.blocked else most,
+            )
         most_share = grid.share_limit - 2 * MARGIN
         gain = shed * (grid.impedances[m.sender] if self.impedance else grid.droop)
         down, up = (

@@ -65,6 +65,7 @@ on 64 nodes, `ByBoard` kept the shares within 0.048 with them and 0.103 without.
 | A minority has no creep term. | Its safe interval already limits it to 0.01 a round. At the model's 0.005, seeds 5200121 and 5200746 agreed too late. |
 | A reading carries its line drops. | An isolated converter at the end of a long line counted as its neighbor's voltage: the mean was 0.0102 off, and is now 0.0028. |
 | The share's gain grows behind long lines. | A node takes a fall of its own bus for one of the mean until the board catches up, and that held a far bus back. One at 0.83 took 250 rounds to reach its share, and now takes under 150. |
+| Its own bus overrules the far ends in the filter. | A far end over the upper limit had a node shed until its own bus was at 0.92 (fuzz seed 10333 at 69989c3). |
 | The majority is eased. | One liar at the margin switched it at different rounds on different nodes, and the stored voltage error kicked the setpoints. |
 | A disputed voltage counts half. | Liars side by side on the wires bore each other out in full. |
 | A node that does not steer takes the aim as its input. | One frozen by a full disk kept an estimate near its own share. |
@@ -78,7 +79,28 @@ to fit any move, or say that it did not steer. It does catch one that only edits
 
 ## Each term, switched off
 
-`experiments/variants.py` has each as a plug-in.
+`experiments/variants.py` has each as a plug-in. At 381082a I ran them on the first 200 fuzzed scenarios of up to 16 nodes from seed
+5500000. A failure is a broken promise, but for an incident with a cause.
+
+| without | fail, of 200 | otherwise |
+|---|---|---|
+| nothing | 1 | |
+| the eased voltage interval | 10 | |
+| the memory of safe intervals | 9 | |
+| the collapse limit | 2 | |
+| the lasting gap | 1 | A heavy step sinks a bus to 0.933, not 0.949. |
+| twice the shedding | 1 | Seed 5200848 overloads a converter (at 54b5eef). |
+| the urge | 1 | No change in the heavy step, the settling or the moving loads. |
+| the impedance in the filter | 1 | No change in the heavy step. |
+| the blocked limit; the setpoint's bounds; the far ends; the room | 1 each | |
+| the aim as a still or filtered node's input | 0 | |
+
+Failures are about one in 200, so this sample shows only large effects. The last four rows have not been shown to pay, and have not been
+shown to be safe to drop: that takes some thousands of seeds each. The urge, the impedance and the blocked limit are the first to try.
+
+On 1,500 fresh seeds from 5400000 at 381082a, five broke `agreement`, two left a bus outside its limits without a cause, and one missed a
+forgery of one round at start-up. None broke `range`, `hold` or `stale`, or overloaded a converter without a cause. Seven broke `durable`
+by a fault in the exchange of records, which was then mended.
 
 ## The wire
 

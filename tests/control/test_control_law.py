@@ -90,6 +90,14 @@ def test_whatever_the_law_wants_an_overloaded_converter_sheds(site, move, share,
     assert way * (filtered(site.grid, message, move) - 1.0) < 0
 
 
+@given(VALUES)
+def test_no_far_end_has_a_node_push_its_own_bus_beyond_the_other_limit(site, move):
+    message = Message(0)
+    message.voltage = message.lowest_voltage = 0.95
+    message.highest_voltage, message.setpoint_before = 1.06, 1.0
+    assert filtered(site.grid, message, move) > 1.0
+
+
 def simulate(folder, tables, policy=None):
     scenario = gridsieve.build(tables, policy=policy)
     return gridsieve.run(scenario, folder, engine="virtual", workers=1, report=False)

@@ -49,10 +49,9 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
     """The next setpoint, kept safe by the node's own sensors. Each clip overrules those before."""
     voltage, share = message.voltage, message.share
 
-    # The buses in reach stay inside their limits, unless the converter cannot help.
-    least = SHED_PER_ROUND * (grid.low_voltage + MARGIN / 2.0 - message.lowest_voltage)
-    most = SHED_PER_ROUND * (grid.high_voltage - MARGIN / 2.0 - message.highest_voltage)
-    move = clip(move, -inf if message.at_ceiling else least, inf if message.at_floor else most)
+    # The buses in reach stay inside their limits, and its own before all.
+    move = _keeping_inside(grid, message, move, message.lowest_voltage, message.highest_voltage)
+    move = _keeping_inside(grid, message, move, voltage, voltage)
 
     # The converter stays inside its rating. Past the margin it sheds twice as fast, as it would
     # otherwise trail a falling voltage by more than the margin ...
@@ -68,6 +67,13 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
 
     lowest, highest = setpoint_bounds(grid, grid.share_limit)
     return clip(message.setpoint_before + move, lowest, highest)
+
+
+def _keeping_inside(grid: Grid, message: Message, move: float, low: float, high: float) -> float:
+    """The nearest move that keeps these voltages inside the limits, if the converter can help."""
+    least = SHED_PER_ROUND * (grid.low_voltage + MARGIN / 2.0 - low)
+    most = SHED_PER_ROUND * (grid.high_voltage - MARGIN / 2.0 - high)
+    return clip(move, -inf if message.at_ceiling else least, inf if message.at_floor else most)
 
 
 def setpoint_bounds(grid: Grid, share: float) -> tuple[float, float]:
