@@ -4,7 +4,7 @@ import random
 import struct
 
 import pytest
-from control_rig import NAMES, SECRET, Disk, Rig, false_share, with_liar
+from control_rig import NAMES, SECRET, SETTLED, Disk, Rig, false_share, with_liar
 
 from gridsieve import keying
 from gridsieve.control.frame import Malformed
@@ -278,3 +278,16 @@ def test_a_datagram_that_brings_its_senders_order_is_not_held_against_the_new_ke
     assert isolation.hear(rig.order("a")("b"))
     isolation.accuse(rig.round, 0, "a plug-in's hunch", [b"..."])
     assert not rig.run(5).isolations()
+
+
+@pytest.mark.parametrize("late", [2, 3, 4])
+def test_a_node_that_hears_its_order_before_it_gets_its_key_frames_nobody(late):
+    step = {"at": SETTLED + late + 3, "do": "load", "nodes": "a", "scale": 8}
+    rig = Rig(4, "ab bc cd da", events=[step]).settle()
+    rig.delay("ba", 3)
+    order = rig.order("a")
+    rig.hand(order, "bcd")
+    assert rig.run(late)["a"].controller.keyring.generations[0]
+    rig.hand(order, "a")
+    assert rig.run(60).isolations() == set()
+    assert rig.uses("a", "b")

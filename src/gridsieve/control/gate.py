@@ -66,7 +66,7 @@ class Gate:
         self._keyring = keyring
         self._voltage_slack, self._share_slack = voltage_slack, share_slack
         self._issued_at: i64 = NEVER
-        self._generation: i64 = 0
+        self._stamped_with = keyring.signing
         self._low_voltage = self._high_voltage = self._low_share = self._high_share = 0.0
 
     def follow(self, message: Message, aim_voltage: float, aim_share: float) -> None:
@@ -76,15 +76,14 @@ class Gate:
         low_share, high_share = min(message.est_share, aim_share), max(message.est_share, aim_share)
         voltage = max(abs(low_voltage - self._low_voltage), abs(high_voltage - self._high_voltage))
         share = max(abs(low_share - self._low_share), abs(high_share - self._high_share))
-        generation: i64 = self._keyring.generations[self._keyring.index]
         if (
             message.round - self._issued_at < GATE_RENEWAL_ROUNDS
             and voltage <= _DRIFT * self._voltage_slack
             and share <= _DRIFT * self._share_slack
-            and generation == self._generation
+            and self._stamped_with is self._keyring.signing  # or it would disown its own gate
         ):
             return
-        self._issued_at, self._generation = message.round, generation
+        self._issued_at, self._stamped_with = message.round, self._keyring.signing
         self._low_voltage, self._high_voltage = low_voltage, high_voltage
         self._low_share, self._high_share = low_share, high_share
         voltages = _span(low_voltage - self._voltage_slack, high_voltage + self._voltage_slack)
