@@ -18,7 +18,7 @@ class Kit(NamedTuple):
     neighbor_names: list[str]
     site: Site
     keys: Keys
-    orders: list[tuple[int, bytes]]  # reinstatements of it and its neighbors, by rising round
+    orders: list[tuple[int, bytes]]  # the island's reinstatements, by rising round
 
     def events(self) -> list[Event]:
         """The events that name this node."""

@@ -35,8 +35,7 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
             keys=keys[index],
             orders=[
                 (at, keying.reinstatement(secret, island, subject, at, index))
-                for at, subject in orders
-                if subject in (index, *neighbors)
+                for at, subject in orders  # all of them: a liar could keep one from the others
             ],
         )
         for index, neighbors in enumerate(island.neighbors())
