@@ -179,7 +179,7 @@ class Controller:
                 own.setpoint = own.sample.setpoint
             # One message must say that it joins, as the next does not continue from the last.
             if self.links.exchange.caught_up(round) and round > self._woke_at:
-                own.joined = True
+                own.joined, own.joined_at = True, round
                 own.say(self.message.voltage, self.message.share)
         unmoved = self.mode is CATCHING_UP or self.mode is RETURNING
         just_woke = round - self._woke_at <= HOLD_ROUNDS  # its neighbors may be joining too

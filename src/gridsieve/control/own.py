@@ -26,6 +26,7 @@ class Own:
         self.est_share = 0.0
         self.setpoint = nan
         self.joined = False  # False while it catches up, and has no estimates
+        self.joined_at: i64 = NEVER
         self.blind = True  # its newest sample is late
         self.sensor_fault = False
         self.pinned = True  # the converter cannot follow the others just now

@@ -30,6 +30,8 @@ class Screened(Policy):
         return GATE_VOLTAGE, GATE_SHARE
 
     def prepare(self, own: Own, message: Message) -> None:
+        if own.joined_at == own.round:  # its own samples from before may be a hijacked node's
+            self._estimator = Estimator(self._grid)
         self._estimator.fill(own.board, message)
 
     def rule(self, message: Message) -> tuple[float, float]:
