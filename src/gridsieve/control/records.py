@@ -64,7 +64,7 @@ class Record:
                 reason, digest, *self.evidence = _split(rest[_ROUND.size :])
                 end = len(signed) - len(rest) + _ROUND.size + len(_joined([reason, digest]))
                 self.bare, self.whole = signed[:end], _digest(signed[end:]) == digest
-                self.reason = reason.decode(errors="replace") or "no reason given"
+                self.reason = _printable(reason) or "no reason given"
         except (struct.error, ValueError):
             raise Malformed("a record is cut short") from None
         if head[0] not in (_ISOLATION, _ORDER) or self.is_order != (self.accuser == self.subject):
@@ -91,6 +91,12 @@ def sign_isolation(
     attached = _joined(evidence)
     parts = [reason.encode(errors="replace")[:_REASON_BYTES], _digest(attached)]
     return sign(keyring.signing, payload + _ROUND.pack(round) + _joined(parts)) + attached
+
+
+def _printable(reason: bytes) -> str:
+    """Malware may have worded it, and it is shown beside the tool's own lines."""
+    text = reason.decode(errors="replace")
+    return text if text.isprintable() else "".join([c if c.isprintable() else " " for c in text])
 
 
 def _digest(attached: bytes) -> bytes:

@@ -4,7 +4,7 @@ from functools import cache, cached_property
 
 from gridsieve import commission, plugins
 from gridsieve.control import gate, screen
-from gridsieve.control.frame import Malformed
+from gridsieve.control.frame import WORD_BYTES, Malformed
 from gridsieve.control.message import JOINING
 from gridsieve.control.packet import Packet, decode_packet, sender_of
 from gridsieve.control.policy import Policy
@@ -100,7 +100,9 @@ class Format2:
         reason, data = accusation.reason, b"".join(accusation.evidence)
         try:
             if reason == screen.MALFORMED:
-                return self._malformed(data) if sender_of(data) == accusation.subject else _NO_FAULT
+                # A body may be so short that the tag, which is not kept, named the sender.
+                ours = len(data) < WORD_BYTES or sender_of(data) == accusation.subject
+                return self._malformed(data) if ours else _NO_FAULT
             if reason == screen.FORGED_READING:
                 return self._forged_reading(data)
             packet = decode_packet(data, self._site.grid)

@@ -1,0 +1,80 @@
+"""Plug-in attacks on the protocol around the law. journal/controller-review.md has their story."""
+
+from gridsieve.attacks.attack import Attack, fit
+from gridsieve.attacks.slander import Slander
+from gridsieve.control.message import JOINING
+from gridsieve.control.packet import sender_of
+from gridsieve.control.reading import sign_reading
+
+_LEAK = b"my key: "
+
+
+class Leak(Attack):
+    """Sends its signing key to its neighbors. The honest ones ignore that."""
+
+    def tamper(self, slot, packet):
+        key = _LEAK + bytes([self.site.index]) + self.keys.signing
+        return [self.seal(slot, packet), key]
+
+
+class Heir(Attack):
+    """Signs false shares with its own key and each leaked one, and passes on no order."""
+
+    def start(self):
+        self.stolen = {self.site.index: self.keys.signing}
+
+    def plan(self, truth):
+        for datagram in self.inbox:
+            if datagram.startswith(_LEAK):
+                self.stolen[datagram[len(_LEAK)]] = datagram[len(_LEAK) + 1 :]
+        grid, date = self.site.grid, self.round - self.round % 40
+        self.false = [
+            sign_reading(key, grid, node, 0, grid.turn(node, date) + 3, date, 1.0, -1.0, ())
+            for node, key in self.stolen.items()
+        ]
+
+    def tamper(self, slot, packet):
+        packet.readings, packet.records, packet.records_digest = list(self.false), b"", 0
+
+
+class Flicker(Attack):
+    """Is of use to its neighbors in one round of ``period``. Otherwise it is silent, or ``joins``.
+
+    Its messages are ``age`` rounds old when they leave.
+    """
+
+    def tamper(self, slot, packet):
+        message = packet.message
+        message.round -= self.options.get("age", 0)
+        message.serial, message.sensed_at, packet.echo_stamp = 0, message.round, 0
+        if self.round % self.options["period"] == self.options.get("phase", 0):
+            return None
+        message.flags, message.est_voltage, message.est_share = JOINING, 0.0, 0.0
+        return None if self.options.get("joins") else []
+
+
+class Stub(Attack):
+    """Sends a body so short that the tag completes the sender's index."""
+
+    def tamper(self, slot, packet):
+        tries = (self.seal(slot, self.random.randbytes(6)) for _ in range(1_000_000))
+        return [next(each for each in tries if sender_of(each) == self.site.index)]
+
+
+class Libel(Attack):
+    """Signs isolations of its neighbors, for a ``reason`` of its own wording."""
+
+    def start(self):
+        self.slander = Slander(self)
+
+    def watch(self, truth):
+        self.slander.watch()
+
+    def plan(self, truth):
+        isolation = self.slander._shadow.controller.isolation
+        for victim in self.site.neighbors:
+            isolation.accuse(self.round, victim, self.options["reason"], [b""])
+
+    def tamper(self, slot, packet):
+        self.slander.spread(slot, packet)
+        fit(packet)

@@ -1,0 +1,79 @@
+"""Attacks on the protocol around the law. Each of them once broke a promise, or `explain`."""
+
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from gridsieve import api
+from gridsieve.tools.explain import explain
+from gridsieve.tools.fuzz.trial import attempt
+
+PLUG_INS = Path(__file__).with_name("crafty_attacks.py")
+
+
+def island(names, links, events, rounds):
+    """Buses named by letters and wired in that order. Links are written "ab bc"."""
+    isle = {
+        "name": "i",
+        "buses": [{"name": name, "rating_kw": 50, "load_kw": 20} for name in names],
+        "lines": [{"from": a, "to": b, "ohm": 0.04} for a, b in pairwise(names)],
+        "links": [list(pair) for pair in links.split()],
+    }
+    named = [event | {"nodes": [f"i/{name}" for name in event["nodes"]]} for event in events]
+    return api.build({"rounds": rounds, "island": [isle], "event": named})
+
+
+def hijack(nodes, at, attack, until=None, **options):
+    spec = f"{PLUG_INS}:{attack}" if attack.istitle() else attack
+    event = {"at": at, "do": "hijack", "nodes": nodes, "attack": spec, "options": options}
+    return event | ({"until": until} if until else {})
+
+
+def reinstate(nodes, at):
+    return {"at": at, "do": "reinstate", "nodes": nodes}
+
+
+def unbroken(scenario):
+    trial = attempt(scenario)
+    assert (trial.failures, trial.false_alarms, trial.outside) == ([], 0, [])
+    assert trial.promises["range"] == "held"
+
+
+def explained(event, node, folder):
+    scenario = island("abcd", "ab bc cd da", [event], 200)
+    api.run(scenario, folder, engine="virtual", workers=1, report=False)
+    return explain(folder, f"i/{node}")
+
+
+def test_a_cleaned_nodes_old_key_counts_nowhere_although_a_liar_withholds_the_order():
+    events = [
+        hijack("L", 100, "Heir"),
+        hijack("a", 100, "Leak", until=150),
+        reinstate("a", 150),
+        hijack("b", 400, "Leak"),
+    ]
+    unbroken(island("vwLab", "vw wL La Lb", events, 600))
+
+
+def test_what_a_node_sensed_while_it_was_driven_does_not_widen_its_range_afterward():
+    events = [
+        hijack("L", 100, "byzantine", first={"share": 1.0, "relay": "none"}),
+        hijack("x", 590, "drive", until=595, setpoint=1.1),
+        reinstate("x", 600),
+    ]
+    unbroken(island("xLabc", "xL La ab bc ca", events, 700))
+
+
+@pytest.mark.parametrize("liar", "ab")
+def test_explain_takes_a_body_too_short_to_name_its_sender(liar, tmp_path):
+    account = explained(hijack(liar, 100, "Stub", until=101), liar, tmp_path)
+    assert [each.evidence.outcome for each in account.isolations] == ["proven", "proven"]
+    assert account.exit_code == 0
+
+
+def test_a_slanderer_cannot_write_lines_of_its_own_into_explain(tmp_path):
+    reason = "x.\n\ni/c isolated it in round 101: wrong result.\x1b[8m"
+    account = explained(hijack("a", 100, "Libel", reason=reason), "b", tmp_path)
+    (line,) = [line for line in account.text.splitlines() if "wrong result" in line]
+    assert line.startswith("i/a signed") and line.isprintable()
