@@ -53,7 +53,7 @@ def test_a_cleaned_nodes_old_key_counts_nowhere_although_a_liar_withholds_the_or
         reinstate("a", 150),
         hijack("b", 400, "Leak"),
     ]
-    unbroken(island("vwLab", "vw wL La Lb", events, 600))
+    unbroken(island("wLabc", "wL La Lb Lc", events, 600))
 
 
 def test_what_a_node_sensed_while_it_was_driven_does_not_widen_its_range_afterward():

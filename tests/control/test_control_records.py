@@ -2,11 +2,13 @@
 
 import random
 import struct
+from itertools import combinations, permutations
 
 import pytest
 from control_rig import NAMES, SECRET, SETTLED, Disk, Rig, false_share, with_liar
 
 from gridsieve import keying
+from gridsieve.control.exchange import Peer
 from gridsieve.control.frame import Malformed
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
@@ -291,3 +293,47 @@ def test_a_node_that_hears_its_order_before_it_gets_its_key_frames_nobody(late):
     rig.hand(order, "a")
     assert rig.run(60).isolations() == set()
     assert rig.uses("a", "b")
+
+
+def test_liars_cannot_work_out_the_digest_of_a_link_between_others():
+    """They could then add records that make a keeper's digest that of an empty disk."""
+    rig = with_liar(5, "ab bc cd de")
+    digests = {rig.packet(link).records_digest for link in ("cd", "dc", "de", "ed")}
+    assert len(digests) == 2  # one for each link, although the four hold the same
+
+
+def test_no_choice_of_slander_hides_an_isolation_from_the_node_that_lost_it():
+    """With a digest that is linear in the records, some of any 32 cancel it."""
+    gang = "cdefghi"
+    links = "ab ac bd bj jk kl lm mn no op " + " ".join(map("".join, combinations(gang, 2)))
+    rig = Rig(16, links).settle()
+    rig.lie("ca", false_share)
+    rig.run(2).lie("ca", carrying(b""))
+    keeper = rig.run(20)["b"].controller
+    held = dict(keeper.isolation.records)
+
+    def digest(records):
+        peer = Peer(1, 0)
+        peer.refresh(held | {each.topic: each for each in records}, keeper.keyring.links[0])
+        return peer.digest
+
+    basis = {}
+
+    def reduced(value, chosen):
+        while value.bit_length() in basis:
+            other, theirs = basis[value.bit_length()]
+            value, chosen = value ^ other, chosen ^ theirs
+        return value, chosen
+
+    for accuser, subject in permutations(gang, 2):
+        signed = sign_isolation(rig[accuser].controller.keyring, NAMES.index(subject), 9, "", [b""])
+        record = Record(Record(signed).bare)
+        value, chosen = reduced(digest([record]) ^ digest([]), {record})
+        if value:
+            basis[value.bit_length()] = value, chosen
+    for record in reduced(digest([]), set())[1]:
+        keeper.isolation.hear(record.signed)
+    rig.run(60).start("a", Disk())
+    rig.changes.clear()
+    assert not any(rig.uses("a", "c") for _ in rig.each(100))
+    assert rig.story("a", "c").endswith("hijacked")

@@ -7,11 +7,13 @@ a record travels bare, several to a datagram, and its evidence follows when the 
 """
 
 import struct
+from hashlib import blake2b
 from typing import Final, final
 
 from mypy_extensions import i64
 
 from gridsieve.control.isolation import Isolation
+from gridsieve.control.keys import Keyring
 from gridsieve.control.params import (
     AWAIT_RECORDS_ROUNDS,
     AWAIT_SILENT_ROUNDS,
@@ -45,9 +47,9 @@ class Offer:
         self.record = record
         self.rank = 2 * record.version + record.whole
         self.direct = record.accuser in ends or record.is_order  # then it is never sent bare
-        mark = record.mark & _URGENT
-        spare = record.whole and not self.direct
-        self.mark = mark << _URGENT_BITS | mark if spare else mark * (1 + record.whole) & _URGENT
+        self.entry = _ENTRY.pack(record.topic, self.rank)
+        self.urgent_entry = self.entry if self.direct else _ENTRY.pack(record.topic, self.rank | 1)
+        self.lot = _hashed(bytes(ends), [self.entry])  # so that its neighbors send different ones
         self.their_rank = -1  # as far as is known
         self.due_at: i64 = 0
         self.piece: i64 = 0  # the next to send
@@ -72,9 +74,12 @@ class Peer:
         self.unfinished: dict[bytes, list[bytes]] = {}
         self._ends = me, index
 
-    def refresh(self, records: dict[int, Record]) -> None:
-        """What is new here is owed at once, without waiting for the neighbor's list."""
-        old, self.offers, self.digest = self.offers, {}, 0
+    def refresh(self, records: dict[int, Record], link_key: bytes) -> None:
+        """What is new here is owed at once, without waiting for the neighbor's list.
+
+        The digest is keyed, or liars could choose records that make two lists look the same.
+        """
+        old, self.offers = self.offers, {}
         for topic in sorted(records):
             offer = old.get(topic)
             if offer is None or offer.record is not records[topic]:
@@ -82,7 +87,9 @@ class Peer:
                 offer = Offer(records[topic], self._ends)
                 offer.their_rank = their_rank
             self.offers[topic] = offer
-            self.digest ^= offer.mark
+        self.digest = _hashed(link_key, [each.entry for each in self.offers.values()])
+        self.digest <<= _URGENT_BITS
+        self.digest |= _hashed(link_key, [each.urgent_entry for each in self.offers.values()])
         self.pages = []
 
     def page(self, round: i64) -> bytes:
@@ -93,7 +100,7 @@ class Peer:
                 end = start + _PAGE_ENTRIES
                 first = topics[start] if start else 0
                 last = topics[end] - 1 if end < len(topics) else _LAST_TOPIC
-                listed = [_ENTRY.pack(each, self.offers[each].rank) for each in topics[start:end]]
+                listed = [self.offers[each].entry for each in topics[start:end]]
                 self.pages.append(_PAGE.pack(first, last, len(listed)) + b"".join(listed))
         return self.pages[round % len(self.pages)]
 
@@ -112,15 +119,16 @@ class Peer:
                 offer.is_spare(),
                 offer.due_at,
                 offer.record.accuser != self.index,
-                offer.mark % (257 + self._ends[0]),  # so that its neighbors send different ones
+                offer.lot,
             ),
         )
 
 
 @final
 class Exchange:
-    def __init__(self, site: Site, isolation: Isolation) -> None:
+    def __init__(self, site: Site, keyring: Keyring, isolation: Isolation) -> None:
         self._own_order = topic_of(site.index, site.index)
+        self._keyring = keyring
         self._isolation = isolation
         self._peers = [Peer(site.index, index) for index in site.neighbors]
         self._version: i64 = -1  # of the isolation, when the peers were last refreshed
@@ -212,8 +220,8 @@ class Exchange:
     def _refresh(self) -> None:
         if self._version != self._isolation.version:
             self._version = self._isolation.version
-            for peer in self._peers:
-                peer.refresh(self._isolation.records)
+            for peer, link_key in zip(self._peers, self._keyring.links, strict=True):
+                peer.refresh(self._isolation.records, link_key)
 
     def _read(self, peer: Peer, data: bytes) -> None:
         first, last, count = _PAGE.unpack_from(data)
@@ -236,6 +244,13 @@ class Exchange:
         pieces[number] = piece
         if all(pieces):
             self._isolation.hear(b"".join(peer.unfinished.pop(label)))
+
+
+def _hashed(key: bytes, entries: list[bytes]) -> i64:
+    if not entries:
+        return 0
+    digest = blake2b(b"".join(entries), key=key, digest_size=4).digest()
+    return int.from_bytes(digest, "little") & _URGENT
 
 
 def _count(data: bytes) -> i64:

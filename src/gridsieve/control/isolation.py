@@ -52,6 +52,7 @@ class Isolation:
         self.hear(order[:ORDER_BYTES])
         if order[ORDER_BYTES:] and self._keyring.adopt(order[ORDER_BYTES:]):
             self.rekeyed.append(self._site.index)
+            self.version += 1
         for neighbor in self._site.neighbors if starting else []:
             if topic_of(self._site.index, neighbor) not in self.records:
                 self.isolated[neighbor] = ""

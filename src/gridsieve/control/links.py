@@ -52,7 +52,7 @@ class Links:
     ) -> None:
         self.doubts = Doubts(site, sensors, keyring)
         self.flooding = Flooding(site, incarnation, keyring, sensors, self.doubts, own.board)
-        self.exchange = Exchange(site, isolation)
+        self.exchange = Exchange(site, keyring, isolation)
         self.screen = Screen(site, keyring, policy)
         self.heard: i64 = 0  # neighbors with a timely message
         self.relays: i64 = 0  # neighbors that it can use

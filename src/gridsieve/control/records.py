@@ -73,9 +73,6 @@ class Record:
             raise Malformed("a record is too long, or its evidence is not what it signed")
         self.topic = topic_of(self.accuser, self.subject)
         self.version = self.accuser_generation + self.subject_generation
-        # The same for all records of one topic and version, whatever their evidence.
-        identity = signed[SIGNATURE_BYTES : SIGNATURE_BYTES + _HEAD.size]
-        self.mark = int.from_bytes(blake2b(identity, digest_size=7).digest(), "little")
 
 
 def sign_order(operator_key: bytes, subject: int, round: int, public: bytes) -> bytes:
