@@ -71,8 +71,11 @@ chosen 2.3 to 8.4 for one load. What is left is the spread of CPU time itself on
 | 2 loops on 8 cores, always pinned | 160 | 3 | 0.4 to 0.8% | 10 |
 | 24 loops on 8 cores from before the start (8f9100f, six runs) | 160 | 5 | 0.9 to 1.5% | 11 |
 
-So the governor stays. It can only follow, though: on a machine that is crowded from the outset, start-up at slowdown 1 can leave a gap of
-over 10 rounds first. That is the price of a first slowdown that ignores other programs, and it is not mended.
+So the governor stays. It can only follow, though. **Ignoring other programs altogether was wrong:** on a crowded machine, start-up at slowdown 1
+left gaps of over 10 rounds before the governor could act, in the last row and in three Tarnvale runs at a load of 80 to 95 on 32 cores. So a governed
+run now glances at the idle cores. With under half idle, it starts at the pace that those, or an eighth of all, can hold, and the governor brings it down.
+An idle machine, and many machines, still choose from CPU time alone. After that, Tarnvale held in 3 of 3 runs of 400 rounds at a load of
+108 to 129, starting at 5.1 to 6.5, and 160 controllers beside 24 loops in 4 of 4.
 
 Deleting the launcher's look at idle cores brought back long gaps of pinned controllers. In its place, the monitor unpins everybody for
 300 rounds once any worker is 3 rounds late. That alone did little, since the worst gap is the first. Hosts with under 8 controllers a core pin nobody.

@@ -3,12 +3,13 @@
 import json
 import math
 import os
+import random
 import signal
 import socket
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psutil
@@ -50,8 +51,13 @@ def during(clock: "Command", rounds: int, begin, end) -> set[int]:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """Below the range from which the system gives ports to outgoing connections."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 30_000)
+        with suppress(OSError), ExitStack() as probes:
+            for name in NAMES:
+                probes.enter_context(socket.create_server((name, port)))
+            return port
 
 
 def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
@@ -137,11 +143,14 @@ class Command:
         leaves = {process for process in self.family() if not process.children()}
         return sorted(leaves - set(self.controllers().values()), key=lambda process: process.pid)
 
-    def kill(self) -> None:
+    def kill(self, clock=None) -> int:
+        """Returns the round in which the signal went out."""
         family = self.family()
         self.signal_all(signal.SIGKILL)
+        round = (clock or self).round()
         self.process.wait()
         wait_for(lambda: not alive(family))
+        return round
 
     def signal_all(self, number: int) -> None:
         os.killpg(self.process.pid, number)

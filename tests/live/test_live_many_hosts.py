@@ -93,8 +93,7 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
     clock, other = commands[0], commands[1 - victim]
     clock.says("isolated")
     clock.reach(140)
-    commands[victim].kill()
-    killed = clock.round()
+    killed = commands[victim].kill(clock)
     if disk == "empty":
         shutil.rmtree(commands[victim].out)
     else:
@@ -129,7 +128,9 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
         )
         assert after["setpoint"] == before["setpoint"] != 1
         held = [row for row in first.rows("rounds", node=witness) if row["round"] in gap]
-        assert len({row["setpoint"] for row in held[12:]}) == 1
+        still = {row["setpoint"] for row in held if row["round"] > killed + 20}
+        assert still == {held[-1]["committed"]}
+        assert len({row["setpoint"] for row in held if row["round"] > killed + 10} - still) <= 1
     else:
         assert gap <= plant.keys()
 
@@ -140,8 +141,7 @@ def test_a_host_that_never_comes_back_is_lost_and_its_event_not_exercised(part, 
     commands = [part(index, count, *SPREAD, "--wait", 9) for index in range(count)]
     first = commands[0]
     first.reach(60)
-    commands[1].kill()
-    killed = first.round()
+    killed = commands[1].kill(first)
     shutil.rmtree(commands[1].out)
     first.ends(0)
     assert [host["lost"] for host in first.manifest["hosts"]] == [False, True, False][:count]

@@ -2,7 +2,13 @@
 
 import pytest
 
-from gridsieve.engine.live.pacing import LOOK_ROUNDS, Governor, least_slowdown, rounded_up
+from gridsieve.engine.live.pacing import (
+    LOOK_ROUNDS,
+    Governor,
+    least_slowdown,
+    rounded_up,
+    usable_cores,
+)
 
 
 @pytest.mark.parametrize(
@@ -15,6 +21,18 @@ def test_the_slowdown_is_one_where_that_holds(start_ms, calm_ms, cores, slowdown
 
 def test_a_short_run_cannot_afford_to_miss_its_first_rounds():
     assert [least_slowdown(0.017, 0.008, 2, 10, rounds) for rounds in (120, 1000)] == [1.2, 1]
+
+
+@pytest.mark.parametrize(("idle", "usable"), [(32, 32), (17, 32), (10, 10), (0, 4)])
+def test_only_a_crowded_machine_starts_slower(idle, usable):
+    assert usable_cores(32, idle) == usable
+
+
+def test_a_run_that_started_slowly_speeds_up_to_what_an_idle_machine_holds():
+    governor = Governor(4.8, 3000, least=1.0)
+    for round in range(0, 3000, LOOK_ROUNDS):
+        governor.see(round, [0.0])
+    assert governor.slowdown == 1
 
 
 def govern(behind, first=1.0, rounds=2000) -> list[float]:

@@ -21,7 +21,7 @@ from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.operator import Desk
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
-from gridsieve.engine.live.status import CALM_COST, FORKED, MEAN_COST, WARM
+from gridsieve.engine.live.status import CALM_COST, FORKED, LEAST_SLOWDOWN, MEAN_COST, WARM
 from gridsieve.engine.progress import Injections, Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log
@@ -127,6 +127,7 @@ class Launcher:
         self._shown: set[str] = set()
         self._injections = 0  # that have been shown
         self._epoch = self._slowdown = 0.0  # at the start
+        self._least = 0.0  # slowdown, on an idle machine
         self._sound = 0  # the rounds that are known to have been run before any failure
 
     def run(self) -> None:
@@ -187,6 +188,7 @@ class Launcher:
         recorder = Recorder(held, terms.nonce, SegmentKey(part.host, first, 0), start)
         recorder.add(*found)
         group.set(self._epoch, part.period(terms.slowdown), first, part.scenario.rounds)
+        group.pages.set(part.layout.monitors[part.host], LEAST_SLOWDOWN, self._least)
         running = Running(configs, group, recorder)
         self._dispatcher.attach(running)
         exits.callback(self._dispatcher.detach)
@@ -238,13 +240,18 @@ class Launcher:
         part, scenario, cores = self._part, self._part.scenario, limits.cores()
         lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
         self._call_roll(group, FORKED)
+        usable = pacing.usable_cores(cores, limits.idle_cores()) if part.governed else cores
         wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
         period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
         group.warm_up(moment + lead_s + period, period)
         self._call_roll(group, WARM)
         start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
-        least = pacing.least_slowdown(start_s, calm_s, cores, scenario.round_ms, scenario.rounds)
-        slowdown, moment = self._agree(part.slowdown or least)
+        least, first = (
+            pacing.least_slowdown(start_s, calm_s, count, scenario.round_ms, scenario.rounds)
+            for count in (cores, usable)
+        )
+        self._least = least
+        slowdown, moment = self._agree(part.slowdown or first)
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, moment + lead_s + part.period(slowdown)

@@ -18,6 +18,7 @@ TABLE_ROW_BYTES = 80  # the same in Parquet
 STORE_BYTES = 64 << 10
 SPARE_DESCRIPTORS = 64
 
+_GLANCE_S = 0.1
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -54,6 +55,13 @@ def cores() -> float:
     old = zip(_cgroup("cpu", "cpu.cfs_quota_us"), _cgroup("cpu", "cpu.cfs_period_us"), strict=True)
     shares = [_number(quota) / _number(period) for quota, period in [*quotas, *old]]
     return min([len(os.sched_getaffinity(0)), *(share for share in shares if share > 0)])
+
+
+def idle_cores() -> float:
+    """How many of this process's cores other programs leave alone just now."""
+    cores = os.sched_getaffinity(0)
+    shares = enumerate(psutil.cpu_percent(_GLANCE_S, percpu=True))
+    return sum(1 - busy / 100 for core, busy in shares if core in cores)
 
 
 def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:

@@ -7,6 +7,8 @@ import math
 _CALM_LOAD, _REAL_CALM_LOAD = 0.5, 0.6
 _START_LOAD, _LONG_START_LOAD = 0.75, 1.15
 _LONG_ROUNDS = 1000
+_CROWDED_IDLE = 0.5  # of the cores; with less, other programs crowd the machine
+_CROWDED_SHARE = 0.125  # of the cores, which a run gets even then
 
 LOOK_ROUNDS = 2  # between two calls of the governor
 _FORGIVEN = 0.01  # of a round, in each
@@ -39,15 +41,21 @@ def least_slowdown(
     return rounded_up(max(calm / _CALM_LOAD, start / _START_LOAD))
 
 
+def usable_cores(cores: float, idle: float) -> float:
+    """What a start-up can count on. A governor can only follow, and would come too late for it."""
+    return cores if idle >= _CROWDED_IDLE * cores else max(idle, _CROWDED_SHARE * cores)
+
+
 class Governor:
-    """Chooses the slowdown. It is never less than the first, which allows for the busiest rounds.
+    """Chooses the slowdown. It is never below ``least``, by default the first.
 
     The *debt* is the rounds that the average worker has lately missed. A long gap of a single
     worker adds to it too, since that alone can leave a promise in doubt.
     """
 
-    def __init__(self, slowdown: float, rounds: int) -> None:
+    def __init__(self, slowdown: float, rounds: int, least: float | None = None) -> None:
         self.slowdown = self._first = slowdown
+        self._least = least or slowdown
         self._affordable = _DEBT_SHARE * rounds
         self._debt = 0.0
         self._round = self._calm_since = 0.0
@@ -69,8 +77,8 @@ class Governor:
             factor = _MUCH_SLOWER if again else _SLOWER
             self._slowed = round
             self._change(min(self.slowdown * factor, self._first * _SLOWEST))
-        elif round > self._calm_since + _CALM_ROUNDS and self.slowdown > self._first:
-            self._change(max(self.slowdown / _FASTER, self._first))
+        elif round > self._calm_since + _CALM_ROUNDS and self.slowdown > self._least:
+            self._change(max(self.slowdown / _FASTER, self._least))
 
     def _change(self, slowdown: float) -> None:
         self.slowdown, self._debt = rounded_up(slowdown), 0.0

@@ -19,6 +19,7 @@ CALM_COST: Final = 4  # the same for one of its lighter rounds
 BEHIND: Final = 5  # the most rounds by which it was late, since the monitor took the cell
 BACKUP: Final = 6  # of the monitor: the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 7
+LEAST_SLOWDOWN: Final = MEAN_COST  # after the warm-up, the launcher's word to the monitor
 FRAMES: Final = 64  # the byte at which the converter's last two samples lie
 
 # The stages.

@@ -34,7 +34,15 @@ from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.pacing import Governor, rounded_up
 from gridsieve.engine.live.spool import Area, Ring, SpooledRoundLog
-from gridsieve.engine.live.status import CALM_COST, FORKED, MEAN_COST, STAGE, WARM, StatusPages
+from gridsieve.engine.live.status import (
+    CALM_COST,
+    FORKED,
+    LEAST_SLOWDOWN,
+    MEAN_COST,
+    STAGE,
+    WARM,
+    StatusPages,
+)
 from gridsieve.engine.live.wires import PlantLink, frame_size
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.kit import Kit
@@ -276,7 +284,8 @@ class MonitorConfig(NamedTuple):
             )
             real.backups = self.backups
         if self.round_s is not None:
-            real.governor = Governor(rounded_up(clock.period / self.round_s), clock.end)
+            first = rounded_up(clock.period / self.round_s)
+            real.governor = Governor(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
         real.run(min(now, clock.first), clock.end)
 
 
