@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from librt.vecs import vec
 
 import gridsieve
-from experiments import parameters
+from docs import generate
 from gridsieve.control import params
 from gridsieve.control.board import Board
 from gridsieve.control.consensus import Hull, average
@@ -26,9 +26,8 @@ WEATHER = {"loss": 0.05, "spike_rate": 0.01}
 ROUGH = {"droop_error": 0.1, "lag_ms": 20}
 
 
-def test_there_are_few_free_parameters_and_the_page_lists_them():
-    assert len(parameters.free()) <= 25
-    assert parameters.table() in (ROOT / "docs/controller.md").read_text()
+def test_there_are_few_free_parameters():
+    assert 0 < len(generate.free_parameters()) <= 25
 
 
 def test_the_parameters_fit_the_promises():

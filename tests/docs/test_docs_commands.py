@@ -1,7 +1,7 @@
 """The manual's commands work as written.
 
 On the pages that are followed, each line of an `sh` block and each `python` block is run. A line
-ends with status 0 unless its comment says `exits N`, and breaks the promises listed after that.
+ends with status 0 unless its comment says `exits N`. A `text` block has lines of what it printed.
 Only `--seeds` is cut down. On every page, the commands' options must at least exist.
 """
 
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from docs import generate
 from gridsieve import cli
 
 ROOT = Path(__file__).parents[2]
@@ -34,18 +35,17 @@ def lines(block: str) -> list[str]:
 def test_following_the_page(name, shell):
     shutil.copytree(ROOT / "examples", shell.folder / "examples")
     found = blocks(ROOT / f"docs/{name}.md")
-    commands = [line for kind, block in found if kind == "sh" for line in lines(block)]
+    assert {"sh", "python"} & {kind for kind, _ in found}
+    printed = ""
+    for kind, block in found:
+        for line in lines(block) if kind == "sh" else []:
+            program, *words = shlex.split(re.sub(r"--seeds \d+", "--seeds 2", line), comments=True)
+            assert program == "gridsieve", line
+            status = line.partition("# exits ")[2][:1]
+            printed = shell(*words, expect=int(status or 0)).stdout
+        if kind == "text":
+            assert set(lines(block)) <= set(printed.splitlines()), printed
     script = "\n".join(block for kind, block in found if kind == "python")
-    assert commands or script
-    for line in commands:
-        program, *words = shlex.split(re.sub(r"--seeds \d+", "--seeds 2", line), comments=True)
-        assert program == "gridsieve", line
-        status, _, promises = line.partition("# exits ")[2].partition(":")
-        printed = shell(*words, expect=int(status or 0)).stdout
-        for promise in re.findall(r"\w+", promises):
-            assert f"{promise} broke at" in printed, line
-        if words[0] == "explain":
-            assert "was isolated by" in printed, line
     subprocess.run([sys.executable, "-c", script], cwd=shell.folder, check=True)
 
 
@@ -63,3 +63,8 @@ def test_every_command_and_option_on_the_page_exists(page):
 def test_every_link_on_the_page_leads_somewhere(page):
     targets = re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
     assert [target for target in targets if not (page.parent / target).exists()] == []
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_the_generated_tables_are_up_to_date(page):
+    assert page.read_text() == generate.fresh(page.read_text()), "run docs/generate.py"

@@ -1,0 +1,68 @@
+"""Rewrite the manual's tables that come from the code: ``python docs/generate.py``.
+
+A table stands between ``<!-- NAME -->`` and ``<!-- end -->``. A test keeps each up to date.
+"""
+
+import re
+from collections import defaultdict
+from pathlib import Path
+
+import click
+
+from gridsieve import cli
+from gridsieve.control import params
+
+DOCS = Path(__file__).parent
+
+
+def table(headings, rows):
+    lines = [headings, ["---"] * len(headings), *rows]
+    return "".join(f"| {' | '.join(line)} |\n" for line in lines)
+
+
+def commands():
+    rows = []
+    for name, command in cli.gridsieve.commands.items():
+        arguments = [each for each in command.params if isinstance(each, click.Argument)]
+        usage = " ".join([name, *(each.make_metavar(click.Context(command)) for each in arguments)])
+        summary = " ".join(command.help.split("\n\n")[0].split())
+        rows.append(["`" + usage.replace("|", r"\|") + "`", summary])
+    return table(["command", "does"], rows)
+
+
+def options():
+    """Each option once, with the commands that take it."""
+    takers = defaultdict(list)
+    for name, command in cli.gridsieve.commands.items():
+        for option in command.params:
+            if isinstance(option, click.Option) and option.name not in ("json", "out"):
+                usage, meaning = option.get_help_record(click.Context(command))
+                meaning = re.sub(r"\s*\[[^]]*x[<>]=[^]]*]", "", meaning)
+                takers[usage.replace("|", r"\|"), " ".join(meaning.split())].append(name)
+    rows = [[f"`{usage}`", ", ".join(names), text] for (usage, text), names in takers.items()]
+    return table(["option", "of", "meaning"], rows)
+
+
+def free_parameters():
+    """The name, value and origin of each."""
+    source = Path(params.__file__).with_name("params.py").read_text()
+    section = source.partition("# Free.")[2].partition("# Derived.")[0]
+    found = re.findall(r'^(\w+): Final = (\S+)\n"""(.*?)"""', section, re.M | re.S)
+    return [[f"`{name}`", value, " ".join(origin.split())] for name, value, origin in found]
+
+
+def parameters():
+    return table(["parameter", "value", "origin"], free_parameters())
+
+
+TABLES = {make.__name__: make for make in (commands, options, parameters)}
+
+
+def fresh(text):
+    pattern = rf"(<!-- ({'|'.join(TABLES)}) -->\n).*?(<!-- end -->)"
+    return re.sub(pattern, lambda at: f"{at[1]}\n{TABLES[at[2]]()}\n{at[3]}", text, flags=re.S)
+
+
+if __name__ == "__main__":
+    for page in DOCS.glob("*.md"):
+        page.write_text(fresh(page.read_text()))
