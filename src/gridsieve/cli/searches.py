@@ -50,7 +50,11 @@ def fuzz(
 @shell.scenario_argument
 @click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder.")
 @click.option(
-    "--trials", type=shell.COUNT, default=TRIALS, metavar="N", help=f"[default: {TRIALS}]"
+    "--trials",
+    type=shell.COUNT,
+    default=TRIALS,
+    metavar="N",
+    help=f"How many attacks to try.  [default: {TRIALS}]",
 )
 @click.option(
     "--liars", type=shell.COUNT, metavar="N", help="How many lie.  [default: any number allowed]"
