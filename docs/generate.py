@@ -10,7 +10,6 @@ from pathlib import Path
 import click
 
 from gridsieve import cli
-from gridsieve.control import params
 
 DOCS = Path(__file__).parent
 
@@ -45,7 +44,7 @@ def options():
 
 def free_parameters():
     """The name, value and origin of each."""
-    source = Path(params.__file__).with_name("params.py").read_text()
+    source = (Path(__file__).parents[1] / "src/gridsieve/control/params.py").read_text()
     section = source.partition("# Free.")[2].partition("# Derived.")[0]
     found = re.findall(r'^(\w+): Final = (\S+)\n"""(.*?)"""', section, re.M | re.S)
     return [[f"`{name}`", value, " ".join(origin.split())] for name, value, origin in found]
