@@ -74,7 +74,7 @@ class Feed:
         self._connection: Connection | None = None
         self._ended = False
 
-    def poll(self, most: int = 64) -> list[Segment]:
+    def poll(self, most: int = 64, wait_s: float = 0.0) -> list[Segment]:
         """Those that have come since the last call, in the order of their arrival."""
         from gridsieve.runfolder import log
 
@@ -83,6 +83,8 @@ class Feed:
             if self._connection is None and not self._ended:
                 self._connection = _connect(self._folder)
                 self._connection.send_bytes(msgspec.msgpack.encode(_Follow()))
+            if self._connection and wait_s:
+                self._connection.poll(wait_s)
             while self._connection and len(segments) < most and self._connection.poll(0.002):
                 segments.append(log.decode(self._connection.recv_bytes()))
         except InputError:

@@ -10,7 +10,7 @@ from gridsieve.tools.charts import Figure, pages
 from gridsieve.tools.explain.audit import Audit, Isolation
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.history import History
-from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces
+from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
 
 NAMES: Final = ("links", *FIGURES)
 FINEST: Final = 8000  # points in a chart; more make zooming slow
@@ -75,8 +75,9 @@ class Drawing:
     def _traces(self, side: int, units: str) -> Traces:
         case, dossier = self._runs[side]
         marked: Rows = [row for rows in self._rows for row in (*rows["events"], *rows["worst"])]
-        lanes = (row["node"] for row in marked)
-        return Traces(case.island, dossier.settings, units, self._domains, lanes)
+        return Traces(
+            case.island, dossier.settings, units, self._domains, lanes(case.island, marked)
+        )
 
 
 def build(job: tuple[Case, Dossier, int]) -> Section:

@@ -1,6 +1,7 @@
 """The charts of an island over time. They name their data, which history.py or a live run gives.
 
-The parameter ``span`` is the stretch of rounds that they show, and ``picked`` a node to stand out.
+The parameter ``span`` is the stretch of rounds that they show, ``picked`` a node to stand out, and
+``lanes`` the rows of the timeline.
 """
 
 from collections.abc import Iterable, Mapping
@@ -54,6 +55,13 @@ def rated_amperes(island: Island) -> list[float]:
     return [(bus.rating_kw or 0) * 1000 / island.volts for bus in island.bus_order]
 
 
+def lanes(island: Island, marked: Rows) -> list[str]:
+    """The timeline's rows: whatever has an event or a doubt, in the order of the buses."""
+    named = {row["node"] for row in marked}
+    buses = (f"{island.name}/{bus.name}" for bus in island.buses)
+    return [name for name in ("loads", *buses) if name in named]
+
+
 class Traces:
     def __init__(
         self,
@@ -61,12 +69,10 @@ class Traces:
         settings: Settings,
         units: str,
         domains: Domains,
-        lanes: Iterable[str],
+        lanes: list[str],
     ) -> None:
         self._island, self._real, self._domains = island, units == "real", domains
-        named = set(lanes)
-        buses = (f"{island.name}/{bus.name}" for bus in island.buses)
-        self._lanes = [name for name in ("loads", *buses) if name in named]
+        self._lanes = lanes
         self._tick = settings.round_ms / 1000 if self._real else 1
         limits = settings.limits
         self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
@@ -83,7 +89,8 @@ class Traces:
                 "scale": {"domain": {"expr": "[span[0] * tick, span[1] * tick]"}, "nice": False},
                 "axis": {"title": title, "tickCount": 10, "labelFlush": True},
             }
-        values = {"span": [0, max(rounds - 1, 1)], "tick": self._tick, "picked": ""}
+        values: Spec = {"span": [0, max(rounds - 1, 1)], "tick": self._tick, "picked": ""}
+        values["lanes"] = self._lanes
         spec = styled({"vconcat": charts, "spacing": 8})
         return spec | {
             "params": [{"name": name, "value": value} for name, value in values.items()],
@@ -156,29 +163,38 @@ class Traces:
         lane = {
             "field": "node",
             "type": "nominal",
-            "scale": {"domain": self._lanes},
+            "scale": {"domain": {"expr": "lanes"}},
             "axis": {
                 "labelExpr": "peek(split(datum.value, '/'))",
                 "ticks": False,
                 "labelPadding": 6,
+                "labelOverlap": True,
             },
         }
-        height = 24 if len(self._lanes) <= 16 else max(400 // len(self._lanes), 3)
+        height = min(24 * len(self._lanes), 400) or 4
+        each = f"{height} / max(length(lanes), 1)"
+
+        def strip(part: float, offset: float) -> Spec:
+            return {
+                "height": {"expr": f"{part} * {each}"},
+                "yOffset": {"expr": f"{offset} * {each}"},
+            }
+
         bar = {"type": "bar", "clip": True}
         events = colors("cause", _EVENTS, None) | {"legend": None}
         words = {"type": "text", "align": "left", "dx": 4, "dy": -3, "fontSize": 10, "color": INK}
         room = "(min(datum.room, span[1]) - max(datum.round, span[0])) / (span[1] - span[0]) * 560"
         plain = {"test": f"indexof({list(_EVENTS)}, datum.cause) < 0", "value": "#dfe4ec"}
         layers = [
-            _spans("events", bar | {"height": height * 0.56, "yOffset": -height * 0.14})
+            _spans("events", bar | strip(0.56, -0.14))
             | {"encoding": _told("what") | {"fill": events | {"condition": plain}}},
-            _spans("worst", bar | {"height": height * 0.26, "yOffset": height * 0.3})
+            _spans("worst", bar | strip(0.26, 0.3))
             | {"encoding": _told("verdict") | {"color": colors("verdict", DOUBTS, _KEY)}},
             {
                 "data": {"name": "events"},
                 "transform": [
                     {"calculate": room, "as": "pixels"},
-                    {"filter": f"datum.pixels > 30 && {height} > 20"},
+                    {"filter": f"datum.pixels > 30 && {each} > 15"},
                     {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
                 ],
                 "mark": words | {"limit": {"expr": "datum.pixels"}},
@@ -189,7 +205,7 @@ class Traces:
             "title": _title(
                 "Events and verdicts" if self._lanes else "No event, and no doubt", keyed=True
             ),
-            "height": height * len(self._lanes) or 4,
+            "height": height,
             "encoding": {"y": lane},
             "layer": layers,
         }

@@ -14,7 +14,7 @@ from gridsieve.scenario import model
 from gridsieve.tools.charts.pages import counted
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.thinning import Band, Columns
-from gridsieve.tools.report.traces import FIGURES, HEALTH, UNITS, Traces, rated_amperes
+from gridsieve.tools.report.traces import FIGURES, HEALTH, UNITS, Traces, lanes, rated_amperes
 
 WINDOW_ROUNDS: Final = 1500  # that the charts show
 
@@ -23,6 +23,7 @@ _TOLERANCE: Final = {"voltage": 4e-4, "share": 4e-3}  # per unit; about half a p
 _UNBOUNDED: Final = (-np.inf, np.inf)
 _MOST_POINTS: Final = 2500
 _MOST_SPANS: Final = 400
+_BLANK_LANES: Final = [" " * width for width in range(4)]  # the timeline keeps this height
 _PANELS: Final = (*FIGURES["timeline"], *FIGURES["grid"])
 
 
@@ -163,14 +164,16 @@ class Island:
             if self._counts(observer)
         ]
         rows = {"events": events, "worst": worst, "held": held} | self._lines(first)
-        lanes = sorted({str(row["node"]) for row in (*events, *worst)})
+        used = lanes(self._island, [*events, *worst])
+        used += _BLANK_LANES[len(used) :]
         domains = {quantity: self._domain(quantity, rows[quantity]) for quantity in self._limits}
-        key = f"{hash((self.name, *lanes, *domains.values())):x}"
+        key = f"{hash((self.name, *domains.values())):x}"
         span = [first, first + WINDOW_ROUNDS]
         view = {"name": self.name, "key": key, "span": span, "now": end - 1, "rows": rows}
+        view["lanes"] = used
         if key != drawn:
             traces = {
-                units: Traces(self._island, self._settings, units, domains, lanes)
+                units: Traces(self._island, self._settings, units, domains, _BLANK_LANES)
                 for units in UNITS
             }
             view["side"] = {

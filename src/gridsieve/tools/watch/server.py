@@ -28,7 +28,7 @@ from gridsieve.tools.explain import explain
 from gridsieve.tools.watch.fleet import Fleet
 from gridsieve.tools.watch.process import LOOPBACK, Brief, Ending
 
-_POLL_S: Final = 0.02
+_POLL_S: Final = 0.05
 _LONGEST_WAIT_S: Final = 1.0  # of a request for news
 _ABSENT_S: Final = 2 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
 _LONGEST_EVENT_BYTES: Final = 1 << 16
@@ -64,10 +64,11 @@ class Server:
         self._fleet = fleet = Fleet(read_resolved(self._folder / "scenario.toml"))
         feed = operator.Feed(self._folder)
         while True:
-            if segments := feed.poll():
+            if segments := await asyncio.to_thread(feed.poll, wait_s=_LONGEST_WAIT_S):
                 fleet.take(segments)
                 self._announce()
-            await asyncio.sleep(_POLL_S)
+            else:
+                await asyncio.sleep(_POLL_S)
 
     async def listen(self) -> None:
         """Hear the run out, and then wait until an open page has heard it too."""
@@ -125,7 +126,12 @@ class Server:
         node = request.query_params.get("node", "")
         found = await run_in_threadpool(explain, self._folder, node)
         held = "\n".join(self._fleet.held_of(node) if self._fleet else [])
-        return PlainTextResponse(f"{held or 'Every neighbor trusts it now.'}\n\n{found.text}")
+        words = [held or "Every neighbor trusts it now.", found.text]
+        stores = (self._folder / "state" / view.observer for view in found.neighbors)
+        if not all(map(Path.exists, stores)):
+            later = "Some neighbors' stores are on other hosts until the run ends."
+            words[1:] = [later, *words[1:] * bool(found.isolations)]
+        return PlainTextResponse("\n\n".join(words))
 
     async def _report(self, _: Request) -> Response:
         """A page asks for this last."""

@@ -62,10 +62,11 @@ class Viewer {
   }
 
   // Moves a live run's charts on.
-  feed(rows, span, now) {
+  feed({ rows, span, now, lanes }) {
     const [side] = this.#sides;
     Object.assign(side.datasets, rows);
     Object.assign(this, { span, now });
+    side.charts.signal("lanes", lanes);
     for (const name of ["held", "events"]) side.ring.data(name, structuredClone(rows[name]));
     for (const name of ["events", "worst", "voltage", "share"]) side.charts.data(name, structuredClone(rows[name]));
     this.update();

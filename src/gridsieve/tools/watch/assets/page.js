@@ -69,16 +69,16 @@ function showFeed() {
   $("#feed").replaceChildren(...lines);
 }
 
-async function showIsland({ name, key, span, now, rows, side }) {
+async function showIsland(island) {
+  const { name, key, span, now, rows, side } = island;
   if (side) {
     Object.assign(side.datasets, rows);
     const picked = wanted || (viewer.picked.startsWith(`${name}/`) ? viewer.picked : "");
     [drawn, wanted, $("#island").textContent] = [key, "", name];
     await viewer.show({ rounds: now + 1, span, sides: [side] }, picked);
     viewer.onpick(viewer.picked);
-  } else {
-    viewer.feed(rows, span, now);
   }
+  viewer.feed(island);
 }
 
 async function explain(node) {
