@@ -77,3 +77,19 @@ def test_a_slanderer_cannot_write_lines_of_its_own_into_explain(tmp_path):
     account = explained(hijack("a", 100, "Libel", reason=reason), "b", tmp_path)
     (line,) = [line for line in account.text.splitlines() if "wrong result" in line]
     assert line.startswith("i/a signed") and line.isprintable()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"period": 2, "phase": 1, "joins": True},
+        {"period": 3, "joins": True},
+        {"period": 12, "joins": True},
+        {"period": 12, "age": 8},
+    ],
+    ids=str,
+)
+def test_a_liar_that_comes_and_goes_cannot_throw_a_node_back_into_overload(options):
+    step = {"at": 400, "do": "load", "nodes": "w", "scale": 6.5}
+    events = [hijack("L", 250, "Flicker", **options), step]
+    unbroken(island("wLabc", "wL La ab bc ca", events, 700))

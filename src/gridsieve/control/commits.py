@@ -40,6 +40,11 @@ class Commits:
         """Let the store drop a record when it needs the room. What voids it must be on disk."""
         self._retired.append(record.signed)
 
+    def hasten(self, round: i64) -> None:
+        """The node may soon fall back on the committed setpoint, so that should be a fresh one."""
+        if not self.failing:
+            self._due_at = round
+
     def overdue(self, round: i64) -> bool:
         """Whether the disk has been failing for so long that the setpoint must not move."""
         return round - self.confirmed_at >= _OVERDUE_ROUNDS

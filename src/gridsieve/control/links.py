@@ -56,6 +56,7 @@ class Links:
         self.screen = Screen(site, keyring, policy)
         self.heard: i64 = 0  # neighbors with a timely message
         self.relays: i64 = 0  # neighbors that it can use
+        self.fading = False  # none of those has given a timely message
         self._site = site
         self._incarnation = incarnation
         self._policy = policy
@@ -125,6 +126,7 @@ class Links:
             self._started_at = round
         starting = round - self._started_at <= TIMELY_ROUNDS + 1  # a process is slow to start
         self.heard = self.relays = 0
+        self.fading = True
         for neighbor in own.neighbors:
             if neighbor.judged_at < own.round and self._judgeable(neighbor):
                 self._heed(neighbor, self._policy.recall(own, neighbor))
@@ -136,6 +138,8 @@ class Links:
                 )
             self.heard += 1 if neighbor.timely else 0
             self.relays += 1 if (neighbor.relays if self._screens else neighbor.usable) else 0
+            if neighbor.relays and neighbor.relayed_at == own.round:
+                self.fading = False
 
     def forget(self, node: i64) -> None:
         """The node has a new key. If it is this one, all its links have."""

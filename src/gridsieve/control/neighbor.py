@@ -22,7 +22,13 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
-from gridsieve.control.params import MOST_AHEAD_ROUNDS, NEVER, STALE_ROUNDS, TIMELY_ROUNDS
+from gridsieve.control.params import (
+    GRACE_ROUNDS,
+    MOST_AHEAD_ROUNDS,
+    NEVER,
+    STALE_ROUNDS,
+    TIMELY_ROUNDS,
+)
 
 TRUSTED: Final = "trusted"
 STALE: Final = "stale"
@@ -56,6 +62,7 @@ class Neighbor:
         self.previous = Message(index)  # the one received before that
         self.dated: i64 = NEVER  # the newest's round, unless it came before that
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
+        self.relayed_at: i64 = NEVER  # the same, unless it was joining
         self.judged_at: i64 = NEVER
         self.hears_us = False
         self.on_record: Finding | None = None  # what the isolation records hold of it
@@ -81,7 +88,7 @@ class Neighbor:
     def forget(self) -> None:
         """Nothing that it said under its old key counts."""
         self.message, self.previous = Message(self.index), Message(self.index)
-        self.dated = self.timely_at = NEVER
+        self.dated = self.timely_at = self.relayed_at = NEVER
         self.hears_us = False
         self.doubt = None
 
@@ -93,7 +100,7 @@ class Neighbor:
         self.doubt, self.judged_at = doubt, round
 
     def audible(self, round: i64) -> bool:
-        return round - self.timely_at <= STALE_ROUNDS - TIMELY_ROUNDS
+        return round - self.timely_at <= GRACE_ROUNDS
 
     def quotable(self, round: i64) -> bool:
         return self.usable and -MOST_AHEAD_ROUNDS <= round - self.message.round <= STALE_ROUNDS
@@ -119,9 +126,10 @@ class Neighbor:
         self.timely = round - self.dated <= TIMELY_ROUNDS
         if self.timely:
             self.timely_at = round
+            if not self.message.flags & JOINING:
+                self.relayed_at = round
         found = self.read_off(round)
-        joining = self.message.flags & JOINING != 0
-        self.relays = self.audible(round) and not self.accused and not joining
+        self.relays = round - self.relayed_at <= GRACE_ROUNDS and not self.accused
         self.trusted = found is _TRUSTED
         self.usable = self.trusted and not self.message.flags
         if found is self.holds or (starting and self.holds is UNKNOWN and found.verdict == STALE):

@@ -70,6 +70,8 @@ OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
 """With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3
 """The oldest message in use. It leaves a live node a few rounds to be late in."""
+GRACE_ROUNDS: Final = STALE_ROUNDS - TIMELY_ROUNDS
+"""A neighbor stays in use for this long after it was last timely."""
 RESEND_ROUNDS: Final = 3
 """Without a receipt, before readings are sent again: there, back, and one to spare."""
 READING_LIFE_ROUNDS: Final = HEARTBEAT_ROUNDS + FLOOD_ROUNDS
