@@ -1,165 +1,168 @@
-"""Check a run folder's form and figures, and compare its verdict with the promises' own words."""
+"""Check a run folder against the promises' own words, and compare the verdict in it.
 
-import json
-from collections import Counter
+    python tests/outside/outside_check.py DIR ...
+
+It prints each promise that fails, and each disagreement with the folder's verdict or figures.
+The exit status is 1 if there is any. It reads measured faults, but not `outside.toml`.
+"""
+
+import hashlib
+import sys
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pyarrow.compute as pc
-from outside_fidelity import fidelity
-from outside_folder import (
-    COLUMNS,
-    JOINING,
-    STATUS_NAMES,
-    VERDICT_NAMES,
-    Folder,
-    Island,
-    lately,
+from outside_fidelity import fidelity, missing
+from outside_folder import COLUMNS, HIJACKED, SETTLE, Folder, Island, lately, spans
+from outside_promises import (
+    PROMISES,
+    agreement_binds,
+    false_isolations,
+    outside_limits,
+    without_cause,
 )
-from outside_promises import PROMISES, first
 
-SUMMARY_KEYS = """format engine controllers rounds slowdown promises false_isolations uncaught
-    isolation_rounds missed_round_fraction late_ms cpu_us_per_controller_round"""
-NULLABLE = {
-    "rounds": {"est_voltage", "est_share", "setpoint", "committed"},
-    "verdicts": {"synced_round"},
-    "events": {"until", "kind", "first_lie"},
-}
+SUMMARY_KEYS = """format engine controllers rounds rounds_run slowdown promises judged incidents
+    false_isolations false_alarms uncaught isolation_rounds missed_round_fraction late_ms
+    cpu_us_per_controller_round"""
+NULLABLE = """est_voltage est_share asked_share committed synced_round until kind first_lie peer"""
 
 
 def form(folder: Folder) -> Iterator[str]:
     for name, columns in COLUMNS.items():
-        table = folder.tables[name]
         for column in columns.split():
-            if table[column].null_count and column not in NULLABLE.get(name, ()):
+            values = folder.tables[name][column]
+            if values.null_count and column not in NULLABLE.split():
                 yield f"{name}.{column} has nulls"
-            if table[column].type == "double" and pc.any(pc.is_nan(table[column])).as_py():
+            if values.type == "double" and pc.any(pc.is_nan(values)).as_py():
                 yield f"{name}.{column} has NaN"
-    for table, column, names in (
-        ("rounds", "status", STATUS_NAMES),
-        ("verdicts", "verdict", VERDICT_NAMES),
-    ):
-        for name in set(folder.tables[table][column].unique().to_pylist()) - set(names):
-            yield f"unknown {column} {name}"
-    for table, column in (("rounds", "status"), ("plant", "voltage")):
-        if len(folder.tables[table]) != (~np.isnan(folder.grids[column])).sum():
-            yield f"{table} has two rows for a round and node"
+    for table, column in (("rounds", "status"), ("plant", "voltage"), ("buses", "passive")):
+        if len(folder.tables[table]) != (~np.isnan(folder.columns[column])).sum():
+            yield f"{table} has two rows for a round and node, or rows after the end"
     yield from (f"summary lacks {k}" for k in SUMMARY_KEYS.split() if k not in folder.summary)
-    for node in folder.nodes:
-        if not any((folder.path / "state" / node).iterdir()):
-            yield f"{node} has no store"
-    hit = {(row["event"], row["node"]): row for row in folder.events}
-    slack = 0 if folder.summary["engine"] == "virtual" else 5
-    for number, event in enumerate(folder.scenario.get("event", [])):
-        for node in event.get("nodes", []):
+    for line in (folder.path / "manifest.sha256").read_text().splitlines():
+        digest, _, name = line.partition("  ")
+        file = folder.path / name
+        if len(digest) == 64 and hashlib.sha256(file.read_bytes()).hexdigest() != digest:
+            yield f"{name} is not as the manifest says"
+    hit = {(row["event"], row["node"]): row for row in folder.tables["events"].to_pylist()}
+    for number, event in enumerate(folder.scenario.get("event", []) if folder.virtual else []):
+        for node in event.get("nodes", []) if event["at"] < folder.rounds else []:
             row = hit.get((number, node))
-            if not row or row["do"] != event["do"] or abs(row["round"] - event["at"]) > slack:
+            if not row or (row["do"], row["round"]) != (event["do"], event["at"]):
                 yield f"event {number} on {node} is recorded as {row}"
-            elif event["do"] == "hijack" and row["first_lie"] is None:
-                yield f"event {number} on {node} has no first_lie"
 
 
-def rows(isle: Island, virtual: bool) -> Iterator[str]:
-    acting = isle.ran & (isle.status != JOINING)
-    for column in ("est_voltage", "est_share"):
-        wrong = np.isnan(isle.grid[column]) == acting
-        yield from first(isle, wrong, f"{column} is null, or not, against its status")
-    for column in ("setpoint", "committed"):
-        yield from first(isle, acting & np.isnan(isle.grid[column]), f"{column} is null")
-    yield from first(isle, ~lately(isle.running, 1) & isle.ran, "a stopped node ran")
-    yield from first(isle, isle.grid["heard"] > isle.linked.sum(axis=1), "heard too many")
+def tally(isle: Island, figures: dict[str, list]) -> None:
+    """Add this island's part of the summary's figures. Some have a least and a most."""
+    figures["false"] += {(row["observer"], row["subject"]) for row in false_isolations(isle)}
+    settled = ~lately(~isle.healthy, SETTLE + 60)
     for row in isle.verdicts:
-        if not isle.linked[row["i"], row["j"]]:
-            yield f"a verdict on a stranger: {row}"
-    changes = Counter((row["round"], row["observer"], row["subject"]) for row in isle.verdicts)
-    twice = [key for key, count in changes.items() if count > 1]
-    if twice:
-        yield f"two verdicts in one round, whose order a reader's sort may lose: {twice[0]}"
-    sensors = isle.scenario["sensors"]
-    for name, kind in (("voltage", "voltage"), ("share", "current")):
-        truth = isle.grid[name]
-        bound = sensors[f"{kind}_error"] * abs(truth) + 4 * sensors[f"{kind}_noise"] + 1e-12
-        off = abs(isle.grid[f"sensed_{name}"] - truth) > bound
-        yield from first(isle, off & isle.sound, f"a sound {kind} sensor is out of bounds")
-    settled = isle.grid["followed"] - isle.droop * isle.grid["share"]
-    free = isle.quiet[:, None] & (abs(isle.grid["share"]) < 1.49)
-    yield from first(isle, free & (abs(settled - isle.grid["voltage"]) > 0.002), "off the droop")
-    if virtual:
-        yield from first(isle, isle.running & ~isle.ran, "a round is missing")
-        yield from first(isle, np.isnan(isle.grid["voltage"]), "a plant row is missing")
-        yield from first(isle, isle.grid["late_ms"] > 0, "late in a virtual run")
+        r, i, j = row["round"], row["i"], row["j"]
+        if row["verdict"] not in ("trusted", "stale") and isle.healthy[r, [i, j]].all():
+            figures["alarms"].append(settled[r, j] and isle.assumed_mended[r])
+    for lie in isle.of("hijack"):
+        j, start = lie["i"], lie["first_lie"]
+        if start is None or start >= isle.rounds:
+            continue
+        near = isle.honest & isle.linked[j]
+        sure = (isle.connects[:, :, j] & near)[start : lie["until"]].all(axis=0)
+        may = (isle.audible[:, j] & isle.alive & near)[start:].any(axis=0)
+        holds = isle.holds[start:, :, j] == HIJACKED
+        never = ~holds.any(axis=0)
+        figures["uncaught"] += [lie["node"]] * bool((never & sure).any())
+        figures["maybe uncaught"] += [lie["node"]] * bool((never & may).any() or never.all())
+        took = holds.argmax(axis=0)
+        least = took[sure].max(initial=0) * (
+            not (never & may).any() and took[sure].min(initial=1) > 0
+        )
+        figures["took"].append([least, took.max()])
+    for what, out in outside_limits(isle).items():
+        for k in np.flatnonzero(out.any(axis=0)):
+            figures["incidents"] += [(isle.buses[k], what, a) for a, _ in spans(out[:, k])]
+    calm = agreement_binds(isle) & (isle.grid.stir <= 0.01)
+    figures["rounds"].append([isle.rounds, calm.sum(), isle.assumed.sum()])
+    late_ms = isle.column["late_ms"]
+    slowdown = np.full((isle.rounds, 1), float(isle.folder.summary["slowdown"]))
+    for pace in isle.folder.run["paces"]:
+        slowdown[max(pace["round"], 0) :] = pace["slowdown"]
+    missed = ~isle.ran | (late_ms > isle.scenario["round_ms"] * slowdown)
+    figures["missed"].append([(missed & up).sum() / up.sum() for up in (isle.running, isle.alive)])
+    figures["missed"][-1] = [share * len(isle.nodes) for share in figures["missed"][-1]]
 
 
-def figures(folder: Folder) -> Iterator[str]:
-    """Work out the summary's figures again."""
-    false, uncaught, took, owed, missed = set(), 0, [], 0, 0
-    summary = folder.summary
-    for isle in folder.islands:
-        isolated = {}
-        for row in isle.verdicts:
-            r, i, j = row["round"], row["i"], row["j"]
-            if row["verdict"] == "hijacked" and isle.honest[r, i]:
-                isolated.setdefault((i, j), r)
-                if isle.honest[r, j]:
-                    false.add((row["observer"], row["subject"]))
-        for lie in isle.of("hijack"):
-            j, start = lie["i"], lie["first_lie"]
-            if start is None:
-                continue
-            able = (isle.in_reach[:, :, j] & isle.honest)[start : lie["until"]]
-            times = {i: isolated[i, j] - start for i in isle.neighbors(j) if (i, j) in isolated}
-            if set(np.flatnonzero(able.any(axis=0))) - set(times):
-                uncaught += 1
-                continue
-            near = [time for i, time in times.items() if able[: time + 1, i].all()]
-            if near and max(near) >= 0:  # else an earlier hijack of this node has its figure
-                took.append(max(near))
-        slowdown = np.full_like(isle.grid["late_ms"], summary["slowdown"])
-        for pace in json.loads((folder.path / "run.json").read_text()).get("paces", []):
-            slowdown[max(pace["round"], 0) :] = pace["slowdown"]
-        late = isle.grid["late_ms"] > folder.scenario["round_ms"] * slowdown
-        owed += isle.running.sum()
-        missed += (isle.running & (late | ~isle.ran)).sum()
-    late = folder.tables["rounds"]["late_ms"].to_numpy()
-    claimed = summary | summary["isolation_rounds"]
-    claimed |= {f"late_ms {key}": value for key, value in summary["late_ms"].items()}
-    expected = {
-        "controllers": (len(folder.nodes), 0),
-        "rounds": (folder.rounds, 0),
-        "false_isolations": (len(false), 0),
-        "uncaught": (uncaught, 0),
-        "median": (np.median(took), 0.5) if took else (None, 0),
-        "max": (max(took, default=None), 0),
-        "missed_round_fraction": (missed / owed, 0.0005),
-        "late_ms p50": (np.median(late), 0.02 * np.median(late) + 0.01),
-        "late_ms p99": (np.quantile(late, 0.99), 0.05 * np.quantile(late, 0.99) + 0.01),
-        "late_ms max": (late.max(), 0.01),
+def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
+    summary, late = folder.summary, folder.tables["rounds"]["late_ms"].to_numpy()
+    said = summary | {f"late_ms {key}": value for key, value in summary["late_ms"].items()}
+    said |= {f"judged {key}": value for key, value in summary["judged"].items()}
+    said["isolation_rounds max"] = summary["isolation_rounds"]["max"] or 0
+    rounds, calm, assumed = np.sum(figures["rounds"], axis=0)
+    missed = np.sort(np.sum(figures["missed"], axis=0)) / len(folder.nodes)
+    bounds = {
+        "controllers": [len(folder.nodes)] * 2,
+        "rounds_run": [folder.rounds] * 2,
+        "false_isolations": [len(figures["false"])] * 2,
+        "false_alarms": [sum(figures["alarms"]), len(figures["alarms"])],
+        "uncaught": [len(set(figures[key])) for key in ("uncaught", "maybe uncaught")],
+        "isolation_rounds max": np.max([[0, 0], *figures["took"]], axis=0),
+        "judged agreement": calm / rounds + np.array([-0.02, 0.002]),
+        "judged range": [0, assumed / rounds + 0.002],
+        "missed_round_fraction": missed * [0.9, 1.1] + [-0.0005, 0.0005],
+        "late_ms p50": np.quantile(late, [0.48, 0.52]) * [0.98, 1.02] + [-0.01, 0.01],
+        "late_ms p99": np.quantile(late, [0.985, 0.995]) * [0.95, 1.05] + [-0.01, 0.01],
+        "late_ms max": late.max() + np.array([-0.01, 0.01]),
+        "cpu_us_per_controller_round": [1, np.inf],
     }
-    for key, (value, slack) in expected.items():
-        said = claimed[key]
-        if said != value and (None in (said, value) or abs(said - value) > slack):
-            yield f"summary says {key} = {said}, the tables {value}"
-    if not summary["cpu_us_per_controller_round"] > 0:
-        yield "no CPU time"
+    for key, (least, most) in bounds.items():
+        if said[key] is None or not least <= said[key] <= most:
+            yield f"summary says {key} = {said[key]}, the tables {least} to {most}"
+    listed = {(row["node"], row["what"], row["round"]) for row in summary["incidents"]}
+    if odd := listed ^ set(figures["incidents"]):
+        yield f"{len(odd)} incidents are in the summary or the tables alone, such as {min(odd)}"
 
 
-def check(path: Path, status: int, *, must_hold: bool = True) -> list[str]:
+def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> list[str]:
     """Everything wrong with a run that ended with this exit status. A baseline need not hold."""
     folder = Folder(path)
-    said = folder.summary["promises"]
-    wrong = [*form(folder), *figures(folder)]
-    for isle in folder.islands:
-        virtual = folder.summary["engine"] == "virtual"
-        wrong += [*rows(isle, virtual), *fidelity(isle, virtual)]
-    due = 1 if "broken" in said.values() else 3 if "inconclusive" in said.values() else 0
-    if status != due:
+    said, wrong = folder.summary["promises"], list(form(folder))
+    found, figures = defaultdict(list), defaultdict(list)
+    for isle in folder.islands():
+        wrong += fidelity(isle)
+        tally(isle, figures)
+        for name, part in (PROMISES | {"missing": missing, "no cause": without_cause}).items():
+            found[name] += part(isle)
+    wrong += compare(folder, figures)
+    unsure = "inconclusive" in said.values() or bool(folder.summary["inconclusive"])
+    cut_short = folder.run["interrupted"] and not folder.run["asked_to_stop"]
+    hijacks = folder.tables["events"].filter(pc.field("do") == "hijack")
+    idle = hijacks["first_lie"].null_count > 0  # an event that never happened
+    if status not in (None, 1 if "broken" in said.values() else 3 if unsure or cut_short else 0):
         wrong.append(f"exit status {status} with {said}")
-    for name, promise in PROMISES.items():
-        found = [text for isle in folder.islands for text in promise(isle)]
-        if found and (must_hold or said[name] != "broken"):
-            more = f" [and {len(found) - 1} more]" if found[1:] else ""
-            wrong.append(f"{name} (called {said[name]}): {found[0]}{more}")
-        elif not found and said[name] not in ("held", "not_exercised"):
-            wrong.append(f"{name} is called {said[name]}, but nothing here breaks it")
+    if found["missing"] and not unsure:
+        wrong.append(f"not inconclusive, but {found['missing'][0]}")
+    elif unsure and (must_hold or not found["missing"]) and not (cut_short or idle):
+        wrong.append(f"inconclusive: {found['missing'][:1]} {folder.summary['inconclusive'][:1]}")
+    for name in PROMISES:
+        more = f" [and {len(found[name]) - 1} more]" if found[name][1:] else ""
+        due = must_hold and name != "safe"
+        if found[name] and (due or said[name] not in ("broken", "inconclusive")):
+            wrong.append(f"{name} (called {said[name]}): {found[name][0]}{more}")
+        elif not found[name] and said[name] == "broken":
+            violation = folder.summary["findings"][name]["violations"][:1]
+            wrong.append(f"{name} is called broken, but nothing here breaks it: {violation}")
+    if must_hold and found["no cause"]:
+        wrong.append(f"safe (called {said['safe']}): {found['no cause'][0]}")
+    if must_hold and any(figures["alarms"]):
+        wrong.append(f"{sum(figures['alarms'])} false alarms")
     return wrong
+
+
+if __name__ == "__main__":
+    failed = False
+    for name in sys.argv[1:] or sys.exit(__doc__):
+        texts = check(Path(name))
+        print(f"{name}: {len(texts) or 'no'} findings", *texts, sep="\n  ")
+        failed |= bool(texts)
+    sys.exit(failed)

@@ -3,63 +3,107 @@
 from collections.abc import Iterator
 
 import numpy as np
-from outside_folder import Island, lately
-from outside_promises import first
+from outside_folder import JOINING, OK, Island, lately
+from outside_grid import window
+from outside_promises import first, moved
 
 
-def currents(isle: Island) -> Iterator[str]:
-    """The converters carry what the loads draw. No table has a passive bus's voltage."""
-    if len(isle.buses) > len(isle.nodes):
-        return
-    volts = isle.grid["voltage"] * isle.volts
-    rated = np.array([bus["rating_kw"] for bus in isle.buses]) * 1000 / isle.volts
-    gap = abs((isle.grid["share"] * rated - isle.drawn(volts)).sum(axis=1)) / rated.sum()
-    steps = np.diff(isle.scale, axis=0, prepend=0).any(axis=1)
-    judged = ~lately(steps, 1) & (isle.grid["voltage"] > 0.8).all(axis=1)
-    yield from first(isle, judged & (gap > 1e-6), "the currents do not add up", gap)
-    yield from first(isle, abs(isle.grid["share"]) > 1.5 + 1e-9, "over the current limit")
+def rows(isle: Island) -> Iterator[str]:
+    acting = isle.ran & (isle.status != JOINING)
+    for name in ("est_voltage", "est_share"):
+        null = np.isnan(isle.column[name])
+        wrong = (null & (isle.status == OK)) | (~null & (isle.status == JOINING))
+        yield from first(isle, wrong, f"{name} is null, or not, against its status")
+    yield from first(isle, acting & np.isnan(isle.column["setpoint"]), "setpoint is null")
+    yield from first(isle, ~lately(isle.alive, 1) & isle.ran, "a stopped node ran")
+    for row in isle.verdicts:
+        if not isle.linked[row["i"], row["j"]]:
+            yield f"a verdict on a stranger: {row}"
+    if len({(row["round"], row["i"], row["j"]) for row in isle.verdicts}) < len(isle.verdicts):
+        yield f"{isle.name} has two verdicts in one round, whose order a reader's sort may lose"
+    if isle.folder.virtual:
+        yield from first(isle, isle.column["late_ms"] > 0, "late in a virtual run")
+
+
+def missing(isle: Island) -> Iterator[str]:
+    """Rows that no event or measured fault accounts for. They make a run inconclusive."""
+    gap = isle.running & ~isle.ran
+    no_plant = np.isnan(isle.voltage).any(axis=1)
+    if not isle.folder.virtual:
+        gap = ~lately(~gap, 10)
+        gap[:10] = False
+        no_plant &= (isle.running == isle.alive).all(axis=1)
+    yield from first(isle, gap, "rows are missing")
+    yield from first(isle, no_plant, "plant rows are missing")
+
+
+def circuit(isle: Island) -> Iterator[str]:
+    """The converters carry what the loads draw, within their limits and on their droop lines."""
+    grid, share = isle.grid, isle.column["share"]
+    gap = abs(share @ grid.rating - grid.drawn(isle.voltage).sum(axis=1)) / grid.rating.sum()
+    usual = ((isle.voltage > 0.7) & (isle.voltage < 1.3)).all(axis=1)
+    yield from first(isle, usual & (gap > 1e-6), "the currents do not add up", gap)
+    beyond = np.maximum(grid.floor - share, share - grid.ceiling)
+    yield from first(isle, beyond > 1e-9, "a converter is beyond its own limit", beyond)
+    droop, sheet = grid.spec["droop"], isle.scenario["converters"]
+    followed = window(np.clip(isle.column["followed"], 0, 2), 20)
+    reference = isle.column["voltage"] + droop * share
+    off = np.maximum(followed.min() - reference, reference - followed.max()).to_numpy()
+    off = off - droop * sheet["droop_error"] * abs(share)
+    limited = np.any(grid.at_limit(share), axis=0)
+    known = ~lately(np.isnan(share), 20)
+    yield from first(isle, known & ~limited & (off > 1e-4), "off the droop line", off)
+    asked = ~np.isnan(isle.column["asked_share"]) & isle.honest & isle.running & known
+    yield from first(isle, asked & ~lately(limited, 20), "asked_share away from a limit")
 
 
 def sensors(isle: Island) -> Iterator[str]:
-    """A bias or a drift has the size that was asked for, and a stuck sensor does not move."""
+    """A sound sensor keeps to its data sheet, and a broken one is as its event says."""
     sheet = isle.scenario["sensors"]
-    for event in isle.of("sensor"):
-        spec, i, when = event["spec"], event["i"], slice(event["round"] + 1, event["until"])
-        name = {"voltage": "voltage", "current": "share"}.get(spec["sensor"])
-        if name is None or isle.breaks[when, i].max(initial=0) != 1:
-            continue
-        truth, sensed = isle.grid[name][when, i], isle.grid[f"sensed_{name}"][when, i]
-        slack = sheet[f"{spec['sensor']}_error"] * abs(truth) + 4 * sheet[f"{spec['sensor']}_noise"]
-        size = spec.get("size", 0)
-        wrong = {
-            "stuck": abs(sensed - sensed[0]) > 0,
-            "bias": abs(sensed - truth - size) > slack + 1e-9,
-            "drift": abs(sensed - truth - size * np.arange(1, len(truth) + 1))
-            > slack + 1.001 * abs(size),
-        }
-        if np.any(wrong.get(event["kind"], False)):
-            yield f"the sensor of {event['node']} is not as event {event['event']} says"
+    for name, sensor in (("voltage", "voltage"), ("share", "current")):
+        truth, sensed = isle.column[name], isle.column[f"sensed_{name}"]
+        slack = sheet[f"{sensor}_error"] * abs(truth) + 4 * sheet[f"{sensor}_noise"] + 1e-9
+        off = isle.sound & (abs(sensed - truth) > slack)
+        yield from first(isle, off, f"a sound {sensor} sensor is out of bounds")
+        for event in isle.of("sensor"):
+            at, size = np.s_[event["round"] : event["until"], event["i"]], event["spec"].get("size")
+            if event["spec"]["sensor"] != sensor or isle.breaks[at].max(initial=0) != 1:
+                continue
+            error = sensed[at] - truth[at]
+            wrong = {
+                "dead": abs(sensed[at]) > 0,
+                "stuck": abs(np.diff(sensed[at])) > 0,
+                "bias": abs(error - (size or 0)) > slack[at],
+                "drift": abs(error - (size or 0) * np.arange(len(error))) > slack[at],
+            }
+            if np.any(wrong.get(event["kind"], False)):
+                yield f"the sensor of {event['node']} is not as event {event['event']} says"
 
 
 def messages(isle: Island) -> Iterator[str]:
     """Nobody hears over a link that is cut, or too slow, or from a node that is down."""
-    could = lately(isle.audible, 11).sum(axis=1)
-    yield from first(isle, isle.grid["heard"] > could, "heard what cannot have come")
-    weather = isle.scenario["network"]
-    if not weather["spike_rate"]:
+    could = lately(isle.audible, 11 if isle.folder.virtual else 20).sum(axis=1)
+    yield from first(isle, isle.column["heard"] > could, "heard what cannot have come")
+    if isle.folder.virtual and not isle.scenario["network"]["spike_rate"]:
         sure = ~lately(~(isle.lossless & isle.connects & isle.honest[:, :, None]), 20)
         sure[:20] = False
-        yield from first(isle, isle.grid["heard"] < sure.sum(axis=1), "did not hear a neighbor")
+        deaf = (isle.column["heard"] < sure.sum(axis=1)) & isle.honest.all(axis=0)
+        yield from first(isle, deaf & ~lately(~isle.prompt, 50), "did not hear a neighbor")
 
 
-def stops(isle: Island) -> Iterator[str]:
-    """The converter of a stopped controller keeps its setpoint."""
-    followed = isle.grid["followed"]
-    moved = abs(np.diff(followed, axis=0, prepend=np.nan)) > 0
-    yield from first(isle, moved & ~lately(isle.running, 3), "a stopped node's converter moves")
+def converters(isle: Island) -> Iterator[str]:
+    """A stopped controller's converter keeps its setpoint, and `drive` sets it."""
+    followed = isle.column["followed"]
+    stopped = ~lately(isle.alive | ~isle.running & isle.alive, 3 if isle.folder.virtual else 15)
+    yield from first(isle, moved(followed) & stopped, "a stopped node's converter moves")
+    for event in isle.of("hijack"):
+        at = np.s_[event["round"] : event["until"], event["i"]]
+        if event["kind"] == "drive" and isle.running[at].all() and len(followed[at]) > 20:
+            held = np.isclose(followed[at][20:], event["spec"]["options"]["setpoint"])
+            if not held.all() or event["first_lie"] != event["round"]:
+                yield f"the converter of {event['node']} is not as event {event['event']} says"
 
 
-def fidelity(isle: Island, virtual: bool) -> Iterator[str]:
-    yield from (*currents(isle), *sensors(isle), *stops(isle))
-    if virtual:
-        yield from messages(isle)
+def fidelity(isle: Island) -> Iterator[str]:
+    for part in (rows, circuit, sensors, messages, converters):
+        yield from part(isle)

@@ -3,32 +3,43 @@
 import json
 import tomllib
 from collections import defaultdict
+from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from outside_grid import Grid
 from scipy.sparse.csgraph import connected_components, shortest_path
 
 COLUMNS = {
-    "rounds": "round node status est_voltage est_share setpoint committed heard late_ms",
+    "rounds": "round node status est_voltage est_share asked_share setpoint committed heard "
+    "late_ms",
     "plant": "round node voltage share sensed_voltage sensed_share setpoint",
+    "buses": "round bus voltage",
     "verdicts": "round observer subject verdict reason synced_round",
     "events": "event round until do node kind first_lie",
+    "faults": "round until node peer kind detail",
     "links": "a b",
 }
-STATUSES = OK, DEGRADED, JOINING, SENSOR_FAULT = range(4)
 STATUS_NAMES = ["ok", "degraded", "joining", "sensor_fault"]
-VERDICTS = TRUSTED, STALE, SUSPECT, FAULTY, HIJACKED = range(5)
+OK, DEGRADED, JOINING, SENSOR_FAULT = range(4)
 VERDICT_NAMES = ["trusted", "stale", "suspect", "faulty", "hijacked"]
+TRUSTED, STALE, SUSPECT, FAULTY, HIJACKED = range(5)
 SETTLE = 200
 
 
-def lately(flags: np.ndarray, rounds: int) -> np.ndarray:
-    """Whether a flag was up in this round or in one of the ``rounds`` before it."""
-    total = np.cumsum(flags, axis=0)
+def count_lately(flags: np.ndarray, rounds: int) -> np.ndarray:
+    """How often a flag was up in this round and the ``rounds`` before it."""
+    total = np.cumsum(flags, axis=0, dtype=np.int32)
     total[rounds + 1 :] -= total[: -rounds - 1].copy()
-    return total > 0
+    return total
+
+
+def lately(flags: np.ndarray, rounds: int) -> np.ndarray:
+    return count_lately(flags, rounds) > 0
 
 
 def spans(flags: np.ndarray) -> list[list[int]]:
@@ -36,83 +47,109 @@ def spans(flags: np.ndarray) -> list[list[int]]:
     return np.flatnonzero(np.diff(flags, prepend=False, append=False)).reshape(-1, 2).tolist()
 
 
+def places(column: pa.ChunkedArray, names: list[str]) -> np.ndarray:
+    return pc.index_in(column, pa.array(names, pa.string())).to_numpy()
+
+
 class Folder:
     def __init__(self, path: Path):
         self.path = path
         self.scenario = tomllib.loads((path / "scenario.toml").read_text())
-        self.summary = json.loads((path / "summary.json").read_text())
+        self.summary, self.run, self.keys = (
+            json.loads((path / f"{name}.json").read_text()) for name in ("summary", "run", "keys")
+        )
         self.tables = {name: pq.read_table(path / f"{name}.parquet") for name in COLUMNS}
-        self.events = self.tables["events"].to_pylist()
-        self.verdicts = self.tables["verdicts"].to_pylist()
-        self.rounds = self.scenario["rounds"]
-        self.nodes = [
-            f"{island['name']}/{bus['name']}"
+        self.virtual = self.run["engine"] == "virtual"
+        self.rounds = self.run["rounds_run"]
+        buses = [
+            (f"{island['name']}/{bus['name']}", "rating_kw" in bus)
             for island in self.scenario["island"]
             for bus in island["buses"]
-            if bus.get("rating_kw")
         ]
+        self.nodes = [name for name, rated in buses if rated]
+        self.passive = [name for name, rated in buses if not rated]
+        self._rows = defaultdict(list)
+        for name, key in (
+            *(("verdicts", "observer"), ("left_out", "observer"), ("links", "a")),
+            *(("events", "node"), ("faults", "node"), ("lies", "node")),
+        ):
+            file = path / f"{name}.parquet"
+            for row in pq.read_table(file).to_pylist() if file.exists() else []:
+                self._rows[name, row[key].split("/")[0]].append(row)
+
+    def rows(self, table: str, island: str) -> list[dict]:
+        return sorted(self._rows[table, island], key=lambda row: row.get("round", 0))
 
     @cached_property
-    def grids(self) -> dict[str, np.ndarray]:
-        """Each column of the two long tables by round and node, with NaN where there is none."""
-        grids = {}
-        for name in ("rounds", "plant"):
-            frame = self.tables[name].to_pandas()
-            where = frame["round"], frame["node"].map({n: i for i, n in enumerate(self.nodes)})
-            if name == "rounds":
-                frame["status"] = frame["status"].map(
-                    dict(zip(STATUS_NAMES, STATUSES, strict=True))
-                )
-            else:
-                frame["followed"] = frame.pop("setpoint")
-            for column in frame.columns.drop(["round", "node"]):
-                grids[column] = np.full((self.rounds, len(self.nodes)), np.nan)
-                grids[column][where] = frame[column]
-        return grids
+    def columns(self) -> dict[str, np.ndarray]:
+        """Each column of the long tables by round and node, with NaN where there is none."""
+        found = {}
+        renamed = {("plant", "setpoint"): "followed", ("buses", "voltage"): "passive"}
+        for name in ("rounds", "plant", "buses"):
+            table, (_, key, *columns) = self.tables[name], COLUMNS[name].split()
+            table = table.filter(pc.field("round") < self.rounds)
+            names = self.passive if name == "buses" else self.nodes
+            where = table["round"].to_numpy(), places(table[key], names)
+            for column in columns:
+                array = np.full((self.rounds, len(names)), np.nan)
+                values = table[column]
+                array[where] = places(values, STATUS_NAMES) if column == "status" else values
+                found[renamed.get((name, column), column)] = array
+        return found
 
-    @cached_property
-    def delivered(self) -> dict[tuple[str, str], int | None]:
-        """When a liar's first lie to a neighbor got through."""
-        lies = pq.read_table(self.path / "lies.parquet").to_pylist()
-        return {(lie["node"], lie["to"]): lie["delivered"] for lie in reversed(lies)}
-
-    @cached_property
-    def islands(self) -> list["Island"]:
-        return [Island(self, spec) for spec in self.scenario["island"]]
+    def islands(self) -> Iterator["Island"]:
+        return (Island(self, spec) for spec in self.scenario["island"])
 
 
 class Island:
-    """One island's records, and what its events made true in each round."""
+    """One island's records, and what its events and measured faults made true in each round.
+
+    A measured fault excuses, and demands nothing. So it takes from `running` and `connects`,
+    which say what surely held, but not from `alive` and `audible`, which say what may have.
+    """
 
     def __init__(self, folder: Folder, spec: dict):
-        self.scenario, self.rounds, self.name = folder.scenario, folder.rounds, spec["name"]
-        self.droop, prefix = spec["droop"], self.name + "/"
-        self.buses, self.volts = spec["buses"], spec["volts"]
-        self.path, self.delivered = folder.path, folder.delivered
-        places = [i for i, node in enumerate(folder.nodes) if node.startswith(prefix)]
-        self.nodes = [folder.nodes[i] for i in places]
+        self.folder, self.scenario, self.name = folder, folder.scenario, spec["name"]
+        self.rounds = min(folder.rounds, folder.run["island_rounds"].get(self.name, folder.rounds))
+        mine, passive = (
+            [i for i, node in enumerate(names) if node.startswith(self.name + "/")]
+            for names in (folder.nodes, folder.passive)
+        )
+        self.nodes = [folder.nodes[i] for i in mine]
+        self.buses = self.nodes + [folder.passive[i] for i in passive]
         self.index = {node: i for i, node in enumerate(self.nodes)}
-        self.grid = {column: grid[:, places] for column, grid in folder.grids.items()}
-        self.status = self.grid["status"]
+        self.column = {
+            name: array[: self.rounds, passive if name == "passive" else mine]
+            for name, array in folder.columns.items()
+        }
+        self.voltage = np.c_[self.column["voltage"], self.column["passive"]]
+        self.status = self.column["status"]
         self.ran = ~np.isnan(self.status)
-        self.linked = np.zeros((len(places), len(places)), bool)
-        for row in folder.tables["links"].to_pylist():
-            if row["a"] in self.index:
-                self.linked[self.index[row["a"]], self.index[row["b"]]] = True
+        self.linked = np.zeros((len(mine), len(mine)), bool)
+        for row in folder.rows("links", self.name):
+            self.linked[self.index[row["a"]], self.index[row["b"]]] = True
         self.linked |= self.linked.T
         self.events = [
-            row | {"spec": self.scenario["event"][row["event"]], "i": self.index.get(row["node"])}
-            for row in folder.events
-            if row["node"].startswith(prefix)
+            row | {"spec": self.scenario["event"][row["event"]]}
+            for row in self._rows("events", "node")
         ]
-        self.verdicts = [
-            row | {"i": self.index[row["observer"]], "j": self.index[row["subject"]]}
-            for row in sorted(folder.verdicts, key=lambda row: row["round"])
-            if row["observer"] in self.index
-        ]
-        self._follow_events()
+        self.faults = self._rows("faults", "node", "peer")
+        self.verdicts = self._rows("verdicts", "observer", "subject")
+        self.left_out = self._rows("left_out", "observer", "subject")
+        self.lies = self._rows("lies", "node", "to")
+        self.f = self.scenario["control"]["f"]
+        self.grid = Grid(folder, spec, self.buses, self.events, self.rounds)
+        self._follow_nodes()
         self._follow_links()
         self._find_pieces()
+
+    def _rows(self, table: str, one: str, other: str = "") -> list[dict]:
+        """The island's rows, with the indexes of the nodes in these columns as `i` and `j`."""
+        return [
+            row | {"i": self.index.get(row[one]), "j": self.index.get(row.get(other))}
+            for row in self.folder.rows(table, self.name)
+            if row["round"] < self.rounds
+        ]
 
     def of(self, *kinds: str) -> list[dict]:
         return [event for event in self.events if event["do"] in kinds]
@@ -120,43 +157,44 @@ class Island:
     def neighbors(self, i: int) -> list[int]:
         return np.flatnonzero(self.linked[i]).tolist()
 
-    def lied_to(self, liar: int, i: int) -> int | None:
-        return self.delivered.get((self.nodes[liar], self.nodes[i]))
-
-    def drawn(self, volts) -> np.ndarray:
-        """The loads' currents by round and bus, at these voltages."""
-        kw, ohm, amps = (
-            np.array([bus.get(key, none) for bus in self.buses])
-            for key, none in (("load_kw", 0), ("load_ohm", np.inf), ("load_a", 0))
-        )
-        return self.scale * (kw * 1000 / volts + volts / ohm + amps)
-
-    def _follow_events(self) -> None:
-        self.honest, self.running = np.ones((2, *self.ran.shape), bool)
+    def _follow_nodes(self) -> None:
+        self.honest, self.alive, self.commits, self.prompt = np.ones((4, *self.ran.shape), bool)
         self.breaks = np.zeros(self.ran.shape, int)  # how many sensor faults are on
-        self.scale = np.ones((self.rounds, len(self.buses)))
-        place = {f"{self.name}/{bus['name']}": k for k, bus in enumerate(self.buses)}
-        changed = np.zeros(self.rounds, bool)
-        changed[0] = True
-        for event in sorted(self.events, key=lambda row: (row["round"], row["event"])):
-            start, end, i = event["round"], event["until"], event["i"]
-            changed[[r for r in (start, end) if r is not None and r < self.rounds]] = True
-            if event["do"] == "hijack":
-                self.honest[start:, i] = False
-            elif event["do"] == "sensor":
+        self.crashes = []  # the node, the first round down, and the disk
+        edges = {0}
+        for event in self.events:
+            do, start, end, i = event["do"], event["round"], event["until"], event["i"]
+            if do not in ("load", "limit"):
+                edges |= {start, end}
+            if do in ("hijack", "reinstate"):
+                self.honest[start:, i] = do == "reinstate"
+            elif do == "sensor":
                 self.breaks[start:end, i] += 1
-            elif event["do"] == "load":
-                self.scale[start:, place[event["node"]]] = event["spec"]["scale"]
-            elif event["do"] in ("crash", "pause"):
+            elif do == "disk":
+                lag = int(np.ceil(event["spec"].get("delay_ms", 0) / self.scenario["round_ms"]))
+                self.prompt[start : end and end + lag, i] = False
+                self.commits[start:end, i] &= event["kind"] == "slow" and lag <= 50
+            elif do in ("crash", "pause"):
+                self.alive[start:end, i] = False
+                self.crashes += [(i, start, event["kind"])] * (do == "crash")
+        self.running = self.alive.copy()
+        for fault in self.faults:
+            kind, start, end, i = fault["kind"], fault["round"], fault["until"], fault["i"]
+            edges |= {start, end}
+            if kind == "slow_sync":
+                self.prompt[start:end, i] = False
+                self.commits[start:end, i] &= (end or self.rounds) - start <= 50
+            elif kind in ("restart", "lost", "skipped", "no_plant"):
                 self.running[start:end, i] = False
+            if kind in ("restart", "lost"):
+                empty = "empty" in (fault["detail"] or "")
+                self.crashes.append((i, start, "empty" if empty else "measured"))
         self.sound = self.breaks == 0
         self.healthy = self.honest & self.sound
-        self.quiet = ~lately(changed, SETTLE - 1)
-        rated = sum(bus.get("rating_kw", 0) for bus in self.buses) * 1000 / self.volts
-        self.overloaded = self.drawn(self.volts).sum(axis=1) > 0.9 * rated * (1 + 1e-9)
+        self.quiet = ~lately(np.isin(np.arange(self.rounds), list(edges - {None})), SETTLE - 1)
 
     def _follow_links(self) -> None:
-        """Loss and delay by round, sender and receiver."""
+        """By round, sender and receiver."""
         shape = (self.rounds, *self.linked.shape)
         loss, self.delay = np.full(shape, -1, np.float32), np.zeros(shape, np.float32)
         for event in {row["event"]: row for row in self.of("cut", "link")}.values():
@@ -174,42 +212,50 @@ class Island:
             loss[when, hit] = np.maximum(loss[when, hit], spec.get("loss", -1))
             self.delay[when, hit] += spec.get("delay_ms", 0) / self.scenario["round_ms"]
         loss[loss < 0] = self.scenario["network"]["loss"]
-        sends = self.linked & self.running[:, :, None]
         self.lossless = loss == 0
-        good = sends & (loss <= np.float32(0.2)) & (self.delay <= 5)
+        good = self.linked & self.running[:, :, None] & (loss <= np.float32(0.2))
+        good &= self.delay <= 5
+        for fault in self.faults:
+            if fault["kind"] in ("silence", "long_spike"):
+                good[fault["round"] : fault["until"], fault["i"], fault["j"]] = False
         self.connects = good & good.transpose(0, 2, 1)
-        self.audible = sends & (loss < 1) & (self.delay <= 10)
-        self.in_reach = self.audible & self.audible.transpose(0, 2, 1)
+        timely = (self.delay <= 10) | ~self.honest[:, :, None]  # a liar can date its messages
+        self.audible = self.linked & self.alive[:, :, None] & (loss < 1) & timely
 
     def _find_pieces(self) -> None:
         """Label the healthy pieces, and mark the rounds inside the promises' assumptions."""
         self.piece = np.full(self.ran.shape, -1)
-        self.assumed, self.whole = np.zeros((2, self.rounds), bool)
-        state = np.c_[self.connects.reshape(self.rounds, -1), self.healthy, self.running]
+        self.size, self.liars_near = np.zeros((2, *self.ran.shape), int)
+        self.assumed, self.assumed_mended, self.whole = np.zeros((3, self.rounds), bool)
+        settled = self.honest & ~lately(~self.sound, 260)
+        state = np.c_[self.connects[:, self.linked], self.healthy, self.running, settled]
+        state = np.c_[state, self.honest]
         starts = [0, *(np.flatnonzero((state[1:] != state[:-1]).any(axis=1)) + 1)]
         for r, end in zip(starts, [*starts[1:], self.rounds], strict=True):
-            healthy, up = self.healthy[r], self.healthy[r] & self.running[r]
+            up = self.healthy[r] & self.running[r]
             piece = connected_components(self.connects[r] & np.outer(up, up))[1]
-            self.piece[r:end] = np.where(up, piece, -1)
-            self.whole[r:end] = self.running[r].all() and len(set(piece[up])) == 1
             group = connected_components(self.connects[r])[1]
-            bad = (self.linked & ~healthy).sum(axis=1)[healthy]
-            self.assumed[r:end] = (bad <= self.scenario["control"]["f"]).all() and all(
-                healthy[group == g].mean() > 0.5 for g in set(group[up])
-            )
-        self.assumed &= self.healthy.any(axis=1)
-        # A lone controller must hold (promise 3), so it cannot also set its grid right.
+            self.piece[r:end] = np.where(up, piece, -1)
+            self.size[r:end] = np.bincount(piece)[piece] * up
+            self.liars_near[r:end] = np.bincount(group, ~self.honest[r])[group]
+            self.whole[r:end] = self.running[r].all() and len(set(piece[up])) == 1
+            for flags, good in ((self.assumed, self.healthy[r]), (self.assumed_mended, settled[r])):
+                few = ((self.linked & ~good).sum(axis=1)[good] <= self.f).all()
+                most = all(good[group == g].mean() > 0.5 for g in set(group[up]))
+                flags[r:end] = few and most and good.any()
+        self.majority = 2 * self.size > len(self.nodes)
         hops = shortest_path(self.linked)
-        self.covered = 1 < len(self.nodes) <= 64 and hops[np.isfinite(hops)].max() <= 8
+        self.covered = len(self.nodes) <= 64 and hops[np.isfinite(hops)].max() <= 8
 
     @cached_property
     def holds(self) -> np.ndarray:
-        """The latest verdict row by round, observer and subject; `trusted` before the first."""
-        holds = np.zeros((self.rounds, *self.linked.shape), np.int8)
-        rows = defaultdict(list)
-        for row in self.verdicts:
-            rows[row["i"], row["j"]].append(row)
-        for (i, j), changes in rows.items():
-            for row in changes:
-                holds[row["round"] :, i, j] = VERDICT_NAMES.index(row["verdict"])
+        """The latest verdict by round, observer and subject. A start or a crash makes it stale."""
+        holds = np.full((self.rounds, *self.linked.shape), STALE, np.int8)
+        changes = [(down, i, slice(None), STALE) for i, down, _ in self.crashes]
+        changes += [
+            (row["round"], row["i"], row["j"], VERDICT_NAMES.index(row["verdict"]))
+            for row in self.verdicts
+        ]
+        for r, i, j, verdict in sorted(changes, key=lambda change: change[0]):
+            holds[r:, i, j] = verdict
         return holds

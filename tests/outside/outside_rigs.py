@@ -1,27 +1,16 @@
 """Drive the `gridsieve` command, and watch the processes of a run that was started here."""
 
 import json
-import os
 import re
 import time
 from contextlib import contextmanager, suppress
-from importlib import import_module
 from pathlib import Path
 
 import psutil
 from outside_check import check
-from outside_parts import SCENARIOS
+from outside_scenarios import SCENARIOS
 
-for family in ("scenarios", "limits", "grids", "sensors", "marathons", "beyond", "waits"):
-    import_module(f"outside_{family}")  # each adds to SCENARIOS
-
-EVERYTHING = os.environ.get("OUTSIDE") == "all"
 VIRTUAL = ("--engine", "virtual", "--workers", 1)
-
-
-def chosen(quick, rest):
-    """The quick cases, and with OUTSIDE=all the rest too."""
-    return [*quick, *(case for case in rest if EVERYTHING and case not in quick)]
 
 
 def wait_for(condition, seconds: float = 120):
@@ -59,18 +48,11 @@ class Run:
 
     def reported(self) -> list[tuple[str, str]]:
         """The isolations shown on the terminal so far, as observer and subject."""
-        return [pair[::-1] for pair in re.findall(r"(\S+) isolated by (\S+)", self.text)]
+        return [pair[::-1] for pair in re.findall(r"(\S+/\S+) isolated by (\S+/\S+)", self.text)]
 
-    def now(self) -> int:
-        manifest = self.read("run")
-        pace = (manifest["paces"] or [manifest | {"round": 0, "seconds": 0}])[-1]
-        since = time.time() - manifest["started_unix"] - pace["seconds"]
-        return pace["round"] + int(since * 100 / pace["slowdown"])
-
-    def reach(self, round: int) -> None:
+    def started(self) -> None:
         wait_for(lambda: "started" in self.text or self.process.poll() is not None)
         assert "started" in self.text, self.text
-        wait_for(lambda: self.now() >= round)
 
     def family(self) -> list[psutil.Process]:
         return psutil.Process(self.process.pid).children(recursive=True)

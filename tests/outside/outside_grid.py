@@ -1,0 +1,159 @@
+"""An island's loads, limits and lines by round, worked out from the scenario alone."""
+
+from functools import cached_property
+
+import numpy as np
+import pandas as pd
+import pyarrow.parquet as pq
+
+
+def window(values: np.ndarray, rounds: int = 200):
+    """This round and so many before it, for `.min()` and `.max()`."""
+    return pd.DataFrame(values).rolling(rounds + 1, min_periods=1)
+
+
+class Setting:
+    """A value by round and bus. Of events and profile rows, the latest holds."""
+
+    def __init__(self, rounds: int, start):
+        self.value = np.tile(np.array(start, float), (rounds, 1))
+        self._since = np.full(self.value.shape, -1)
+
+    def set(self, bus: int, since, value, when=slice(None)) -> None:
+        later = since >= self._since[when, bus]
+        self.value[when, bus] = np.where(later, value, self.value[when, bus])
+        self._since[when, bus] = np.maximum(since, self._since[when, bus])
+
+
+class Grid:
+    """Converters come first among the buses. Currents are in kW at nominal voltage."""
+
+    def __init__(self, folder, spec: dict, names: list[str], events: list[dict], rounds: int):
+        self.spec, self.rounds, self.limits = spec, rounds, folder.scenario["limits"]
+        self.place = {name: k for k, name in enumerate(names)}
+        by_name = {f"{spec['name']}/{bus['name']}": bus for bus in spec["buses"]}
+        buses, kv = [by_name[name] for name in names], spec["volts"] / 1000
+
+        def stated(key, none):
+            return np.array([bus.get(key, none) for bus in buses], float)
+
+        self.rating = np.array([bus["rating_kw"] for bus in buses if "rating_kw" in bus], float)
+        n = len(self.rating)
+        parts = stated("load_kw", 0), stated("load_a", 0) * kv
+        parts = np.array([*parts, spec["volts"] * kv / stated("load_ohm", np.inf)])
+        start = parts.sum(axis=0)
+        set_to = {
+            "scale": Setting(rounds, np.ones(len(buses))),
+            "load_kw": Setting(rounds, np.full(len(buses), np.nan)),  # NaN while a scale holds
+            "factor": Setting(rounds, np.ones(len(buses))),
+            "min_kw": Setting(rounds, stated("min_kw", -np.inf)),
+            "max_kw": Setting(rounds, stated("max_kw", np.inf)),
+        }
+
+        def change(key, *where_and_when, value, when=slice(None)):
+            set_to[key].set(*where_and_when, value, when)
+            if key == "scale":
+                set_to["load_kw"].set(*where_and_when, np.nan, when)
+
+        self.tripped = np.zeros((rounds, n), bool)
+        self.closed = np.ones((rounds, len(spec["lines"])), bool)
+        self.ends = [
+            [self.place[f"{spec['name']}/{line[end]}"] for end in ("from", "to")]
+            for line in spec["lines"]
+        ]
+        for event in events:
+            when, bus = slice(event["round"], event["until"]), self.place[event["node"]]
+            for key in {"scale", "min_kw", "max_kw"} & set(event["spec"]):
+                change(key, bus, event["round"], value=event["spec"][key], when=when)
+            if event["do"] == "trip":
+                self.tripped[when, bus] = True
+            for pair in event["spec"].get("lines", []):
+                ends = {self.place.get(name) for name in pair}
+                self.closed[when, [set(line) == ends for line in self.ends]] = False
+        for series in folder.scenario.get("series", []):
+            if driven := [self.place[name] for name in series["nodes"] if name in self.place]:
+                since, values = self._follow(folder.path, series)
+                for bus in driven:
+                    change(series["drives"], bus, since, value=values)
+        scale, kw, factor, low, high = (setting.value for setting in set_to.values())
+        self.load = np.where(np.isnan(kw), scale * start, kw) * factor
+        ratio = np.where(np.isnan(kw), scale, kw / np.where(start, start, np.nan))
+        alike = np.isnan(kw) | (ratio >= 0)  # else it has become constant power
+        self.parts = np.where(alike, ratio * factor, 0) * parts[:, None, :]
+        self.parts[0] += np.where(alike, 0, self.load)
+        self.own_limits = np.clip([low[:, :n], high[:, :n]] / self.rating, -1.5, 1.5)
+        floor, self.ceiling = self.own_limits * ~self.tripped
+        self.floor = np.minimum(floor, self.ceiling)
+
+    def _follow(self, folder, series: dict) -> tuple[np.ndarray, np.ndarray]:
+        """By round: when the series' present value began, and that value."""
+        if "file" in series:
+            table = pq.read_table(folder / series["file"], columns=["round", series["column"]])
+            series = {"rounds": table["round"], "values": table[series["column"]]}
+        at, values = np.r_[-2, series["rounds"]], np.r_[np.nan, series["values"]]
+        new = np.r_[True, values[1:] != values[:-1]]
+        row = np.searchsorted(at[new], np.arange(self.rounds), "right") - 1
+        return at[new][row], values[new][row]
+
+    def drawn(self, voltage) -> np.ndarray:
+        """The loads' currents by round and bus, at these voltages."""
+        return self.parts[0] / voltage + self.parts[1] + self.parts[2] * voltage
+
+    @cached_property
+    def moving(self) -> np.ndarray:
+        """Loads, and limits within the rating, over the smallest rating."""
+        limits = np.clip(self.own_limits, -1, 1) * self.rating
+        return np.c_[self.load, *limits] / self.rating.min()
+
+    @cached_property
+    def stir(self) -> np.ndarray:
+        moving = window(self.moving)
+        return (moving.max() - moving.min()).max(axis=1).to_numpy()
+
+    @cached_property
+    def bearable(self) -> np.ndarray:
+        """Whether the total load is within 0.9 of what the converters can give or take."""
+        take, give = np.clip([self.floor, self.ceiling], -1, 1) @ self.rating
+        total = self.load.sum(axis=1)
+        return (total <= 0.9 * give + 1e-9) & (total >= 0.9 * take - 1e-9)
+
+    def at_limit(self, share: np.ndarray, within: float = 1e-9) -> tuple[np.ndarray, np.ndarray]:
+        return share <= self.floor + within, share >= self.ceiling - within
+
+    def near(self, flags: np.ndarray) -> np.ndarray:
+        """By round and bus: whether a flag is up at the bus, or within one line of it."""
+        near = flags.copy()
+        for a, b in self.ends:
+            near[:, a] |= flags[:, b]
+            near[:, b] |= flags[:, a]
+        return near
+
+    def shared_equally(self, free, share, voltage) -> tuple[np.ndarray, np.ndarray]:
+        """The level at which the free converters carry what the others leave, and all shares."""
+        total, level = self.drawn(voltage).sum(axis=1), np.zeros((self.rounds, 1))
+        for step in 2.0 ** -np.arange(30):
+            shares = np.where(free, np.clip(level, self.floor, self.ceiling), share)
+            level += step * np.sign(total - shares @ self.rating)[:, None]
+        return level[:, 0], shares
+
+    def voltages_if_shared(self, free, share) -> np.ndarray:
+        """At the lines' stated resistance, with equal shares and a nominal mean voltage."""
+        n, voltage = len(self.rating), np.ones(self.load.shape)
+        incidence = np.zeros((len(self.ends), voltage.shape[1]))
+        for row, ends in zip(incidence, self.ends, strict=True):
+            row[ends] = 1, -1
+        siemens = np.array([1 / line["ohm"] for line in self.spec["lines"]])
+        kw_per_unit = siemens * self.spec["volts"] ** 2 / 1000
+        states, state = np.unique(self.closed, axis=0, return_inverse=True)
+        inverses = [np.linalg.pinv(incidence.T * kw_per_unit * on @ incidence) for on in states]
+        for _ in range(4):
+            injected = -self.drawn(voltage)
+            injected[:, :n] += self.shared_equally(free, share, voltage)[1] * self.rating
+            for k, inverse in enumerate(inverses):
+                voltage[state == k] = injected[state == k] @ inverse
+            voltage = np.clip(voltage + 1 - voltage[:, :n].mean(axis=1, keepdims=True), 0.5, 2)
+        return voltage
+
+    def past_limits(self, voltage: np.ndarray, margin: float = -1e-9) -> np.ndarray:
+        low, high = self.limits["voltage"]
+        return (voltage < low + margin) | (voltage > high - margin)
