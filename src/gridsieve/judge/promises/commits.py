@@ -28,13 +28,14 @@ class Memory(NamedTuple):
     lately_committed: Array = np.empty(0)
 
     def allows(self, stored: float) -> bool:
-        """If the node may have run on unrecorded, its store may be newer, but never older."""
+        """Its store is never older than its last row. If it ran on, that may be much newer."""
         if math.isnan(self.committed):
             return True
+        if stored not in (self.committed, self.setpoint) and stored in self.lately_committed:
+            return False
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
-        older = stored != self.committed and stored in self.lately_committed
-        return not (math.isnan(stored) or older)
+        return not math.isnan(stored)
 
 
 class Start(NamedTuple):
