@@ -180,3 +180,21 @@ def test_a_gate_contains_what_it_was_made_around():
             own.bounds, *values[2:]
         )
         assert own.issued(own.bounds, own.stamp) and not own.issued(own.bounds ^ 1, own.stamp)
+
+
+def test_a_lie_is_proof_however_late_it_comes():
+    rig = Rig().settle()
+    rig.delay("ab", 300)
+    rig.lie("ab", one_bit("est_share"))
+    rig.run(1).mend()
+    assert rig.run(300).isolations() == set()
+    assert rig.run(1).isolations() == {("b", "a", screen.WRONG_RESULT)}
+
+
+def test_an_isolation_outlasts_good_behaviour_and_is_nobody_elses():
+    rig = Rig().settle()
+    rig.lie("ab", one_bit("est_share"))
+    rig.run(1).mend()
+    assert rig.run(300).story("b", "a") == "suspect hijacked"
+    assert not rig.uses("b", "a")
+    assert rig.uses("c", "a")

@@ -13,7 +13,7 @@ from gridsieve.control.exchange import LEAST_ROOM_BYTES
 from gridsieve.control.frame import Frame, Malformed
 from gridsieve.control.message import MOST_FIELDS, MOST_NEIGHBORS, Message
 from gridsieve.control.packet import Packet, decode_packet, encode_packet
-from gridsieve.control.seal import TAG_BYTES, seal
+from gridsieve.control.seal import TAG_BYTES, seal, unseal
 
 KEY = bytes(range(16))
 WIDE = st.integers(-(2**63), 2**63 - 1)
@@ -33,6 +33,29 @@ def test_a_frame_is_sealed_in_place_as_libsodium_would(body):
     assert frame.dump() == seal(KEY, body) == body + bytes.fromhex(siphash24(body, KEY).decode())
     assert not frame.unseal(bytes(16))
     assert frame.unseal(KEY) and frame.dump() == body
+
+
+def test_no_flipped_bit_and_no_stump_passes_the_tag():
+    datagram, frame = seal(KEY, b"twenty-one bytes long"), Frame()
+    number = int.from_bytes(datagram)
+    flipped = [(number ^ 1 << bit).to_bytes(len(datagram)) for bit in range(8 * len(datagram))]
+    for spoilt in flipped + [datagram[:length] for length in range(len(datagram))]:
+        frame.load(spoilt)
+        assert not frame.unseal(KEY) and unseal(KEY, spoilt) is None
+
+
+@pytest.mark.parametrize("key", [b"", bytes(15), bytes(17)])
+def test_a_key_of_the_wrong_length_is_refused(key):
+    frame = Frame()
+    frame.load(bytes(20))
+    for call in (
+        frame.seal,
+        frame.unseal,
+        lambda key: seal(key, b""),
+        lambda key: unseal(key, b""),
+    ):
+        with pytest.raises((TypeError, ValueError)):
+            call(key)
 
 
 def test_the_native_code_stays_inside_a_frame():

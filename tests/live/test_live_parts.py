@@ -3,7 +3,9 @@
 import math
 import os
 import pickle
+import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -293,6 +295,26 @@ def test_rows_outlast_their_writer_and_are_split_where_rounds_were_skipped():
         ]
         assert found == [(7, 2, 3, 3), (7, 2, 9, 1), (7, 2, 9, 2)]
         assert records.take_rows() == []
+
+
+def test_sigkill_leaves_every_finished_row_and_no_torn_one():
+    with closing(spool.Spool(1)) as records:
+        area, _ = records.add_node(0, 7, 2)
+        if (child := os.fork()) == 0:
+            try:
+                log = spool.SpooledRoundLog(spool.Ring(records.descriptor, area))
+                for round in range(spool.RING_BYTES // ROW_SIZE):
+                    log.write(round, 0, 1.0, 0.0, 0.0, 1.0, 1.0, 3, 0, round + 0.5)
+            finally:
+                os._exit(1)
+        taken = b""
+        while len(taken) < 3000 * ROW_SIZE:  # while it writes
+            taken += b"".join(rows.data for rows in records.take_rows())
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+        taken += b"".join(rows.data for rows in records.take_rows())
+    found = list(struct.iter_unpack(f"<I{ROW_SIZE - 12}xd", taken))
+    assert found == [(round + 1, round + 0.5) for round in range(len(found))]
 
 
 def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence():
