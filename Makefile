@@ -66,7 +66,7 @@ $(VENV)/ready:
 $(INSTALLED): $(VENV)/ready
 	@echo "Compiling and installing gridsieve into $(VENV). This takes a few minutes."
 	@rm -rf build src/*.egg-info $(VENV)/installed-*
-	$(INSTALL) .
+	$(INSTALL) ".[notebook]"
 	@touch $@
 
 $(DEV)/editable: $(DEV)/libraries setup.py $(wildcard src/gridsieve/_native/*.c)

@@ -9,6 +9,7 @@ import math
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
@@ -78,6 +79,8 @@ class Run:
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
     ) -> pandas.DataFrame:
         """The same as `table`, in pandas."""
+        if find_spec("pandas") is None:
+            raise InputError("data frames need pandas. Install it, or gridsieve[notebook]")
         return self.table(name, island=island, columns=columns).to_pandas()
 
     def report(

@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 
 from gridsieve.runfolder import folders
-
-if TYPE_CHECKING:
-    from gridsieve.engine.node.kit import Kit
 
 FORMAT = 2
 
@@ -50,14 +47,6 @@ class RunInfo(msgspec.Struct, kw_only=True):
 class PublicKeys(msgspec.Struct):
     nodes: dict[str, str] = {}
     operators: dict[str, str] = {}
-
-    @classmethod
-    def of(cls, kits: list[Kit]) -> PublicKeys:
-        """The public keys of the nodes with these kits, and of their islands' operators."""
-        return cls(
-            nodes={kit.name: kit.keys.public[kit.place].hex() for kit in kits},
-            operators={kit.scenario.islands[0].name: kit.keys.operator.hex() for kit in kits},
-        )
 
     def save(self, out: Path, *, sync: bool = True) -> None:
         folders.replace(out / "keys.json", _json(self), sync=sync)

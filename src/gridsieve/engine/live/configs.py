@@ -58,7 +58,7 @@ class Configs:
 
     def public_keys(self) -> PublicKeys:
         """Of the islands here; on host 0, of the whole fleet."""
-        return PublicKeys.of([kit for kits in self._kits.values() for kit in kits])
+        return outfit.public_keys([kit for kits in self._kits.values() for kit in kits])
 
     def checked_keys(self) -> list[bytes]:
         """The public keys under which this host's controllers check signatures."""

@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from gridsieve import commission, keying
 from gridsieve.engine.node.kit import Kit
+from gridsieve.runfolder.info import PublicKeys
 from gridsieve.scenario import Scenario, split
 
-__all__ = ["kits", "split"]
+__all__ = ["kits", "public_keys", "split"]
 
 
 def kits(part: Scenario, secret: bytes) -> list[Kit]:
@@ -40,3 +41,11 @@ def kits(part: Scenario, secret: bytes) -> list[Kit]:
         )
         for index, neighbors in enumerate(island.neighbors())
     ]
+
+
+def public_keys(kits: list[Kit]) -> PublicKeys:
+    """Of the nodes with these kits, and of their islands' operators."""
+    return PublicKeys(
+        nodes={kit.name: kit.keys.public[kit.place].hex() for kit in kits},
+        operators={kit.scenario.islands[0].name: kit.keys.operator.hex() for kit in kits},
+    )

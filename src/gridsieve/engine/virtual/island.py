@@ -13,7 +13,6 @@ from gridsieve.engine.node import outfit, store
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder import folders, log
-from gridsieve.runfolder.info import PublicKeys
 from gridsieve.runfolder.raw import Notes
 from gridsieve.runfolder.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
@@ -72,7 +71,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     seal.share_verifications()
     # A virtual run has no outsiders, and its keys follow from the seed as all else does.
     kits = outfit.kits(part, f"virtual run with seed {part.seed}".encode())
-    start.keys = PublicKeys.of(kits)
+    start.keys = outfit.public_keys(kits)
     notes: list[bytes] = []
     world = World(part, kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
     segment, wait_s = Segment(key, start=start), _SEGMENT_S
