@@ -69,7 +69,7 @@ $(INSTALLED): $(VENV)/ready
 	$(INSTALL) ".[notebook]"
 	@touch $@
 
-$(DEV)/editable: $(DEV)/libraries setup.py $(wildcard src/gridsieve/_native/*.c)
+$(DEV)/editable: $(DEV)/libraries setup.py $(wildcard src/gridsieve/_native/*.[ch])
 	GRIDSIEVE_INTERPRETED=1 $(INSTALL) --no-deps --editable .
 	@touch $@
 

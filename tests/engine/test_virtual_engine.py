@@ -70,10 +70,15 @@ def listen(node):
     heard = {}
 
     class Listener(Controller):
-        def step(self, round, sample, datagrams):
+        def begin(self, round, sample):
             if self.site.name == node:
-                heard[round] = list(datagrams)
-            return super().step(round, sample, datagrams)
+                heard[round] = []
+            super().begin(round, sample)
+
+        def receive(self, frame):
+            if self.site.name == node:
+                heard[self.own.round].append(frame.dump())
+            super().receive(frame)
 
     return Listener, heard
 

@@ -8,7 +8,6 @@ import socket
 import struct
 import subprocess
 import sys
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -17,6 +16,7 @@ from itertools import groupby
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from librt.vecs import vec
 from live_rigs import NAMES, scenario
 
 from gridsieve import scenario as scenarios
@@ -194,6 +194,16 @@ def test_the_default_secret_is_private_and_lasts(monkeypatch, tmp_path):
         hosts.secret()
 
 
+def words(data):
+    return vec[float](memoryview(data).cast("d"))
+
+
+def command_bytes(setpoint, round):
+    cells = words(bytes(wires.COMMAND_SIZE))
+    wires.command(cells, setpoint, round)
+    return bytes(memoryview(cells))
+
+
 def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
     model = scenarios.loads(scenario(10))
     plant = Plant(model, model.islands[0])
@@ -201,18 +211,18 @@ def test_a_frame_carries_the_sample_and_a_torn_one_is_refused():
     old = wires.frame(plant, 1, 0)
     plant.step(1)
     new, expected = wires.frame(plant, 1, 1), plant.sample(1)
-    found = wires.sample(new, 0, len(expected.lines))
+    found = wires.sample(words(new), 0, len(expected.lines))
     for field in ("round", "voltage", "share", "reference", "setpoint", "lines", "at_floor"):
         assert getattr(found, field) == getattr(expected, field)
     for cut in range(8, len(new), 8):
-        assert wires.sample(new[:cut] + old[cut:], 0, len(expected.lines)) is None
+        assert wires.sample(words(new[:cut] + old[cut:]), 0, len(expected.lines)) is None
 
 
 def test_a_plant_link_takes_only_what_its_other_end_sealed():
     def end(key=b"k", incarnation=5):
         return wires.PlantLink(3, key * 32, incarnation)
 
-    link, command = end(), wires.command(1.01, 7)
+    link, command = end(), command_bytes(1.01, 7)
     sealed = end().seal(7, command)
     assert wires.link_of(sealed) == 3
     assert link.open(sealed, wires.frame_size(0)) is None
@@ -232,7 +242,7 @@ def test_a_plant_link_takes_only_what_its_other_end_sealed():
 def test_a_converter_follows_no_command_from_its_future_or_from_long_ago(given, taken, setpoint):
     model = scenarios.loads(scenario(10))
     plant = Plant(model, model.islands[0])
-    assert Terminal(plant, 2, 0).follow(wires.command(1.01, given), 50) == taken
+    assert Terminal(plant, 2, 0).follow(command_bytes(1.01, given), 50) == taken
     assert list(plant.setpoints) == [1, 1, setpoint, 1]
 
 
@@ -241,14 +251,12 @@ def test_a_port_passes_any_size_in_order_and_names_one_that_cannot_leave():
     own.bind(("127.0.0.1", 0))
     addresses = [own.getsockname(), ("127.0.0.1", 0)]
     port = udp.Port(own.detach(), addresses)
-    datagrams = [os.urandom(size) for size in (0, 1, 511, 512, 513, 65507, *range(20))]
+    datagrams = [os.urandom(size) for size in (0, 1, 767, 768, 769, 65507, *range(20))]
     refused = [(1, b"to port zero"), (0, bytes(70000))]
     with pytest.raises(OSError, match=r"127\.0\.0\.1"):
         port.send([*refused, *((0, datagram) for datagram in datagrams), *refused])
-    due = time.monotonic() + 0.2
-    assert port.receive(due) == datagrams
-    assert time.monotonic() >= due
-    assert port.receive(-5.0) == []
+    assert port.receive() == datagrams
+    assert port.receive() == []
     with pytest.raises(IndexError):
         port.send([(2, b"")])
 

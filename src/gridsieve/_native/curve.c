@@ -8,6 +8,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include <endian.h>
 #include <stdint.h>
 #include <string.h>
 
@@ -292,6 +293,75 @@ static int holds(const Table *key, const uint8_t *signature, const uint8_t *dige
     return is_written_as(&r, signature) && !has_small_order(&r);
 }
 
+/* SHA-512 (FIPS 180-4) of a signature's challenge. Through hashlib it cost a quarter of a check. */
+
+enum { BLOCK_BYTES = 128, STEPS = 80, STATE = 8 };
+static uint64_t first_state[STATE], step_constants[STEPS];
+
+/* The first 64 bits after the point in a prime's square or cube root, found one by one. */
+static uint64_t root_fraction(uint64_t prime, int degree) {
+    Wide root = 0;
+    for (int bit = 68; bit >= 0; bit--) {
+        Wide trial = root | (Wide)1 << bit;
+        uint32_t power[8] = {1}; /* in words of 32 bits */
+        for (int factor = 0; factor < degree; factor++) {
+            Wide carry = 0;
+            for (int i = 0; i < 8; i++, carry >>= 32) power[i] = carry += power[i] * trial;
+        }
+        if (power[2 * degree] < prime) root = trial;
+    }
+    return (uint64_t)root;
+}
+
+static void derive_hash_constants(void) {
+    for (int found = 0, number = 2; found < STEPS; number++) {
+        int divisor = 2;
+        while (number % divisor) divisor++;
+        if (divisor < number) continue;
+        if (found < STATE) first_state[found] = root_fraction(number, 2);
+        step_constants[found++] = root_fraction(number, 3);
+    }
+}
+
+INLINE uint64_t turned(uint64_t word, int bits) { return word >> bits | word << (64 - bits); }
+
+static void compress(uint64_t state[STATE], const uint8_t *block) {
+    uint64_t w[STEPS];
+    memcpy(w, block, BLOCK_BYTES);
+    for (int t = 0; t < 16; t++) w[t] = be64toh(w[t]);
+    for (int t = 16; t < STEPS; t++) {
+        uint64_t x = w[t - 15], y = w[t - 2];
+        w[t] = w[t - 16] + (turned(x, 1) ^ turned(x, 8) ^ x >> 7) + w[t - 7] +
+               (turned(y, 19) ^ turned(y, 61) ^ y >> 6);
+    }
+    uint64_t a = state[0], b = state[1], c = state[2], d = state[3];
+    uint64_t e = state[4], f = state[5], g = state[6], h = state[7];
+    for (int t = 0; t < STEPS; t++) {
+        uint64_t one = h + (turned(e, 14) ^ turned(e, 18) ^ turned(e, 41)) + ((e & f) ^ (~e & g)) +
+                       step_constants[t] + w[t];
+        uint64_t two = (turned(a, 28) ^ turned(a, 34) ^ turned(a, 39)) + ((a & (b | c)) | (b & c));
+        h = g, g = f, f = e, e = d + one, d = c, c = b, b = a, a = one + two;
+    }
+    uint64_t added[STATE] = {a, b, c, d, e, f, g, h};
+    for (int i = 0; i < STATE; i++) state[i] += added[i];
+}
+
+/* What is hashed is the signed bytes, with the key in the place of S. */
+static void challenge(uint64_t state[STATE], const uint8_t *key, const uint8_t *text, size_t size) {
+    memcpy(state, first_state, sizeof first_state);
+    size_t end = (size + 16) / BLOCK_BYTES * BLOCK_BYTES + BLOCK_BYTES; /* a mark and the length */
+    uint64_t bits = htobe64(8 * (uint64_t)size);
+    for (size_t at = 0; at < end; at += BLOCK_BYTES) {
+        uint8_t block[BLOCK_BYTES] = {0};
+        if (at < size) memcpy(block, text + at, Py_MIN(size - at, (size_t)BLOCK_BYTES));
+        if (at == 0) memcpy(block + BYTES, key, BYTES);
+        if (at <= size && size < at + BLOCK_BYTES) block[size - at] = 0x80;
+        if (at + BLOCK_BYTES == end) memcpy(block + BLOCK_BYTES - sizeof bits, &bits, sizeof bits);
+        compress(state, block);
+    }
+    for (int i = 0; i < STATE; i++) state[i] = htobe64(state[i]);
+}
+
 static const uint8_t *bytes_of(PyObject *object, Py_ssize_t least_size) {
     int fits = PyBytes_Check(object) && PyBytes_GET_SIZE(object) >= least_size;
     return fits ? (const uint8_t *)PyBytes_AS_STRING(object) : NULL;
@@ -307,22 +377,35 @@ static PyObject *tabulate(PyObject *module, PyObject *key) {
     return table;
 }
 
-static PyObject *verify(PyObject *module, PyObject *const *args, Py_ssize_t count) {
-    const uint8_t *signature = count == 3 ? bytes_of(args[1], 2 * BYTES) : NULL;
-    const uint8_t *digest = count == 3 ? bytes_of(args[2], 2 * BYTES) : NULL;
+static PyObject *verdict(PyObject *lender, const uint8_t *signature, const void *digest) {
     Py_buffer table;
-    if (signature && digest && PyObject_GetBuffer(args[0], &table, PyBUF_SIMPLE) == 0) {
+    if (signature && digest && PyObject_GetBuffer(lender, &table, PyBUF_SIMPLE) == 0) {
         int whole = table.len == sizeof(Table) && (uintptr_t)table.buf % _Alignof(Table) == 0;
         int good = whole && holds(table.buf, signature, digest);
         PyBuffer_Release(&table);
         if (whole) return PyBool_FromLong(good);
     }
-    PyErr_SetString(PyExc_TypeError, "expected a key's table, a signature and a digest");
+    PyErr_SetString(PyExc_TypeError, "expected a key's table, a signature, and a digest or the key");
     return NULL;
+}
+
+static PyObject *verify(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 3) return verdict(NULL, NULL, NULL);
+    return verdict(args[0], bytes_of(args[1], 2 * BYTES), bytes_of(args[2], 2 * BYTES));
+}
+
+static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    const uint8_t *text = count == 3 ? bytes_of(args[1], 2 * BYTES) : NULL;
+    const uint8_t *key = count == 3 ? bytes_of(args[2], BYTES) : NULL;
+    if (text == NULL || key == NULL) return verdict(NULL, NULL, NULL);
+    uint64_t digest[STATE];
+    challenge(digest, key, text, PyBytes_GET_SIZE(args[1]));
+    return verdict(args[0], text, digest);
 }
 
 static PyMethodDef functions[] = {
     {"tabulate", tabulate, METH_O, NULL},
+    {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
     {"verify", (PyCFunction)(void (*)(void))verify, METH_FASTCALL, NULL},
     {NULL},
 };
@@ -330,6 +413,7 @@ static PyMethodDef functions[] = {
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "curve", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit_curve(void) {
+    derive_hash_constants();
     Number two = {{2}};
     d = negated(product((Number){{121665}}, inverse((Number){{121666}})));
     root_of_minus_one = raised(eighth_power(two), 1, two);

@@ -5,3 +5,6 @@ def tabulate(public_key: bytes, /) -> bytes | None:
 
 def verify(table: bytes | memoryview, signature: bytes, digest: bytes, /) -> bool:
     """Whether S is reduced, and R is [S]B - [digest]A and not of small order."""
+
+def check(table: bytes | memoryview, signed: bytes, public_key: bytes, /) -> bool:
+    """The same for a signature that is followed by its payload."""

@@ -6,6 +6,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "frame.h"
+
 #define KEY_BYTES 16
 #define TAG_BYTES 8
 
@@ -71,37 +73,9 @@ static PyObject *unseal(PyObject *module, PyObject *const *args, Py_ssize_t coun
     return PyBytes_FromStringAndSize(body, size);
 }
 
-/* The memory of a Frame: a double that says how many bytes follow it, and room for those. Its
- * vector exports itself as read-only, but is the frame's own, so it is written all the same. */
-typedef struct {
-    double *length;
-    char *bytes;
-    Py_ssize_t size, room;
-} Frame;
-
-static int open_frame(PyObject *view, Frame *frame) {
-    if (view != NULL && PyMemoryView_Check(view)) {
-        Py_buffer *buffer = PyMemoryView_GET_BUFFER(view);
-        frame->length = buffer->buf;
-        frame->bytes = (char *)(frame->length + 1);
-        frame->room = buffer->len - (Py_ssize_t)sizeof(double);
-        if (frame->room >= 0 && *frame->length >= 0 && *frame->length <= frame->room) {
-            frame->size = (Py_ssize_t)*frame->length;
-            return 1;
-        }
-    }
-    PyErr_SetString(PyExc_TypeError, "expected the buffer of a frame");
-    return 0;
-}
-
 static int open_keyed(PyObject *const *args, Py_ssize_t count, Frame *frame) {
     int keyed = count == 2 && PyBytes_Check(args[0]) && PyBytes_GET_SIZE(args[0]) == KEY_BYTES;
     return open_frame(keyed ? args[1] : NULL, frame);
-}
-
-static PyObject *no_room(void) {
-    PyErr_SetString(PyExc_ValueError, "the frame has no room for that");
-    return NULL;
 }
 
 static PyObject *stamp(PyObject *module, PyObject *const *args, Py_ssize_t count) {
@@ -112,6 +86,13 @@ static PyObject *stamp(PyObject *module, PyObject *const *args, Py_ssize_t count
     memcpy(frame.bytes + frame.size, &tag, TAG_BYTES);
     *frame.length += TAG_BYTES;
     Py_RETURN_NONE;
+}
+
+static PyObject *tag(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Frame frame;
+    if (!open_keyed(args, count, &frame)) return NULL;
+    uint32_t low = siphash(PyBytes_AS_STRING(args[0]), frame.bytes, frame.size);
+    return PyLong_FromUnsignedLong(low);
 }
 
 static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
@@ -141,6 +122,7 @@ static PyObject *dump(PyObject *module, PyObject *view) {
 
 static PyMethodDef methods[] = {
     {"stamp", (PyCFunction)(void (*)(void))stamp, METH_FASTCALL, NULL},
+    {"tag", (PyCFunction)(void (*)(void))tag, METH_FASTCALL, NULL},
     {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
     {"load", (PyCFunction)(void (*)(void))fill, METH_FASTCALL, NULL},
     {"dump", dump, METH_O, NULL},

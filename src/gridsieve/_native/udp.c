@@ -1,7 +1,7 @@
-/* A UDP socket that sleeps, receives and sends in batches.
+/* A UDP socket that receives and sends in batches.
  *
  * A worker wakes with cold caches, so its cost follows the memory that it touches. Hence the
- * first HEAD bytes of each datagram land on the stack, and only longer ones reach `tails`.
+ * first HEAD bytes of each datagram land side by side, and only longer ones reach `tails`.
  */
 
 #define PY_SSIZE_T_CLEAN
@@ -10,15 +10,18 @@
 #include <arpa/inet.h>
 #include <errno.h>
 #include <sys/socket.h>
-#include <time.h>
 #include <unistd.h>
 
-enum { BATCH = 8, HEAD = 512, TAIL = 65536 - HEAD, MOST_AT_ONCE = 4096 };
+#include "frame.h"
+
+enum { BATCH = 8, HEAD = 768, TAIL = 65536 - HEAD, MOST_AT_ONCE = 4096 };
 
 typedef struct {
     PyObject_VAR_HEAD
     int descriptor;
-    char *tails;
+    int landed, taken; /* of the last batch */
+    unsigned sizes[BATCH];
+    char *heads, *tails;
     struct sockaddr_in addresses[];
 } Port;
 
@@ -29,11 +32,12 @@ static PyObject *port_new(PyTypeObject *type, PyObject *args, PyObject *keywords
     Port *port = (Port *)type->tp_alloc(type, PyList_GET_SIZE(addresses));
     if (port == NULL) return NULL;
     port->descriptor = descriptor;
-    port->tails = PyMem_RawMalloc(BATCH * TAIL);
-    if (port->tails == NULL) {
+    port->heads = PyMem_RawMalloc(BATCH * (HEAD + TAIL));
+    if (port->heads == NULL) {
         Py_DECREF(port);
         return PyErr_NoMemory();
     }
+    port->tails = port->heads + BATCH * HEAD;
     for (Py_ssize_t slot = 0; slot < Py_SIZE(port); slot++) {
         struct sockaddr_in *address = &port->addresses[slot];
         const char *host;
@@ -54,112 +58,133 @@ fail:
 
 static void port_dealloc(Port *port) {
     close(port->descriptor);
-    PyMem_RawFree(port->tails);
+    PyMem_RawFree(port->heads);
     Py_TYPE(port)->tp_free(port);
 }
 
-static PyObject *joined(const struct mmsghdr *message) {
-    size_t size = message->msg_len, head = size < HEAD ? size : HEAD;
-    PyObject *datagram = PyBytes_FromStringAndSize(NULL, size);
-    if (datagram == NULL) return NULL;
-    memcpy(PyBytes_AS_STRING(datagram), message->msg_hdr.msg_iov[0].iov_base, head);
-    memcpy(PyBytes_AS_STRING(datagram) + head, message->msg_hdr.msg_iov[1].iov_base, size - head);
-    return datagram;
-}
-
-static PyObject *port_receive(Port *port, PyObject *argument) {
-    double due = PyFloat_AsDouble(argument);
-    if (due == -1.0 && PyErr_Occurred()) return NULL;
-    if (!(due > 0.0)) due = 0.0;
-    struct timespec until = {(time_t)due, (long)((due - (double)(time_t)due) * 1e9)};
-    int outcome;
-    do {
-        Py_BEGIN_ALLOW_THREADS
-        outcome = clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, NULL);
-        Py_END_ALLOW_THREADS
-        if (outcome == EINTR && PyErr_CheckSignals() < 0) return NULL;
-    } while (outcome == EINTR);
-
-    char heads[BATCH][HEAD];
+/* The size of the next datagram, or -1. A batch that is not full has emptied the socket. */
+static Py_ssize_t next_size(Port *port) {
+    if (port->taken < port->landed) return port->sizes[port->taken];
+    int emptied = 0 < port->landed && port->landed < BATCH;
+    port->taken = port->landed = 0;
+    if (emptied) return -1;
     struct iovec parts[BATCH][2];
     struct mmsghdr messages[BATCH];
     for (int i = 0; i < BATCH; i++) {
-        parts[i][0] = (struct iovec){heads[i], HEAD};
+        parts[i][0] = (struct iovec){port->heads + i * HEAD, HEAD};
         parts[i][1] = (struct iovec){port->tails + i * TAIL, TAIL};
         messages[i].msg_hdr = (struct msghdr){.msg_iov = parts[i], .msg_iovlen = 2};
     }
+    int count = recvmmsg(port->descriptor, messages, BATCH, MSG_DONTWAIT, NULL);
+    for (; port->landed < count; port->landed++)
+        port->sizes[port->landed] = messages[port->landed].msg_len;
+    return count > 0 ? (Py_ssize_t)port->sizes[0] : -1;
+}
+
+static void move_next(Port *port, char *target) {
+    size_t size = port->sizes[port->taken];
+    memcpy(target, port->heads + port->taken * HEAD, Py_MIN(size, (size_t)HEAD));
+    if (size > HEAD) memcpy(target + HEAD, port->tails + port->taken * TAIL, size - HEAD);
+    port->taken++;
+}
+
+static PyObject *port_receive(Port *port, PyObject *unused) {
     PyObject *datagrams = PyList_New(0);
-    if (datagrams == NULL) return NULL;
-    int count;
-    do {
-        count = recvmmsg(port->descriptor, messages, BATCH, MSG_DONTWAIT, NULL);
-        for (int i = 0; i < count; i++) {
-            PyObject *datagram = joined(&messages[i]);
-            int failed = datagram == NULL || PyList_Append(datagrams, datagram) < 0;
-            Py_XDECREF(datagram);
-            if (failed) {
-                Py_DECREF(datagrams);
-                return NULL;
-            }
-        }
-    } while (count == BATCH && PyList_GET_SIZE(datagrams) < MOST_AT_ONCE);
+    Py_ssize_t size;
+    while (datagrams && PyList_GET_SIZE(datagrams) < MOST_AT_ONCE && (size = next_size(port)) >= 0) {
+        PyObject *datagram = PyBytes_FromStringAndSize(NULL, size);
+        if (datagram != NULL) move_next(port, PyBytes_AS_STRING(datagram));
+        if (datagram == NULL || PyList_Append(datagrams, datagram) < 0) Py_CLEAR(datagrams);
+        Py_XDECREF(datagram);
+    }
     return datagrams;
 }
 
-static int address(Port *port, PyObject *pair, struct mmsghdr *message, struct iovec *part) {
-    if (!PyTuple_Check(pair) || PyTuple_GET_SIZE(pair) != 2 ||
-        !PyLong_Check(PyTuple_GET_ITEM(pair, 0)) || !PyBytes_Check(PyTuple_GET_ITEM(pair, 1))) {
-        PyErr_SetString(PyExc_TypeError, "a datagram to send is a pair of an int and bytes");
-        return -1;
-    }
-    Py_ssize_t slot = PyLong_AsSsize_t(PyTuple_GET_ITEM(pair, 0));
-    if (slot < 0 || slot >= Py_SIZE(port)) {
-        PyErr_SetString(PyExc_IndexError, "there is no address with this index");
-        return -1;
-    }
-    PyObject *datagram = PyTuple_GET_ITEM(pair, 1);
-    *part = (struct iovec){PyBytes_AS_STRING(datagram), PyBytes_GET_SIZE(datagram)};
-    message->msg_hdr = (struct msghdr){
-        .msg_name = &port->addresses[slot],
-        .msg_namelen = sizeof(struct sockaddr_in),
-        .msg_iov = part,
-        .msg_iovlen = 1,
-    };
-    return 0;
+static PyObject *port_take(Port *port, PyObject *view) {
+    Frame frame;
+    if (!open_frame(view, &frame)) return NULL;
+    Py_ssize_t size = next_size(port);
+    if (size < 0) Py_RETURN_FALSE;
+    if (size > frame.room) return no_room();
+    move_next(port, frame.bytes);
+    *frame.length = size;
+    Py_RETURN_TRUE;
 }
 
-static PyObject *port_send(Port *port, PyObject *datagrams) {
-    if (!PyList_Check(datagrams)) {
-        PyErr_SetString(PyExc_TypeError, "the datagrams to send are a list");
-        return NULL;
-    }
+/* Datagrams on their way out, and the last error that was more than a lack of room. */
+typedef struct {
+    int count, failure;
+    struct in_addr failed;
     struct iovec parts[BATCH];
     struct mmsghdr messages[BATCH];
-    int failure = 0;
-    struct in_addr failed;
-    for (Py_ssize_t done = 0, size = PyList_GET_SIZE(datagrams); done < size;) {
-        int count = size - done < BATCH ? size - done : BATCH;
-        for (int i = 0; i < count; i++) {
-            PyObject *pair = PyList_GET_ITEM(datagrams, done + i);
-            if (address(port, pair, &messages[i], &parts[i]) < 0) return NULL;
-        }
-        int sent = sendmmsg(port->descriptor, messages, count, MSG_DONTWAIT);
+} Batch;
+
+static void flush(Port *port, Batch *batch) {
+    for (int done = 0; done < batch->count;) {
+        struct mmsghdr *first = &batch->messages[done];
+        int sent = sendmmsg(port->descriptor, first, batch->count - done, MSG_DONTWAIT);
         if (sent < 0 && errno != EAGAIN && errno != ENOBUFS && errno != ENOMEM) {
-            failure = errno;
-            failed = ((struct sockaddr_in *)messages[0].msg_hdr.msg_name)->sin_addr;
+            batch->failure = errno;
+            batch->failed = ((struct sockaddr_in *)first->msg_hdr.msg_name)->sin_addr;
         }
         done += sent > 0 ? sent : 1; /* an error is about the first one alone */
     }
-    if (failure == 0) Py_RETURN_NONE;
+    batch->count = 0;
+}
+
+static int add(Port *port, Batch *batch, Py_ssize_t slot, char *bytes, Py_ssize_t size) {
+    if (slot < 0 || slot >= Py_SIZE(port)) {
+        PyErr_SetString(PyExc_IndexError, "there is no address with this index");
+        return 0;
+    }
+    batch->parts[batch->count] = (struct iovec){bytes, size};
+    batch->messages[batch->count].msg_hdr = (struct msghdr){
+        .msg_name = &port->addresses[slot],
+        .msg_namelen = sizeof(struct sockaddr_in),
+        .msg_iov = &batch->parts[batch->count],
+        .msg_iovlen = 1,
+    };
+    if (++batch->count == BATCH) flush(port, batch);
+    return 1;
+}
+
+static int add_pair(Port *port, Batch *batch, PyObject *pair) {
+    if (!PyTuple_Check(pair) || PyTuple_GET_SIZE(pair) != 2 ||
+        !PyLong_Check(PyTuple_GET_ITEM(pair, 0)) || !PyBytes_Check(PyTuple_GET_ITEM(pair, 1))) {
+        PyErr_SetString(PyExc_TypeError, "a datagram to send is a pair of an int and bytes");
+        return 0;
+    }
+    PyObject *datagram = PyTuple_GET_ITEM(pair, 1);
+    Py_ssize_t slot = PyLong_AsSsize_t(PyTuple_GET_ITEM(pair, 0));
+    return add(port, batch, slot, PyBytes_AS_STRING(datagram), PyBytes_GET_SIZE(datagram));
+}
+
+static PyObject *port_send(Port *port, PyObject *const *args, Py_ssize_t count) {
+    if (count < 1 || count > 2 || !PyList_Check(args[0]) || !PyList_Check(args[count - 1])) {
+        PyErr_SetString(PyExc_TypeError, "expected a list of datagrams, and perhaps one of frames");
+        return NULL;
+    }
+    Batch batch;
+    batch.count = batch.failure = 0;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(args[0]); i++)
+        if (!add_pair(port, &batch, PyList_GET_ITEM(args[0], i))) return NULL;
+    for (Py_ssize_t slot = 0; count == 2 && slot < PyList_GET_SIZE(args[1]); slot++) {
+        Frame frame;
+        if (!open_frame(PyList_GET_ITEM(args[1], slot), &frame)) return NULL;
+        if (frame.size && !add(port, &batch, slot, frame.bytes, frame.size)) return NULL;
+    }
+    flush(port, &batch);
+    if (batch.failure == 0) Py_RETURN_NONE;
     char host[INET_ADDRSTRLEN];
-    inet_ntop(AF_INET, &failed, host, sizeof host);
-    errno = failure;
+    inet_ntop(AF_INET, &batch.failed, host, sizeof host);
+    errno = batch.failure;
     return PyErr_SetFromErrnoWithFilename(PyExc_OSError, host);
 }
 
 static PyMethodDef port_methods[] = {
-    {"receive", (PyCFunction)port_receive, METH_O, NULL},
-    {"send", (PyCFunction)port_send, METH_O, NULL},
+    {"receive", (PyCFunction)port_receive, METH_NOARGS, NULL},
+    {"take", (PyCFunction)port_take, METH_O, NULL},
+    {"send", (PyCFunction)(void (*)(void))port_send, METH_FASTCALL, NULL},
     {NULL},
 };
 

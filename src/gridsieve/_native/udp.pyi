@@ -4,11 +4,15 @@ class Port:
     """Sends to a fixed list of addresses, and takes datagrams from anywhere. It owns the socket."""
 
     def __init__(self, descriptor: int, addresses: list[tuple[str, int]], /) -> None: ...
-    def receive(self, due: float, /) -> list[bytes]:
-        """Sleep until this time on the monotonic clock, then take what has arrived."""
+    def receive(self) -> list[bytes]:
+        """What has arrived."""
 
-    def send(self, datagrams: list[tuple[int, bytes]], /) -> None:
-        """Send each datagram to the address with its index. One that finds no room is lost.
+    def take(self, frame: memoryview, /) -> bool:
+        """Put the next datagram into the buffer of a ``Frame``. False once there is no more."""
 
+    def send(self, datagrams: list[tuple[int, bytes]], frames: list[memoryview] = ..., /) -> None:
+        """Send each datagram, then each frame that is not empty, to the address with its index.
+
+        One that finds no room is lost.
         Any other error is raised once the rest are out, with the address as its file name.
         """

@@ -15,6 +15,7 @@ LARGEST_BODY: Final = 2040
 _load: Final = siphash.load
 _dump: Final = siphash.dump
 _stamp: Final = siphash.stamp
+_tag: Final = siphash.tag
 _check: Final = siphash.check
 
 
@@ -29,12 +30,15 @@ class Frame:
     Native code that is given ``buffer`` reads and writes the same memory.
     """
 
-    def __init__(self) -> None:
-        self.words = vec[float]([0.0] * (1 + (LARGEST_BODY + TAG_BYTES) // WORD_BYTES))
+    def __init__(self, room_bytes: i64 = LARGEST_BODY + TAG_BYTES) -> None:
+        self.words = vec[float]([0.0] * (1 + (room_bytes + WORD_BYTES - 1) // WORD_BYTES))
         self.buffer = memoryview(self.words)
 
     def size(self) -> i64:
         return i64(self.words[0])
+
+    def clear(self) -> None:
+        self.words[0] = 0.0
 
     def load(self, data: bytes) -> None:
         if len(data) > WORD_BYTES * (len(self.words) - 1):  # oversized, but it may be evidence
@@ -48,6 +52,10 @@ class Frame:
     def seal(self, key: bytes) -> None:
         """Append the tag that shows that whoever wrote this body holds the link's key."""
         _stamp(key, self.buffer)
+
+    def tag(self, key: bytes) -> i64:
+        """The low 32 bits of that tag."""
+        return _tag(key, self.buffer)
 
     def unseal(self, key: bytes) -> bool:
         """If the datagram's tag is right, take it off and leave the body."""

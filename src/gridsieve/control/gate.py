@@ -7,13 +7,12 @@ gate. An offer that misses the gate that it echoes is therefore a lie. A node st
 it knows its own again without having to remember them, in any life.
 """
 
-import struct
-from hashlib import blake2b
 from math import ceil, floor, inf
 from typing import Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.control.frame import WORD_BYTES, Frame
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import Message
 from gridsieve.control.params import (
@@ -31,7 +30,6 @@ _STEPS_PER_UNIT: Final = 4096.0
 _ZERO: Final = 16384.0
 # A stamp is one more than its round, and then a tag. One wrong guess of that is proof.
 _TAG_BITS: Final = 30
-_STAMPED: Final = struct.Struct("<qq")
 _DRIFT: Final = 0.5  # of the slack, by which a node's values may move before it renews its gate
 
 
@@ -64,6 +62,7 @@ class Gate:
         self.bounds: i64 = 0
         self.stamp: i64 = 0
         self._keyring = keyring
+        self._stamped = Frame(3 * WORD_BYTES)
         self._voltage_slack, self._share_slack = voltage_slack, share_slack
         self._issued_at: i64 = NEVER
         self._stamped_with = keyring.signing
@@ -95,8 +94,11 @@ class Gate:
         return stamp == self._stamp(gate, issued_in(stamp))
 
     def _stamp(self, gate: i64, round: i64) -> i64:
-        tag = blake2b(_STAMPED.pack(gate, round), key=self._keyring.signing, digest_size=4).digest()
-        return (round + 1) << _TAG_BITS | int.from_bytes(tag, "little") >> (32 - _TAG_BITS)
+        frame = self._stamped
+        words = frame.words
+        words[0] = 3.0 * WORD_BYTES
+        words[1], words[2], words[3] = float(gate >> 32), float(gate & 0xFFFFFFFF), float(round)
+        return (round + 1) << _TAG_BITS | frame.tag(self._keyring.private) & (1 << _TAG_BITS) - 1
 
 
 def _span(low: float, high: float) -> i64:

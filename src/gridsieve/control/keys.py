@@ -37,6 +37,7 @@ class Keyring:
     def __init__(self, keys: Keys, neighbors: list[int]) -> None:
         self.index = keys.index
         self.signing = keys.signing
+        self.private = _private_key(keys.signing)
         self.operator = keys.operator
         self.public = list(keys.public)
         self.generations = [0] * len(keys.public)
@@ -52,7 +53,7 @@ class Keyring:
         """Take a new signing key, if it is that of this node's generation."""
         if signing == self.signing or signing[-PUBLIC_KEY_BYTES:] != self.public[self.index]:
             return False
-        self.signing = signing
+        self.signing, self.private = signing, _private_key(signing)
         self._rekey(self.index)
         return True
 
@@ -70,3 +71,8 @@ class Keyring:
         ends = sorted([int(self.index), neighbor])
         context = b"".join([_LINK_END.pack(end, self.generations[end]) for end in ends])
         return blake2b(context, key=shared, digest_size=MAC_KEY_BYTES).digest()
+
+
+def _private_key(signing: bytes) -> bytes:
+    """For tags that only the node itself checks."""
+    return blake2b(b"private", key=signing, digest_size=MAC_KEY_BYTES).digest()

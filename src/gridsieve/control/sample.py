@@ -2,6 +2,7 @@
 
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 CURRENT_LIMIT: Final = 1.5
@@ -34,6 +35,15 @@ class Sample:
         self.share = share
         self.reference = reference
         self.setpoint = setpoint
-        self.lines = lines
+        self.line_currents = vec[float](lines)
         self.at_floor = at_floor  # a tripped converter is at both of its limits
         self.at_ceiling = at_ceiling
+
+    @property
+    def lines(self) -> list[float]:
+        return list(self.line_currents)
+
+
+def blank_sample(lines: i64) -> Sample:
+    """To be filled in."""
+    return Sample(-1, 0.0, 0.0, 0.0, 0.0, [0.0] * lines)

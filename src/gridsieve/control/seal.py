@@ -1,8 +1,6 @@
 """Authentication: a MAC on each datagram, and a signature on whatever is passed on."""
 
-from collections.abc import Callable
 from functools import lru_cache
-from hashlib import sha512
 from typing import Final
 
 from nacl.bindings import crypto_sign
@@ -15,8 +13,7 @@ SIGNATURE_BYTES: Final = 64
 # Bound once, so that compiled callers look nothing up.
 _seal: Final = siphash.seal
 _unseal: Final = siphash.unseal
-_check: Final = curve.verify
-_sha512: Final = sha512
+_check: Final = curve.check
 
 # A check needs a table of its key's multiples, which takes as long to make as a dozen checks.
 # A process keeps enough of them for the largest island and its operator.
@@ -49,16 +46,15 @@ def _verify(public_key: bytes, signed: bytes) -> bool:
     table = _lent_tables.get(public_key) or _own_table(public_key)
     if table is None or len(signed) < SIGNATURE_BYTES:
         return False
-    digest = _sha512(signed[:32] + public_key + signed[SIGNATURE_BYTES:]).digest()
-    return _check(table, signed, digest)
+    return _check(table, signed, public_key)
 
 
 _shared: Final = lru_cache(maxsize=4096)(_verify)
-_verifier: Final[list[Callable[[bytes, bytes], bool]]] = [_verify]
+_sharing: Final = [False]
 
 
 def verify_signature(public_key: bytes, signed: bytes) -> bool:
-    return _verifier[0](public_key, signed)
+    return _shared(public_key, signed) if _sharing[0] else _verify(public_key, signed)
 
 
 def share_verifications() -> None:
@@ -66,4 +62,4 @@ def share_verifications() -> None:
 
     The check is a pure function, so this changes no result. Live controllers never share.
     """
-    _verifier[0] = _shared
+    _sharing[0] = True

@@ -165,7 +165,7 @@ class Sensors:
             self.share, self.asked_share = current, nan
         low = high = voltage
         for line in range(i64(len(self.lines))):
-            self.lines[line] = _on_scale(sample.lines[line])
+            self.lines[line] = _on_scale(sample.line_currents[line])
             far = voltage - self._resistances[line] * self.lines[line]
             low, high = min(low, far), max(high, far)
         self.low_voltage, self.high_voltage = _on_scale(low), _on_scale(high)

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.sample import Sample
+from gridsieve.control.sample import Sample, blank_sample
 from gridsieve.plant.circuit import Circuit, line_ends
 from gridsieve.plant.draws import Stream, true_droops, true_ohms
 from gridsieve.plant.mesh import zeros
@@ -150,16 +150,15 @@ class Plant:
     def at_ceiling(self, index: i64) -> bool:
         return self._circuit.limited[index] > 0
 
-    def sample(self, index: i64) -> Sample:
-        """What converter `index` tells its controller about the last step."""
-        currents = self.line_currents
-        return Sample(
-            self._round,
-            self.sensed_voltage[index],
-            self.sensed_share[index],
-            self.reference[index],
-            self.followed[index],
-            [currents[tap] for tap in range(self.line_start[index], self.line_start[index + 1])],
-            self.at_floor(index),
-            self.at_ceiling(index),
-        )
+    def sample(self, index: i64, spare: Sample | None = None) -> Sample:
+        """What converter `index` tells its controller about the last step, in `spare` if given."""
+        first: i64 = self.line_start[index]
+        lines: i64 = self.line_start[index + 1] - first
+        sample = blank_sample(lines) if spare is None else spare
+        sample.round = self._round
+        sample.voltage, sample.share = self.sensed_voltage[index], self.sensed_share[index]
+        sample.reference, sample.setpoint = self.reference[index], self.followed[index]
+        sample.at_floor, sample.at_ceiling = self.at_floor(index), self.at_ceiling(index)
+        for line in range(lines):
+            sample.line_currents[line] = self.line_currents[first + line]
+        return sample

@@ -12,8 +12,10 @@ from pathlib import Path
 from struct import Struct
 from typing import TYPE_CHECKING, Any, Final, final
 
-from librt.strings import BytesWriter, write_f64_le, write_u16_le, write_u32_le
-from mypy_extensions import i64, u16, u32
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from gridsieve._native import memory
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Island
@@ -30,6 +32,7 @@ CLAIM_START: Final = 8
 CLAIM: Final = Struct("16s16s")
 CLAIM_ROW: Final = Struct("<qHHi?32s")  # round, liar, to, event, whether it has values, and those
 _pack_mark: Final = Struct("<d").pack
+_append: Final = memory.append
 
 
 def island_folder(out: Path, number: int) -> Path:
@@ -41,46 +44,47 @@ class RoundLog:
 
     def __init__(self, rounds: i64) -> None:
         self.rows: Any = bytearray(rounds * ROW_SIZE)
+        self._ring = memoryview(self.rows)
+        self._offset, self._head = vec[i64]([0]), vec[i64]([0])
+        self._values = vec[float]([0.0] * (ROW_SIZE // 8 - 1))
+        self._count = memoryview(self._offset)
+        self._head_view, self._values_view = memoryview(self._head), memoryview(self._values)
         self._first: i64 = 0
         self._end: i64 = rounds
 
     def write(
         self,
         round: i64,
-        status: int,
+        status: i64,
         est_voltage: float,
         est_share: float,
         asked_share: float,
         setpoint: float,
         committed: float,
-        heard: int,
+        heard: i64,
         sample_age: i64,
         late_ms: float,
     ) -> None:
-        if not self._first <= round < self._end:
-            self.clear(round, self._end - self._first)
-        offset = (round - self._first) * ROW_SIZE
-        row = BytesWriter()
-        write_u32_le(row, u32(round + 1))
-        write_u16_le(row, u16(heard))
-        row.append(sample_age if 0 <= sample_age < OLDEST_SAMPLE_ROUNDS else OLDEST_SAMPLE_ROUNDS)
-        row.append(status)
-        write_f64_le(row, est_voltage)
-        write_f64_le(row, est_share)
-        write_f64_le(row, asked_share)
-        write_f64_le(row, setpoint)
-        write_f64_le(row, committed)
-        write_f64_le(row, late_ms)
-        self._put(offset, row.getvalue())
+        if not 0 <= sample_age < OLDEST_SAMPLE_ROUNDS:
+            sample_age = OLDEST_SAMPLE_ROUNDS
+        self._head[0] = round + 1 | heard << 32 | sample_age << 48 | status << 56
+        values = self._values
+        values[0], values[1], values[2] = est_voltage, est_share, asked_share
+        values[3], values[4], values[5] = setpoint, committed, late_ms
+        self._seek(round)
+        _append(self._ring, self._count, self._head_view, self._values_view)
 
     def clear(self, first: i64, rounds: i64) -> None:
         """Start a blank window."""
         self.rows = bytearray(rounds * ROW_SIZE)
+        self._ring = memoryview(self.rows)
         self._first = first
         self._end = first + rounds
 
-    def _put(self, offset: i64, row: bytes) -> None:
-        self.rows[offset : offset + ROW_SIZE] = row
+    def _seek(self, round: i64) -> None:
+        if not self._first <= round < self._end:
+            self.clear(round, self._end - self._first)
+        self._offset[0] = (round - self._first) * ROW_SIZE
 
 
 def plant_size(island: Island) -> int:

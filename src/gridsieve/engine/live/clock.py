@@ -8,21 +8,24 @@ from __future__ import annotations
 
 import mmap
 import struct
-import time
-from collections.abc import Callable
 from typing import Any, Final, final
 
-from librt.strings import read_f64_le, read_i64_le
+from librt.vecs import vec
 from mypy_extensions import i64
 
-_TIME: Final = struct.Struct("<3d")  # epoch, period, and their sum to show a torn read
-_FIRST: Final = 24
-_END: Final = 32
-_ORDERS: Final = 40
-_ROAMING: Final = 48
-SIZE: Final = 56
-_ALL: Final = slice(0, SIZE)
-_now: Final = time.monotonic
+from gridsieve._native import memory
+
+# The cells, all doubles. The first three are epoch, period, and their sum to show a torn read.
+_TIME: Final = struct.Struct("<3d")
+_FIRST: Final = 3
+_END: Final = 4
+_ORDERS: Final = 5
+_ROAMING: Final = 6
+_CELLS: Final = 7
+SIZE: Final = 8 * _CELLS
+# Bound once, so that compiled callers look nothing up.
+_copy: Final = memory.copy
+_sleep_until: Final = memory.sleep_until
 
 
 @final
@@ -32,6 +35,9 @@ class SharedClock:
     def __init__(self, descriptor: int, writable: bool = False) -> None:
         access = mmap.ACCESS_WRITE if writable else mmap.ACCESS_READ
         self._memory: Any = mmap.mmap(descriptor, SIZE, access=access)
+        self._shared: Any = memoryview(self._memory).cast("d")
+        self._cells, self._time = vec[float]([0.0] * _CELLS), vec[float]([0.0])
+        self._cells_view, self._time_view = memoryview(self._cells), memoryview(self._time)
         self.epoch = 0.0  # when round 0 would have been due at this pace, on the monotonic clock
         self.period = 0.0  # seconds
         self.first: i64 = 0  # the first round of this start of the host
@@ -56,42 +62,54 @@ class SharedClock:
     def set_roaming(self, round: int) -> None:
         self._store(_ROAMING, round)
 
-    def _store(self, offset: int, value: int) -> None:
+    def _store(self, cell: int, value: int) -> None:
         """One aligned word, which no reader can see half written."""
-        with memoryview(self._memory).cast("q") as words:
-            words[offset // 8] = value
+        self._shared[cell] = float(value)
         self.read()
 
     def position(self) -> float:
         """The round that it is now. It is negative before the start."""
-        now: float = _now()  # first, or a stall in between would pass for rounds
-        self.read()
-        return (now - self.epoch) / self.period
+        return self._position_after(0.0)
 
     def due(self, round: float) -> float:
         """When to expect a round, on the monotonic clock."""
         self.read()
         return self.epoch + round * self.period
 
-    def wait(self, round: float, receive: Callable[[float], list[bytes]]) -> list[bytes]:
-        """Sleep until a round has come, whatever the pace does. Returns the datagrams received.
+    def now(self) -> float:
+        """The monotonic clock."""
+        return self._sleep(0.0)
+
+    def wait(self, round: float) -> None:
+        """Sleep until a round has come, whatever the pace does.
 
         The first sleep goes by the last reading, so a loop begins with ``read``.
         """
-        datagrams = receive(self.epoch + round * self.period)
-        while (position := self.position()) < round:
-            datagrams += receive(self.due(round))
-        self.reached = position
-        return datagrams
+        while True:
+            self.reached = self._position_after(self.epoch + round * self.period)
+            if self.reached >= round:
+                return
 
     def close(self) -> None:
+        self._shared.release()
         self._memory.close()
 
     def read(self) -> None:
+        cells = self._cells
         while True:
-            page: bytes = self._memory[_ALL]
-            self.epoch, self.period = read_f64_le(page, 0), read_f64_le(page, 8)
-            if self.epoch + self.period == read_f64_le(page, 16):
-                self.first, self.end = read_i64_le(page, _FIRST), read_i64_le(page, _END)
-                self.orders, self.roaming = read_i64_le(page, _ORDERS), read_i64_le(page, _ROAMING)
+            _copy(self._cells_view, self._shared)
+            self.epoch, self.period = cells[0], cells[1]
+            if self.epoch + self.period == cells[2]:
+                self.first, self.end = i64(cells[_FIRST]), i64(cells[_END])
+                self.orders, self.roaming = i64(cells[_ORDERS]), i64(cells[_ROAMING])
                 return
+
+    def _position_after(self, due: float) -> float:
+        now = self._sleep(due)  # first, or a stall in between would pass for rounds
+        self.read()
+        return (now - self.epoch) / self.period
+
+    def _sleep(self, due: float) -> float:
+        self._time[0] = due
+        _sleep_until(self._time_view)
+        return self._time[0]

@@ -8,15 +8,16 @@ from __future__ import annotations
 
 import math
 import signal
-import time
 from collections.abc import Callable
-from typing import Any, Final, final
+from typing import Final, final
 
 from librt.strings import read_f64_le
+from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve._native import heap
+from gridsieve._native import heap, memory
 from gridsieve._native.udp import Port
+from gridsieve.control.frame import WORD_BYTES, Frame
 from gridsieve.control.sample import Sample
 from gridsieve.engine.live import wires
 from gridsieve.engine.live.affinity import Affinity
@@ -25,16 +26,17 @@ from gridsieve.engine.live.observer import Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
 from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, StatusPages
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
-from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.raw import plant_row
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
+_FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 # Bound once, so that compiled callers look nothing up.
-_now: Final = time.monotonic
+_copy: Final = memory.copy
 _warm: Final = heap.warm
 
 
@@ -77,20 +79,28 @@ class ControllerLoop:
         self._lag = Lag(page, 0)
         self._observer = observer
         self._timer = SyncTimer(observer, name)
-        self._memory = page.memory
-        self._receive = port.receive
+        self._port = port
+        self._take = port.take
         self._send = port.send
         self._phase = phase
         self._lines: i64 = lines
-        self._size: i64 = wires.frame_size(lines)
-        self._head = slice(0, FRAMES + 2 * self._size)
-        self._command = slice(0, COMMAND_SIZE)
+        self._inbox = Frame(UDP_LIMIT)
+        self._words: i64 = wires.frame_size(lines) // WORD_BYTES  # of a sample
+        self._samples = vec[float]([0.0] * (2 * self._words))
+        self._command = vec[float]([0.0] * (COMMAND_SIZE // WORD_BYTES))
+        self._samples_view, self._command_view = (
+            memoryview(self._samples),
+            memoryview(self._command),
+        )
+        shared = memoryview(page.memory)
+        self._shared_samples = shared[FRAMES : FRAMES + self._samples_view.nbytes]
+        self._shared_command = shared[:COMMAND_SIZE]
 
     def run(
         self, node: Node, writer: Writer, obey: Callable[[int], object], first: i64, end: i64
     ) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
-        memory: Any = self._memory
+        frames = [frame.buffer for frame in node.frames]
         clock, phase, timer = self._clock, self._phase, self._timer
         clock.read()
         sample: Sample | None = None
@@ -98,48 +108,60 @@ class ControllerLoop:
         count: i64 = 0
         obeyed: i64 = 0
         while round < end:
-            inbox = clock.wait(float(round) + phase, self._receive)
+            clock.wait(float(round) + phase)
             _warm()
             skipped = max(0, i64(clock.reached - phase) - round)
             self._lag.note(skipped)
-            if skipped:
-                round, inbox = round + skipped, inbox[-_BACKLOG:]
+            round += skipped
             if round >= end or round >= clock.end:
                 break
             if clock.orders != obeyed:
                 obeyed = clock.orders
                 obey(obeyed)
-            sample = self._newest(memory[self._head], round, sample)
-
-            outgoing = node.step(round, sample, inbox)
+            sample = self._newest(round, sample, node.is_plain())
+            if skipped or not node.is_plain():
+                inbox = self._port.receive()
+                node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
+            else:
+                self._step_in_place(node, round, sample)
             try:
-                self._send(outgoing)
+                self._send(node.datagrams, frames)
             except OSError as error:
                 self._observer.unsent(round, error)
-            memory[self._command] = wires.command(node.setpoint, round)
+            wires.command(self._command, node.setpoint, round)
+            _copy(self._shared_command, self._command_view)
             period = clock.period
             due = clock.epoch + (float(round) + phase) * period
-            late = max(0.0, _now() - due)
+            late = max(0.0, clock.now() - due)
             node.finish(round, late * 1000.0)
             self._affinity.note(float(skipped) + late / period, round < clock.roaming)
             if writer.disk_call or timer.call:
                 timer.see(round, writer.disk_call)
             if node.isolating:
-                node.confirm(round, max(0.0, due + period - _now()))
+                node.confirm(round, max(0.0, due + period - clock.now()))
             round += 1
             count += 1
         return count
 
-    def _newest(self, head: bytes, round: i64, last: Sample | None) -> Sample | None:
+    def _step_in_place(self, node: Node, round: i64, sample: Sample | None) -> None:
+        node.begin(round, sample)
+        inbox = self._inbox
+        count: i64 = 0
+        while count < _FLOOD and self._take(inbox.buffer):
+            node.receive(inbox)
+            count += 1
+        node.end(round)
+
+    def _newest(self, round: i64, last: Sample | None, reuse: bool) -> Sample | None:
         """The newest whole sample that is not from a later round."""
-        best: i64 = -1 if last is None else last.round
-        start: i64 = FRAMES + (round & 1) * self._size
-        for _ in range(2):
-            if best < wires.round_of(head, start) <= round:
-                found = wires.sample(head, start, self._lines)
-                if found is not None:
-                    last, best = found, found.round
-            start = 2 * FRAMES + self._size - start
+        _copy(self._samples_view, self._shared_samples)
+        start = (round & 1) * self._words
+        for _ in range(i64(2)):
+            date = i64(self._samples[start]) - 1
+            if 0 <= date <= round and (last is None or last.round < date):
+                found = wires.sample(self._samples, start, self._lines, last if reuse else None)
+                last = last if found is None else found
+            start = self._words - start
         return last
 
 
@@ -199,7 +221,9 @@ class PlantLoop:
         obeyed: i64 = 0
         for round in range(first, end):
             due = float(round) + self._phase
-            self._take_commands(clock.wait(due, self._port.receive))
+            clock.wait(due)
+            if self._links:
+                self._take_commands(self._port.receive())
             if round >= clock.end:
                 return round - first
             if clock.orders != obeyed:
@@ -229,16 +253,16 @@ class PlantLoop:
 
     def _follow(self, round: i64) -> None:
         """A late plant finds commands from rounds that it has yet to reach. Those must wait."""
-        memory = self._pages.memory
+        pages = self._pages.memory
         for terminal in self._terminals:
             if terminal.worker >= 0:
                 start = terminal.worker * PAGE
-                terminal.follow(memory[start : start + COMMAND_SIZE], round)
+                terminal.follow(pages[start : start + COMMAND_SIZE], round)
             while terminal.commands and terminal.follow(terminal.commands[0], round):
                 terminal.commands.pop(0)
 
     def _give_samples(self, round: i64) -> None:
-        memory = self._pages.memory
+        pages = self._pages.memory
         outgoing: list[tuple[int, bytes]] = []
         for place, (link, terminals) in enumerate(self._links):
             frames = [wires.frame(terminal.plant, terminal.index, round) for terminal in terminals]
@@ -251,4 +275,4 @@ class PlantLoop:
             if terminal.worker >= 0:
                 frame = wires.frame(terminal.plant, terminal.index, round)
                 start = terminal.worker * PAGE + FRAMES + (round & 1) * len(frame)
-                memory[start : start + len(frame)] = frame
+                pages[start : start + len(frame)] = frame

@@ -90,7 +90,8 @@ class Monitor:
         count: i64 = 0
         while round < min(end, clock.end):
             for tick in range(self._ticks):
-                self._take(clock.wait(float(round) + tick / TICKS, self._port.receive))
+                clock.wait(float(round) + tick / TICKS)
+                self._take(self._port.receive())
                 outgoing = self._commands(round, tick)
                 if tick == 0 and beats is not None:
                     outgoing += beats.beat(round, clock.position())

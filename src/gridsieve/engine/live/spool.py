@@ -19,6 +19,7 @@ import msgspec
 from librt.strings import read_f64_le, read_u32_le
 from mypy_extensions import i64
 
+from gridsieve._native import memory
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder.raw import ROW_SIZE, RoundLog
 from gridsieve.runfolder.segment import PLANT, Observation, Rows
@@ -28,6 +29,7 @@ _CELLS: Final = _PAGE // 8
 RING_BYTES: Final = 1 << 28  # of address space, not of memory: hours of a controller's rows
 _FREE_BYTES: Final = 1 << 15  # at once, as it interrupts the core of the process that maps them
 _CLOSE_ON_EXEC: Final = 1
+_append: Final = memory.append
 
 
 class Area(NamedTuple):
@@ -43,38 +45,23 @@ class Ring:
     """The writer's side of an area. It takes over from an earlier process."""
 
     def __init__(self, descriptor: int, area: Area) -> None:
-        self._data: Any = mmap.mmap(descriptor, RING_BYTES, offset=area.offset)
+        self.data = memoryview(mmap.mmap(descriptor, RING_BYTES, offset=area.offset))
         counts = mmap.mmap(descriptor, _PAGE, offset=area.writer * _PAGE)
-        self._counts: Any = memoryview(counts).cast("q")
-        self._cell = area.cell
-        self._count: i64 = self._counts[area.cell]
-
-    def touch(self) -> None:
-        """A fleet's first rounds are its busiest, so take the first page fault before them."""
-        self._data.read(1)
+        self.count = memoryview(counts).cast("q")[area.cell : area.cell + 1]
 
     def append(self, data: bytes) -> None:
-        start: i64 = self._count % RING_BYTES
-        room: i64 = RING_BYTES - start
-        if len(data) <= room:
-            self._data[start : start + len(data)] = data
-        else:
-            self._data[start:] = data[:room]
-            self._data[: len(data) - room] = data[room:]
-        self._count += len(data)
-        self._counts[self._cell] = self._count
+        _append(self.data, self.count, data)
 
 
 @final
 class SpooledRoundLog(RoundLog):
     def __init__(self, ring: Ring) -> None:
         super().__init__(0)
-        self._ring = ring
-        self._end = 1 << 32
-        ring.touch()
+        self._ring, self._count = ring.data, ring.count
+        bytes(ring.data[:1])  # a fleet's first rounds are its busiest: take this page fault now
 
-    def _put(self, offset: i64, row: bytes) -> None:
-        self._ring.append(row)
+    def _seek(self, round: i64) -> None:
+        """Each row follows the last."""
 
 
 @final

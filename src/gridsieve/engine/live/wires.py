@@ -18,9 +18,10 @@ from librt.strings import (
     write_f64_le,
     write_i64_le,
 )
+from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.sample import Sample
+from gridsieve.control.sample import Sample, blank_sample
 
 if TYPE_CHECKING:
     from gridsieve.plant.grid import Plant
@@ -56,36 +57,32 @@ def _put(out: BytesWriter, value: float) -> float:
 
 
 def round_of(data: bytes, start: i64) -> i64:
-    """The round of the frame or command at this offset; -1 if it is blank."""
+    """The round of the command at this offset; -1 if it is blank."""
     return i64(read_f64_le(data, start)) - 1
 
 
-def sample(data: bytes, start: i64, lines: i64) -> Sample | None:
-    """The frame at this offset, unless it is torn."""
-    end: i64 = start + frame_size(lines) - 8
+def sample(words: vec[float], start: i64, lines: i64, spare: Sample | None = None) -> Sample | None:
+    """The frame at this word, in ``spare`` if given. One that is torn changes nothing."""
+    end = start + _FIELDS - 1 + lines
     total = 0.0
-    for offset in range(start, end, 8):
-        total += read_f64_le(data, offset)
-    if total != read_f64_le(data, end):
+    for at in range(start, end):
+        total += words[at]
+    if total != words[end]:
         return None
-    return Sample(
-        round_of(data, start),
-        read_f64_le(data, start + 8),
-        read_f64_le(data, start + 16),
-        read_f64_le(data, start + 24),
-        read_f64_le(data, start + 32),
-        [read_f64_le(data, offset) for offset in range(start + 48, end, 8)],
-        i64(read_f64_le(data, start + 40)) & 1 != 0,
-        i64(read_f64_le(data, start + 40)) & 2 != 0,
-    )
+    found = blank_sample(lines) if spare is None else spare
+    found.round = i64(words[start]) - 1
+    found.voltage, found.share = words[start + 1], words[start + 2]
+    found.reference, found.setpoint = words[start + 3], words[start + 4]
+    limits = i64(words[start + 5])
+    found.at_floor, found.at_ceiling = limits & 1 != 0, limits & 2 != 0
+    for line in range(lines):
+        found.line_currents[line] = words[end - lines + line]
+    return found
 
 
-def command(setpoint: float, round: i64) -> bytes:
-    """A setpoint and the round that commands it, as a page's first two cells hold them."""
-    out = BytesWriter()
-    write_f64_le(out, setpoint)
-    write_f64_le(out, float(round + 1))
-    return out.getvalue()
+def command(words: vec[float], setpoint: float, round: i64) -> None:
+    """Write a setpoint and the round that commands it, as a page's first two cells hold them."""
+    words[0], words[1] = setpoint, float(round + 1)
 
 
 def link_of(datagram: bytes) -> i64:

@@ -138,7 +138,7 @@ class ControllerConfig(NamedTuple):
         if birth.restart is None:
             page.set(0, STAGE, WARM)
             _wait(birth.gate)
-        port.receive(0.0)  # what was sent while it was down is lost
+        port.receive()  # what was sent while it was down is lost
         clock.read()
         first = clock.first if birth.restart is None else birth.restart.round
         obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)

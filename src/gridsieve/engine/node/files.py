@@ -65,19 +65,25 @@ class RealFile:
             return b""
 
     def write(self, offset: int, data: bytes) -> None:
-        with naming(self._path):
+        try:
             descriptor = self._open()
             while data:
                 written = os.pwrite(descriptor, data, offset)
                 data, offset = data[written:], offset + written
+        except OSError:
+            with naming(self._path):
+                raise
 
     def replace(self, data: bytes) -> None:
         os.ftruncate(self._open(), len(data))
         self.write(0, data)
 
     def sync(self) -> None:
-        with naming(self._path):
+        try:
             os.fdatasync(self._open())
+        except OSError:
+            with naming(self._path):
+                raise
 
     def anchor(self) -> None:
         for folder in self._folders:

@@ -1,8 +1,9 @@
 """A controller in its surroundings: malware, weather, the operator's orders, disk and records.
 
-Both engines run a round in the same two calls, and send datagrams and the setpoint in between:
+Both engines run a round in the same calls, and send datagrams and the setpoint before the last:
 
-    for slot, datagram in node.step(round, sample, inbox): ...
+    node.step(round, sample, inbox)  # or begin, receive for each datagram where it lies, and end
+    ...  # send what is in node.datagrams, and then in node.frames
     node.finish(round, late_ms)
 """
 
@@ -16,6 +17,7 @@ from mypy_extensions import i64
 
 from gridsieve.attacks import Malware
 from gridsieve.control.controller import Controller
+from gridsieve.control.frame import Frame
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node.weather import NO_LIE, Weather
 from gridsieve.errors import SimulatorError
@@ -28,7 +30,7 @@ if TYPE_CHECKING:
     from gridsieve.engine.node.writers import Writer
     from gridsieve.scenario.model import Event
 
-_UDP_LIMIT: Final = 65507
+UDP_LIMIT: Final = 65507
 _WRITES_A_ROUND: Final = 4
 
 
@@ -72,6 +74,10 @@ class Node:
         except (Exception, SystemExit) as error:
             raise self._blame(error, [scenario.control.policy]) from error
         self._output = self._controller.output
+        self.frames = self._output.frames  # by slot: what is to leave, unless it is empty
+        self.datagrams = self._weather.out  # and before that, these, each with its slot
+        self._keeps_samples = rule.keeps_messages or build is not None
+        self._inbox = Frame()
         self._attacks = [event.attack or "" for event in kit.events() if event.do == "hijack"]
         self._malware: Hook | None = None
         if self._attacks:
@@ -96,30 +102,56 @@ class Node:
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
 
-    def step(
-        self, round: i64, sample: Sample | None, inbox: list[bytes]
-    ) -> list[tuple[int, bytes]]:
-        """Run a round. Returns the slot and bytes of each datagram that is to leave now."""
-        controller = self._controller
+    def is_plain(self) -> bool:
+        """Whether nothing keeps its samples or datagrams, so that they may be written over."""
+        return self._malware is None and not self._keeps_samples
+
+    def step(self, round: i64, sample: Sample | None, inbox: list[bytes]) -> None:
+        malware, frame = self._malware, self._inbox
+        self.begin(round, sample)
+        try:
+            heard = inbox if malware is None else malware.hear(round, inbox)
+        except (Exception, SystemExit) as error:
+            raise self._blame(error, self._attacks) from error
+        for datagram in heard:
+            frame.load(datagram)
+            self.receive(frame)
+        if malware is None:
+            self.end(round)
+        else:
+            self._decide(round)
+            self._send_through(malware, round, sample, inbox)
+
+    def begin(self, round: i64, sample: Sample | None) -> None:
         if self._writing:
             self.confirm(round, 0.0)
         try:
             while self._orders and self._orders[0][0] <= round:
-                controller.order(round, self._orders.pop(0)[1])
-            heard = inbox if self._malware is None else self._malware.hear(round, inbox)
-            output = self._output = controller.step(round, sample, heard)
+                self._controller.order(round, self._orders.pop(0)[1])
+            self._controller.begin(round, sample)
         except (Exception, SystemExit) as error:
-            raise self._blame(error, [self._kit.scenario.control.policy]) from error
-        self.setpoint = output.setpoint
+            raise self._blame_policy(error) from error
 
-        weather = self._weather
-        weather.begin(round)
-        if self._malware is None:
-            for slot, frame in enumerate(output.frames):
-                weather.send(slot, frame.dump(), NO_LIE)
-        else:
-            self._send_through(self._malware, round, sample, inbox)
-        return weather.out
+    def receive(self, frame: Frame) -> None:
+        try:
+            self._controller.receive(frame)
+        except (Exception, SystemExit) as error:
+            raise self._blame_policy(error) from error
+
+    def end(self, round: i64) -> None:
+        """For a node without malware."""
+        self._decide(round)
+        for slot, frame in enumerate(self.frames):
+            self._weather.send_frame(slot, frame)
+
+    def _decide(self, round: i64) -> None:
+        try:
+            self._output = self._controller.finish()
+        except (Exception, SystemExit) as error:
+            raise self._blame_policy(error) from error
+        self.setpoint = self._output.setpoint
+        self._weather.begin(round)
+        self.datagrams = self._weather.out
 
     def finish(self, round: i64, late_ms: float) -> None:
         """Once the datagrams are out: start any write, and record the round."""
@@ -150,7 +182,7 @@ class Node:
         try:
             self._output = self._controller.confirm(round, synced)
         except (Exception, SystemExit) as error:
-            raise self._blame(error, [self._kit.scenario.control.policy]) from error
+            raise self._blame_policy(error) from error
         self._carry_out(round)
         if self._announce is not None:
             for change in self._output.changes:
@@ -186,10 +218,12 @@ class Node:
             tampered, self.setpoint = malware.intercept(round, sample, inbox, self._output)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
+        for frame in self.frames:
+            frame.clear()
         place, neighbors = self._kit.place, self._kit.neighbors
         lies: dict[tuple[int, int], bytes] = {}
         for slot, datagram, event in tampered:
-            if len(datagram) <= _UDP_LIMIT:
+            if len(datagram) <= UDP_LIMIT:
                 self._weather.send(slot, datagram, event)
                 if event != NO_LIE:
                     lies.setdefault((event, slot), datagram)
@@ -203,6 +237,9 @@ class Node:
             if (event, slot) not in self._delivered:
                 self._delivered.add((event, slot))
                 self._notes.lie(round, place, neighbors[slot], "delivered", event)
+
+    def _blame_policy(self, error: BaseException) -> SimulatorError:
+        return self._blame(error, [self._kit.scenario.control.policy])
 
     def _blame(self, error: BaseException, specs: list[str]) -> SimulatorError:
         """The error to end the run with, naming the policy or attack that was running."""

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Final, final
 from librt.random import Random
 from mypy_extensions import i64
 
+from gridsieve.control.frame import Frame
 from gridsieve.engine.node.seeds import derive
 
 if TYPE_CHECKING:
@@ -115,6 +116,7 @@ class Weather:
         self._round: i64 = -1
         self._next_edge: i64 = 0
         self._held: dict[int, list[tuple[int, bytes, int]]] = {}  # by the round they are due
+        self._last_due: i64 = -1
         self._edges: list[tuple[int, int, int]] = []  # a heap of round, event and slot
         self._events: dict[int, Event] = {}
         for direction in self._directions:
@@ -137,7 +139,8 @@ class Weather:
 
     def begin(self, round: i64) -> None:
         """Move on to a later round, and release what was delayed until then."""
-        self.out = []
+        if self.out:
+            self.out = []
         if self.lies:
             self.lies = []
         if round >= self._next_edge:
@@ -146,7 +149,7 @@ class Weather:
         self._round = round
         if round == last + 1:
             self._draw(round)
-            if self._held:
+            if round <= self._last_due:
                 self._release(round)
             return
         earliest: i64 = max(0, round - self._spike_rounds)  # a spike from then may still be on
@@ -159,17 +162,32 @@ class Weather:
 
     def send(self, slot: i64, datagram: bytes, lie: i64) -> None:
         """Lose, delay or pass a datagram. ``lie`` is the event whose lie it carries."""
+        for _ in range(self._copies(slot)):
+            self._forward(self._delay(slot), slot, datagram, lie)
+
+    def send_frame(self, slot: i64, frame: Frame) -> None:
+        """The same, but a datagram that simply passes stays in its frame. Any other is cleared."""
+        copies, delay = self._copies(slot), self._delay(slot)
+        if copies != 1 or delay:
+            for _ in range(copies):
+                self._forward(delay, slot, frame.dump(), NO_LIE)
+            frame.clear()
+
+    def _copies(self, slot: i64) -> i64:
         direction = self._directions[slot]
         if direction.spent:
             direction.loss_draw = direction.extra.random()
             direction.duplicate_draw = direction.extra.random()
         direction.spent = True
         if direction.cut or direction.loss_draw < direction.loss:
-            return
-        delay = direction.spike_delay if self._round < direction.spike_until else direction.delay
-        self._forward(delay, slot, datagram, lie)
+            return 0
         if direction.duplicate_draw < self._duplicate:
-            self._forward(delay, slot, datagram, lie)
+            return 2
+        return 1
+
+    def _delay(self, slot: i64) -> i64:
+        direction = self._directions[slot]
+        return direction.spike_delay if self._round < direction.spike_until else direction.delay
 
     def _forward(self, delay: i64, slot: i64, datagram: bytes, lie: i64) -> None:
         if delay == 0:
@@ -177,6 +195,7 @@ class Weather:
             if lie != NO_LIE:
                 self.lies.append((lie, slot))
         elif self._round + delay < self._rounds:
+            self._last_due = max(self._last_due, self._round + delay)
             self._held.setdefault(self._round + delay, []).append((slot, datagram, lie))
 
     def _release(self, due: int) -> None:

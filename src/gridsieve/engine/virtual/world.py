@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.control.sample import Sample
 from gridsieve.engine.node import timeline
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
@@ -39,6 +40,7 @@ class Host:
         self.log = RoundLog(1)
         self.node: Node | None = None
         self.paused = False
+        self.sample: Sample | None = None
         self.inbox: list[bytes] = []
         self.arriving: list[bytes] = []
         self.neighbors: list[int] = kit.neighbors
@@ -120,11 +122,13 @@ class World:
                 continue
             if self._position is not None:
                 self._position[0] = 1 + round * NODES + index
-            for slot, datagram in node.step(round, plant.sample(index), host.inbox):
-                receiver = hosts[host.neighbors[slot]]
-                receiver.arriving.append(datagram)
-                if self._tap is not None:
-                    self._tap(round, host.kit.name, receiver.kit.name, datagram)
+            host.sample = plant.sample(index, host.sample if node.is_plain() else None)
+            node.step(round, host.sample, host.inbox)
+            for slot, datagram in node.datagrams:
+                self._deliver(round, host, slot, datagram)
+            for slot, frame in enumerate(node.frames):
+                if frame.size():
+                    self._deliver(round, host, slot, frame.dump())
             setpoints[index] = node.setpoint
             node.finish(round, 0.0)
         for host in hosts:
@@ -133,6 +137,12 @@ class World:
             elif host.node is not None:
                 host.inbox = host.arriving
             host.arriving = []
+
+    def _deliver(self, round: i64, sender: Host, slot: i64, datagram: bytes) -> None:
+        receiver = self.hosts[sender.neighbors[slot]]
+        receiver.arriving.append(datagram)
+        if self._tap is not None:
+            self._tap(round, sender.kit.name, receiver.kit.name, datagram)
 
     def _apply(self, step: timeline.Step) -> None:
         host = self.hosts[step.place]

@@ -1,0 +1,10 @@
+"""Shared memory and the clock, reached without making an object. See ``memory.c``."""
+
+from typing import Any
+
+def copy(target: memoryview[Any], source: memoryview[Any], /) -> None: ...
+def append(ring: memoryview[Any], count: memoryview[Any], /, *parts: bytes | memoryview) -> None:
+    """Write on from ``count`` bytes, modulo the ring's size, and only then raise that count."""
+
+def sleep_until(seconds: memoryview[Any], /) -> None:
+    """Sleep until this double on the monotonic clock, and replace it with the time of waking."""
