@@ -14,7 +14,6 @@ COMPILED = [
     "scenario/schedule.py",
     "control/[!_]*.py",
     "engine/node/drive.py",
-    "engine/node/files.py",
     "engine/node/node.py",
     "engine/node/store.py",
     "engine/node/weather.py",
