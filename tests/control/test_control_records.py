@@ -337,3 +337,36 @@ def test_no_choice_of_slander_hides_an_isolation_from_the_node_that_lost_it():
     rig.changes.clear()
     assert not any(rig.uses("a", "c") for _ in rig.each(100))
     assert rig.story("a", "c").endswith("hijacked")
+
+
+def slandering():
+    """a has three neighbors. At the end of their tail, twelve accomplices can accuse each other."""
+    gang = NAMES[8:20]
+    rig = Rig(20, TAILED + " hi " + " ".join(map("".join, combinations(gang, 2)))).settle()
+    slander = [
+        sign_isolation(rig[one].controller.keyring, NAMES.index(other), 9, "x" * 200, [b""])
+        for one, other in permutations(gang, 2)
+    ]
+    for name in gang:
+        rig[name].running = False
+    return rig, [Record(signed).bare for signed in slander]
+
+
+def test_a_flood_of_slander_does_not_hold_up_a_true_record():
+    rig, slander = slandering()
+    for signed in slander:
+        rig["d"].controller.isolation.hear(signed)
+    rig.lie("ab ac", false_share)
+    assert excluding(rig.run(20), "a") == "abcdefgh"
+
+
+@pytest.mark.parametrize("wait", [20, 21, 41])
+def test_a_node_gets_its_own_records_back_ahead_of_any_slander(wait):
+    rig, slander = slandering()
+    for signed in slander:
+        rig["c"].controller.isolation.hear(signed)
+    rig.run(wait).lie("ab", false_share)  # while the slander is still spreading
+    rig.run(2).mend()
+    rig.run(100).start("b", Disk())
+    rig.cut("ab")
+    assert rig.run(8)["b"].controller.isolation.isolated[0]

@@ -110,12 +110,16 @@ class Peer:
             if first <= topic <= last:
                 offer.their_rank = listed.get(topic, -1)
 
-    def due(self, round: i64) -> list[Offer]:
-        """Orders go first, as all else depends on them, and spare evidence last."""
+    def due(self, round: i64, crowded: list[bool]) -> list[Offer]:
+        """Orders go first, as all else depends on them, and spare evidence after the records.
+
+        Those of a ``crowded`` accuser wait, so that no flood of slander holds up a true one.
+        """
         return sorted(
             [o for o in self.offers.values() if o.their_rank < o.rank and o.due_at <= round],
             key=lambda offer: (
                 not offer.record.is_order,
+                crowded[offer.record.accuser] and offer.record.accuser != self.index,
                 offer.is_spare(),
                 offer.due_at,
                 offer.record.accuser != self.index,
@@ -172,7 +176,7 @@ class Exchange:
             return b""
         parts = [peer.page(round)]
         room -= len(parts[0])
-        for offer in peer.due(round):
+        for offer in peer.due(round, self._isolation.crowded):
             data = offer.data()
             offer.piece %= _count(data)
             while offer.due_at <= round:

@@ -29,6 +29,7 @@ class Isolation:
         self.isolated = [""] * size  # by index: the reason of this node's isolation of it
         self.pending = [False] * size  # that isolation is still on its way to the disk
         self.excluded = [False] * size  # more than f of its neighbors have isolated it
+        self.crowded = [False] * size  # it has isolated more than f, as no healthy node need
         self.version: i64 = 0  # grows whenever any of these may have changed
         self._site = site
         self._keyring = keyring
@@ -147,11 +148,12 @@ class Isolation:
             for neighbor in self._site.neighbors:
                 if cleaned in (self._site.index, neighbor):
                     self.pending[neighbor] = False
-        accusers = [0] * len(self.excluded)
+        against, by = [0] * len(self.excluded), [0] * len(self.excluded)
         for held in self.records.values():
-            accusers[held.subject] += not held.is_order
-        for node, count in enumerate(accusers):
-            self.excluded[node] = count > self._site.grid.f
+            against[held.subject] += not held.is_order
+            by[held.accuser] += not held.is_order
+        self.excluded = [count > self._site.grid.f for count in against]
+        self.crowded = [count > self._site.grid.f for count in by]
         self.version += 1
 
     def _note_stored(self, record: Record) -> None:
