@@ -9,7 +9,9 @@ from control_rig import NAMES, Rig
 from hypothesis import given
 from hypothesis import strategies as st
 
+from gridsieve.control import seal
 from gridsieve.control.board import Ranks
+from gridsieve.control.packet import encode_packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
     FLOOD_ROUNDS,
@@ -159,3 +161,29 @@ def test_however_a_load_swings_a_node_keeps_to_its_turns():
     turns = 400 // rig.grid.turn_rounds
     assert turns <= len(dates) <= turns + 2 + TURNS_AHEAD
     assert rig.isolations() == set()
+
+
+def test_a_datagram_carries_as_many_pairs_as_fit():
+    """With one each, a few equivocating nodes would hold up all the readings behind theirs."""
+    rig = Rig(6, "ab ac ad ae af").run(100)
+    for name in "bcd":
+        pair = [rig.reading(name, rig.round, 1.0, share, ahead=TURNS_AHEAD) for share in (0.1, 0.9)]
+        rig.lie(name + "a", lambda packet, pair=pair: setattr(packet, "readings", pair))
+    origins = [reading.origin for reading in rig.run(2).packet("af").readings]
+    assert [origins.count(NAMES.index(name)) for name in "bcd"] == [2, 2, 2]
+
+
+def test_a_flood_of_forgeries_costs_the_checks_of_one_datagram():
+    rig = Rig(3).settle()
+    packet, key = rig.packet("ab"), rig["a"].controller.keyring.links[0]
+    for k in range(100):
+        true = rig.reading("c", rig.round, 1.0, k / 100, ahead=TURNS_AHEAD)
+        packet.readings = [rig.resign(true, "a")]
+        rig.mail["b", rig.round].append(seal.seal(key, encode_packet(packet)))
+    checked, verify = [], seal._verifier[0]
+    seal._verifier[0] = lambda key, signed: checked.append(signed) or verify(key, signed)
+    try:
+        assert rig.run(1).isolations() == {("b", "a", FORGED_READING)}
+    finally:
+        seal._verifier[0] = verify
+    assert len(checked) < 10

@@ -108,7 +108,7 @@ def test_the_largest_message_leaves_room_for_records_and_a_pair_of_readings(rig)
     for _ in range(MOST_NEIGHBORS):
         packet.message.quote(1, 1, 1.0, 0.5)
     packet.records = bytes(packet.room_for_records())
-    while packet.has_room_for_a_reading():
+    while packet.has_room_for(1):
         packet.readings.append(rig.reading("a", 0, 1.0, 0.5))
     assert len(packet.records) >= LEAST_ROOM_BYTES
     assert len(packet.readings) == 2 and packet.spare_bytes() >= 0
@@ -120,6 +120,6 @@ def test_a_node_with_eight_neighbors_never_needs_a_fragment(rig):
         for _ in range(8):
             packet.message.quote(1, 1, 1.0, 0.5)
         packet.records = bytes(packet.room_for_records() * records)
-        while packet.has_room_for_a_reading():
+        while packet.has_room_for(1):
             packet.readings.append(rig.reading("a", 0, 1.0, 0.5))
         assert len(encode_packet(packet)) + TAG_BYTES <= 1400

@@ -173,7 +173,7 @@ class Flooding:
             origin = log[at]
             reading, twin = self.standing[origin.index], origin.twin
             if reading is not None and origin.index != neighbor and not origin.holders >> slot & 1:
-                if not packet.has_room_for_a_reading() or (twin is not None and packet.readings):
+                if not packet.has_room_for(1 if twin is None else 2):
                     break
                 packet.readings.append(reading)
                 if twin is not None:

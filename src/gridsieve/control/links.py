@@ -108,6 +108,7 @@ class Links:
         self.flooding.take_receipt(round, neighbor.slot, packet)
         if self._screens and not neighbor.accused:
             self.flooding.take_readings(round, neighbor.slot, packet)
+            self._accuse_forgers(round)  # now, or each further datagram would cost more checks
         if newest and round - message.round <= STALE_ROUNDS:  # an older digest tells nothing
             self.exchange.receive(round, neighbor.slot, packet.records_digest, packet.records)
         if newest:
@@ -115,10 +116,8 @@ class Links:
 
     def review(self, round: i64) -> None:
         """Bring every verdict up to date."""
-        own, forgeries = self._own, self.flooding.forgeries
-        while forgeries:
-            slot, reading = forgeries.pop()
-            self._accuse(round, own.neighbors[slot], FORGED_READING, [reading.signed])
+        own = self._own
+        self._accuse_forgers(round)
         doubts_changed = self._screens and self.doubts.review(own.round)
         if doubts_changed or self._isolation.version != self._isolation_version:
             self._note_standings(round)
@@ -197,6 +196,12 @@ class Links:
             self._accuse(round, neighbor, finding.reason, evidence_of(Packet(neighbor.message)))
         else:
             raise ValueError(f"a finding is suspect, faulty or hijacked, not {finding.verdict}")
+
+    def _accuse_forgers(self, round: i64) -> None:
+        forgeries = self.flooding.forgeries
+        while forgeries:
+            slot, reading = forgeries.pop()
+            self._accuse(round, self._own.neighbors[slot], FORGED_READING, [reading.signed])
 
     def _accuse(self, round: i64, neighbor: Neighbor, reason: str, evidence: list[bytes]) -> None:
         self._isolation.accuse(round, neighbor.index, reason, evidence)

@@ -69,12 +69,12 @@ class Packet:
         words = _UNFRAGMENTED_WORDS - _FEWEST_READINGS * READING_WORDS - self._words()
         return max(WORD_BYTES * words, _FEWEST_RECORD_BYTES)
 
-    def has_room_for_a_reading(self) -> bool:
+    def has_room_for(self, readings: i64) -> bool:
         """Readings alone never fragment a datagram, unless it would otherwise take too few."""
-        if self._words() + READING_WORDS <= _UNFRAGMENTED_WORDS:
+        if self._words() + readings * READING_WORDS <= _UNFRAGMENTED_WORDS:
             return True
-        few = len(self.readings) < _FEWEST_READINGS
-        return few and self.spare_bytes() >= WORD_BYTES * READING_WORDS
+        few = len(self.readings) + readings <= _FEWEST_READINGS
+        return few and self.spare_bytes() >= WORD_BYTES * readings * READING_WORDS
 
     def _words(self) -> i64:
         message = self.message
