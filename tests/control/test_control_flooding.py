@@ -180,10 +180,6 @@ def test_a_flood_of_forgeries_costs_the_checks_of_one_datagram():
         true = rig.reading("c", rig.round, 1.0, k / 100, ahead=TURNS_AHEAD)
         packet.readings = [rig.resign(true, "a")]
         rig.mail["b", rig.round].append(seal.seal(key, encode_packet(packet)))
-    checked, verify = [], seal._verifier[0]
-    seal._verifier[0] = lambda key, signed: checked.append(signed) or verify(key, signed)
-    try:
-        assert rig.run(1).isolations() == {("b", "a", FORGED_READING)}
-    finally:
-        seal._verifier[0] = verify
-    assert len(checked) < 10
+    seal._shared.cache_clear()
+    assert rig.run(1).isolations() == {("b", "a", FORGED_READING)}
+    assert 0 < seal._shared.cache_info().misses < 10
