@@ -7,9 +7,7 @@ from outside_folder import HIJACKED, JOINING, Folder
 from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
-KNOWN_MISSES = {
-    "beyond-most-frame": "a silent neighbor that liars have named stays suspect",
-}
+KNOWN_MISSES = {}
 
 
 @pytest.mark.parametrize("name", SCENARIOS)
