@@ -276,12 +276,10 @@ def churn(held, seed):
 
 older = [bytearray(b"from before") for _ in range(6000)]
 expected = churn([bytearray(b"from before") for _ in range(6000)], 1)
-heap.warm()
 heap.adopt()
 places = [id(one) for one in [object() for _ in range(100)]]
 assert max(places) - min(places) < 1 << 14 and not any(place % 16 for place in places)
 assert churn(older, 1) == expected and sum(map(len, older)) > 4 << 20
-heap.warm()
 """
 
 

@@ -18,11 +18,10 @@ enum {
     GRAIN = 16,
     HEADER = sizeof(size_t),
     LARGEST = 2048 - HEADER,
-    MOST_WARMED = 256 << 10,
-    CACHE_LINE = 64,
+    PREFAULTED = 256 << 10,
 };
 
-/* This lies at the start of the region itself, to be fetched with it. */
+/* This lies at the start of the region itself, among the blocks. */
 static struct {
     size_t used;
     void *freed[(LARGEST + HEADER) / GRAIN + 1];
@@ -90,7 +89,7 @@ static PyObject *adopt(PyObject *module, PyObject *unused) {
     void *region = mmap(NULL, REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (region == MAP_FAILED) return PyErr_NoMemory();
     madvise(region, REGION, MADV_NOHUGEPAGE); /* most of it is never touched */
-    heap = memset(region, 0, MOST_WARMED); /* so that no round takes these page faults */
+    heap = memset(region, 0, PREFAULTED); /* so that no round takes these page faults */
     heap->used = (sizeof *heap + HEADER + GRAIN - 1) / GRAIN * GRAIN;
 
     PyMemAllocatorDomain domains[] = {PYMEM_DOMAIN_OBJ, PYMEM_DOMAIN_MEM};
@@ -102,17 +101,8 @@ static PyObject *adopt(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *warm(PyObject *module, PyObject *unused) {
-    size_t end = heap == NULL ? 0 : Py_MIN(heap->used, (size_t)MOST_WARMED);
-    for (size_t line = 0; line < end; line += CACHE_LINE) {
-        __builtin_prefetch((char *)heap + line, 0, 0); /* for one use: most lines get none */
-    }
-    Py_RETURN_NONE;
-}
-
 static PyMethodDef functions[] = {
     {"adopt", adopt, METH_NOARGS, NULL},
-    {"warm", warm, METH_NOARGS, NULL},
     {NULL},
 };
 

@@ -5,6 +5,7 @@ A *safe interval* has a healthy node's value at or below its low end, and one at
 end, whichever minority of the island lies. It may be empty, with its ends the wrong way round.
 """
 
+from math import inf
 from typing import Final, final
 
 from librt.vecs import vec
@@ -26,20 +27,34 @@ class Ranks:
         self.count: i64 = 0
 
     def add(self, value: float) -> None:
-        values, at = self.values, self.count
+        self.count += 1
+        self._settle(self.count - 1, value)
+
+    def remove(self, value: float) -> None:
+        self.replace(value, inf)
+        self.count -= 1
+
+    def replace(self, old: float, new: float) -> None:
+        low: i64 = 0
+        high = self.count - 1
+        while low < high:
+            middle = (low + high) >> 1
+            if self.values[middle] < old:
+                low = middle + 1
+            else:
+                high = middle
+        self._settle(low, new)
+
+    def _settle(self, at: i64, value: float) -> None:
+        """Move the gap at this place to where the value belongs, and fill it."""
+        values, last = self.values, self.count - 1
         while at > 0 and values[at - 1] > value:
             values[at] = values[at - 1]
             at -= 1
+        while at < last and values[at + 1] < value:
+            values[at] = values[at + 1]
+            at += 1
         values[at] = value
-        self.count += 1
-
-    def remove(self, value: float) -> None:
-        values = self.values
-        self.count -= 1
-        at, carried = self.count, values[self.count]
-        while carried != value:
-            at -= 1
-            carried, values[at] = values[at], carried
 
     def median(self) -> float:
         return (self.values[(self.count - 1) >> 1] + self.values[self.count >> 1]) / 2.0
@@ -99,6 +114,9 @@ class Board:
         self._mine = self.entries[site.index]
         self._voltages, self._shares = Ranks(size), Ranks(size)
         self._offsets, self._gaps = Ranks(size), Ranks(size)
+        # For the mean, which would otherwise fetch every entry in every round.
+        self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
+        self._doubtful = vec[bool]([False] * size)  # it has stand-ins, or is disputed
         self._expiry: i64 = _NOT_YET
         self._changed = False
         self._regrouped = True
@@ -114,7 +132,13 @@ class Board:
         my_share: float,
     ) -> None:
         entry = self.entries[node]
-        self._uncount(entry)
+        if entry.counted:
+            self._voltages.replace(entry.voltage, voltage)
+            self._shares.replace(entry.share, share)
+            self._offsets.replace(entry.voltage - entry.my_voltage, voltage - my_voltage)
+            self._gaps.replace(entry.share - entry.my_share, share - my_share)
+            self._changed = True
+        self._plain[2 * node], self._plain[2 * node + 1] = voltage, my_voltage
         entry.date, entry.voltage, entry.share, entry.drops = date, voltage, share, drops
         entry.my_voltage, entry.my_share = my_voltage, my_share
         self._regrouped |= not entry.live
@@ -160,7 +184,7 @@ class Board:
 
     def _count(self, entry: Entry) -> None:
         """A node that is left out still counts itself, and so follows the others."""
-        if entry.live and (not entry.left_out or entry is self._mine):
+        if entry.live and not entry.counted and (not entry.left_out or entry is self._mine):
             self._voltages.add(entry.voltage)
             self._shares.add(entry.share)
             self._offsets.add(entry.voltage - entry.my_voltage)
@@ -187,15 +211,19 @@ class Board:
     def _find_stand_ins(self) -> None:
         """A voltage needs none if it is undisputed, or an undisputed one bears it out."""
         entries, wired = self.entries, self._grid.wired
-        present = {node for node, entry in enumerate(entries) if entry.live and not entry.left_out}
-        undisputed = {node for node in present if not entries[node].disputed}
-        full = undisputed | {node for node in present if undisputed.intersection(wired[node])}
+        undisputed = [entry.live and not entry.left_out and not entry.disputed for entry in entries]
+        full = list(undisputed)
         for node, entry in enumerate(entries):
+            if entry.disputed and entry.live and not entry.left_out:
+                full[node] = any(undisputed[far] for far in wired[node])
+        nearest = _nearest(wired, full)
+        for node, entry in enumerate(entries):
+            self._doubtful[node] = entry.disputed or not full[node]
             entry.stand_ins = None
-            if node not in full:
+            if not full[node]:
                 entry.stand_ins = [
                     StandIn(entries[far], wired[far].index(node) if node in wired[far] else -1)
-                    for far in _nearest(wired, node, full)
+                    for far in nearest[node]
                 ]
 
     def _mean_offset(self) -> float:
@@ -206,8 +234,13 @@ class Board:
         floor = min(centre, 1.0) - (1.0 - self._grid.low_voltage)
         ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
         total = 0.0
-        for entry in self.entries:
-            offset = clip(entry.voltage, floor, ceiling) - entry.my_voltage
+        plain, doubtful = self._plain, self._doubtful
+        for node in range(self._grid.size):
+            offset = clip(plain[2 * node], floor, ceiling) - plain[2 * node + 1]
+            if not doubtful[node]:
+                total += offset
+                continue
+            entry = self.entries[node]
             stand_ins = entry.stand_ins
             if stand_ins is not None:
                 low, high = LARGEST, -LARGEST
@@ -217,17 +250,28 @@ class Board:
                 near = clip(typical, low, high) if stand_ins else typical
                 own_word = entry.live and not entry.left_out
                 offset = between(near, offset, typical) if own_word else near
-            elif entry.disputed:  # whoever bears it out may be an accomplice
+            else:  # it is disputed, and whoever bears it out may be an accomplice
                 offset = (offset + typical) / 2.0
             total += offset
         return total / float(self._grid.size)
 
 
-def _nearest(wired: list[list[int]], node: int, among: set[int]) -> list[int]:
-    """Those of ``among`` that are the fewest lines away from ``node``."""
-    seen = {node}
-    rim = {node}
-    while rim and not rim & among:
-        rim = {far for near in rim for far in wired[near]} - seen
-        seen |= rim
-    return sorted(rim & among)
+def _nearest(wired: list[list[int]], among: list[bool]) -> list[list[int]]:
+    """For each node, those of ``among`` that are the fewest lines away. One search finds all."""
+    nobody: list[int] = []
+    found = [nobody] * len(wired)
+    rim = [node for node in range(len(wired)) if not among[node]]
+    for node in rim:
+        found[node] = [far for far in wired[node] if among[far]]
+    rim = [node for node in rim if found[node]]
+    while rim:
+        reached: dict[int, list[int]] = {}
+        for near in rim:
+            for far in wired[near]:
+                if not among[far] and not found[far]:
+                    other = reached.get(far)
+                    reached[far] = found[near] if other is None else sorted({*other, *found[near]})
+        for far, ends in reached.items():
+            found[far] = ends
+        rim = list(reached)
+    return found

@@ -244,7 +244,7 @@ class Controller:
         output.status = _SENSOR_FAULT if faulty else self.mode.status
         output.asked_share = sensors.asked_share if self._sample_is_new else nan
         output.heard = self.links.heard
-        output.sample_age_rounds = own.round - max(sensors.round, -1)
+        output.sample_age_rounds = own.round - max(sensors.round, i64(-1))
         if self.mode is STEER and self.links.fading:
             # Or a liar that comes and goes could undo the filter's work again and again.
             self.isolation.commits.hasten(own.round)

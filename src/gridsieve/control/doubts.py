@@ -87,7 +87,7 @@ class Doubts:
             self._signed_until = NEVER
         else:
             self.disregard(origin)
-        if origin not in doubts:
+        if not doubts or origin not in doubts:
             self._watch_lines(origin, date, voltage)
 
     def disregard(self, origin: i64) -> None:

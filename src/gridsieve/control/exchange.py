@@ -154,7 +154,7 @@ class Exchange:
             if digest == self.digest(slot):
                 for offer in peer.offers.values():
                     offer.their_rank = offer.rank
-        if data and first_in_round:
+        if len(data) > 0 and first_in_round:
             try:
                 self._read(peer, data)
             except struct.error:

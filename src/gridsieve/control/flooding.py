@@ -250,6 +250,13 @@ class Flooding:
                 node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share
             )
         if origin.number:
-            self._log.remove(origin)
+            self._log.pop(self._place_in_log(origin))
         self._log.append(origin)
         self._last_number = origin.number = self._last_number + 1
+
+    def _place_in_log(self, origin: Origin) -> i64:
+        """``list.index`` would fetch each one that it passes, to compare it."""
+        at: i64 = 0
+        while self._log[at] is not origin:
+            at += 1
+        return at

@@ -10,6 +10,7 @@ from gridsieve._native import siphash
 WORD_BYTES: Final = 8
 TAG_BYTES: Final = 8
 LARGEST_BODY: Final = 2040
+_LARGEST_EXACT: Final = 2.0**53
 
 # Bound once, so that compiled callers look nothing up.
 _load: Final = siphash.load
@@ -64,6 +65,8 @@ class Frame:
 
 def whole(word: float, most: i64) -> i64:
     """A word that an adversary wrote, as a whole number from 0 to ``most``."""
-    if not 0.0 <= word <= float(most) or float(i64(word)) != word:
-        raise Malformed("a count, round or index is out of range")
-    return i64(word)
+    if 0.0 <= word <= _LARGEST_EXACT:
+        number = i64(word)
+        if number <= most and float(number) == word:
+            return number
+    raise Malformed("a count, round or index is out of range")

@@ -158,10 +158,12 @@ class Links:
         packet.message = message
         for neighbor in self._own.neighbors:
             slot, theirs = neighbor.slot, neighbor.message
-            offered = self._screens and gate.admits(theirs.gate, theirs.gate_stamp, message)
-            packet.echo_gate = theirs.gate if offered else 0
-            packet.echo_stamp = theirs.gate_stamp if offered else 0
-            packet.readings.clear()
+            if self._screens and gate.admits(theirs.gate, theirs.gate_stamp, message):
+                packet.echo_gate, packet.echo_stamp = theirs.gate, theirs.gate_stamp
+            else:
+                packet.echo_gate = packet.echo_stamp = 0
+            if packet.readings:
+                packet.readings.clear()
             packet.records = b""
             packet.records_digest = self.exchange.digest(slot)
             packet.records = self.exchange.fill(round, slot, packet.room_for_records())
@@ -177,8 +179,10 @@ class Links:
                 self.doubts.watch_setpoint(round, neighbor.message, message)
             if not message.flags and packet.echo_stamp == 0:
                 message.flags = WITHHELD
-        spare = neighbor.adopt(message, round, packet.echo == self._incarnation)
-        packet.message = self.blank_message() if self._keeps_messages else spare
+        last = neighbor.adopt(message, round, packet.echo == self._incarnation)
+        if self._keeps_messages:
+            neighbor.note_previous(last)
+        packet.message = self.blank_message() if self._keeps_messages else last
         if self._judgeable(neighbor):
             self._heed(neighbor, self._policy.judge(self._own, neighbor))
 

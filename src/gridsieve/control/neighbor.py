@@ -59,7 +59,7 @@ class Neighbor:
         self.index = index
         self.slot = slot
         self.message = Message(index)  # its newest
-        self.previous = Message(index)  # the one received before that
+        self.previous = Message(index)  # the one before that, if the policy keeps messages
         self.dated: i64 = NEVER  # the newest's round, unless it came before that
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.relayed_at: i64 = NEVER  # the same, unless it was joining
@@ -76,14 +76,16 @@ class Neighbor:
         self.usable = False  # it is trusted, and its newest message offers its estimates
 
     def adopt(self, message: Message, round: i64, hears_us: bool) -> Message:
-        """Take its newest message. Returns the one that is no longer needed."""
-        spare = self.previous
-        self.previous, self.message = self.message, message
+        """Take its newest message. Returns the one that it replaces."""
+        last, self.message = self.message, message
         self.dated = min(message.round, round)
         self.hears_us = hears_us
         if round - self.dated <= TIMELY_ROUNDS:
             self.timely_at = round
-        return spare
+        return last
+
+    def note_previous(self, message: Message) -> None:
+        self.previous = message
 
     def forget(self) -> None:
         """Nothing that it said under its old key counts."""

@@ -52,5 +52,6 @@ class Output:
     def clear(self) -> None:
         """Drop what the caller has dealt with."""
         self.commit = None
-        self.changes.clear()
-        self.scores.clear()
+        if self.changes or self.scores:
+            self.changes.clear()
+            self.scores.clear()

@@ -87,8 +87,8 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     words[_SENDER] = float(message.sender)
     _write_values(message, words)
     state = message.flags & (JOINING | SENSOR_FAULT)
-    state |= (_AT_FLOOR if message.at_floor else 0) | (_AT_CEILING if message.at_ceiling else 0)
-    state |= _STEERING if message.steering else 0
+    state |= _AT_FLOOR * i64(message.at_floor) | _AT_CEILING * i64(message.at_ceiling)
+    state |= _STEERING * i64(message.steering)
     quotes: i64 = len(message.quoted)
     fields: i64 = len(message.fields)
     readings: i64 = len(packet.readings)
@@ -173,8 +173,10 @@ def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: P
     message.keep_quotes(quotes)
     _read_fields(message, words, at, fields)
     at += fields
-    packet.readings.clear()
-    for _ in range(readings):
+    if packet.readings:
+        packet.readings.clear()
+    last = at + READING_WORDS * readings
+    while at < last:
         reading = known[whole(words[at + ORIGIN], grid.size - 1)]
         if reading is None or not reading.lies_at(words, at):
             reading = Reading(words[at : at + READING_WORDS], grid)
@@ -235,6 +237,8 @@ def _read_values(message: Message, words: vec[float]) -> None:
 
 def _read_fields(message: Message, words: vec[float], start: i64, count: i64) -> None:
     """Fields that the receiver's policy has named and the sender left out are zero."""
+    if count == 0 and len(message.fields) == 0:
+        return
     length: i64 = max(count, len(message.field_places))
     if len(message.fields) != length:
         message.fields = vec[float]([0.0] * length)
@@ -267,7 +271,7 @@ def _in_words(size: i64) -> i64:
 def sender_in(frame: Frame) -> i64:
     """The node that a datagram says it is from, or -1."""
     word = frame.words[_SENDER]
-    return i64(word) if frame.size() >= WORD_BYTES and 0.0 <= word < 65536.0 else -1
+    return i64(word) if frame.size() >= WORD_BYTES and 0.0 <= word < 65536.0 else i64(-1)
 
 
 # The same as bytes, for evidence, attacks and tests.

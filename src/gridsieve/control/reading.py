@@ -14,7 +14,7 @@ from gridsieve.control.site import Grid
 MOST_ROUNDS: Final = 1 << 48
 # The words of a reading, after its signature. The first byte of an origin is 0, and so no
 # signature of a reading is also one of a record.
-ORIGIN: Final = SIGNATURE_BYTES // WORD_BYTES
+ORIGIN: Final[i64] = SIGNATURE_BYTES // WORD_BYTES
 _GENERATION: Final = ORIGIN + 1
 _TURN: Final = ORIGIN + 2
 _DATE: Final = ORIGIN + 3

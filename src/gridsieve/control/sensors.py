@@ -126,7 +126,7 @@ class Sensors:
         repeated = (voltage == self._raw_voltage and accuracy.voltage_noise > _FAINTEST_NOISE) or (
             current == self._raw_current and accuracy.current_noise > _FAINTEST_NOISE
         )
-        self._repeats = self._repeats + 1 if repeated else 0
+        self._repeats = self._repeats + 1 if repeated else i64(0)
         self._raw_voltage, self._raw_current = voltage, current
         most_current = CURRENT_LIMIT + accuracy.current_tolerance(CURRENT_LIMIT)
         if not (0.0 < abs(voltage) <= _FULL_SCALE and abs(current) <= most_current):

@@ -15,7 +15,7 @@ from librt.strings import read_f64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve._native import heap, memory
+from gridsieve._native import memory
 from gridsieve._native.udp import Port
 from gridsieve.control.frame import WORD_BYTES, Frame
 from gridsieve.control.sample import Sample
@@ -37,7 +37,6 @@ _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 # Bound once, so that compiled callers look nothing up.
 _copy: Final = memory.copy
-_warm: Final = heap.warm
 
 
 @final
@@ -109,7 +108,6 @@ class ControllerLoop:
         obeyed: i64 = 0
         while round < end:
             clock.wait(float(round) + phase)
-            _warm()
             skipped = max(0, i64(clock.reached - phase) - round)
             self._lag.note(skipped)
             round += skipped
@@ -156,7 +154,7 @@ class ControllerLoop:
         """The newest whole sample that is not from a later round."""
         _copy(self._samples_view, self._shared_samples)
         start = (round & 1) * self._words
-        for _ in range(i64(2)):
+        for _frame in range(i64(2)):
             date = i64(self._samples[start]) - 1
             if 0 <= date <= round and (last is None or last.round < date):
                 found = wires.sample(self._samples, start, self._lines, last if reuse else None)

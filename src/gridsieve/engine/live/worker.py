@@ -13,7 +13,6 @@ import select
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from copy import deepcopy
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -102,9 +101,10 @@ class ControllerConfig(NamedTuple):
     areas: list[Area]
 
     def run(self, birth: Birth, shared: Shared) -> None:
-        pickled_keys = pickle.dumps(self.kit.keys)
-        heap.adopt()  # and move in what the rounds use: a deep copy leaves the many floats out
-        kit = self.kit._replace(site=deepcopy(self.kit.site), keys=pickle.loads(pickled_keys))
+        pickled = pickle.dumps((self.kit.site, self.kit.keys))
+        heap.adopt()  # and move in what the rounds use
+        site, keys = pickle.loads(pickled)
+        kit = self.kit._replace(site=site, keys=keys)
         warm_up = shared.warm_up and birth.restart is None
         if not warm_up:
             self._limber_up(kit)

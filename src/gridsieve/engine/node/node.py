@@ -156,9 +156,9 @@ class Node:
     def finish(self, round: i64, late_ms: float) -> None:
         """Once the datagrams are out: start any write, and record the round."""
         self._carry_out(round)
-        for _ in range(_WRITES_A_ROUND):
-            if not self.confirm(round, 0.0):
-                break
+        writes: i64 = 0
+        while writes < _WRITES_A_ROUND and self.confirm(round, 0.0):
+            writes += 1
         output = self._output
         self._rounds.write(
             round,

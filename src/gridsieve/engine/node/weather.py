@@ -169,7 +169,7 @@ class Weather:
         """The same, but a datagram that simply passes stays in its frame. Any other is cleared."""
         copies, delay = self._copies(slot), self._delay(slot)
         if copies != 1 or delay:
-            for _ in range(copies):
+            for _copy in range(copies):
                 self._forward(delay, slot, frame.dump(), NO_LIE)
             frame.clear()
 
