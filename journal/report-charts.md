@@ -1,5 +1,7 @@
 # Drawing the report: our own SVG, not Matplotlib
 
+Replaced by [one-chart-stack.md](one-chart-stack.md). The code and the experiment named here are at 199df50.
+
 Every `run` writes the report, so its cost is added to each of them. Tarnvale has 40 islands with
 2,560 lines between them, and the page must stay under 15 MB and 15 s on two cores. The same figures
 must also come out as SVG and PNG files, and no chart should be written twice.

@@ -26,3 +26,14 @@ good.
 - 11 interruptions in a row at random times: SIGKILL, SIGINT and SIGTERM of the command, and SIGKILL of one of its workers.
 - On Dask, five of the workers killed in mid-sweep, each replaced by a new one.
 - On Dask, Ctrl-C, then the scheduler killed, then the rest done on local cores.
+
+## What the identity still missed
+
+- It held the first seed's resolved scenario. A file and its own expansion give the same first seed and different later ones, so
+  the second was taken for the first. It now holds the tables as written, the options, and each file that any of their strings
+  names. A comment may change; nothing else may.
+- Only the scenario and its plug-ins were watched, so a `buses.csv` edited in mid-sweep gave one table of two grids. Each named file
+  is now checked after each run is resolved, and not before, so an edit cannot slip in between.
+- A seed whose drawn line could not carry its load ended the sweep, at the same place on every retry. It is now a row. A variant is
+  refused only if none of its first ten seeds can run.
+- Its scratch folder was called `scratch`, and was deleted with a user's notebook in it.

@@ -117,13 +117,13 @@ def test_the_harm_counts_the_victims_own_bus():
     lie = {"at": 0, "do": "hijack", "nodes": ["h/a"], "attack": "constant", "share": 0.0}
     scenario = {"rounds": 400, "island": [grid], "event": [lie]}
     result = sweep.run(scenario, seeds=1, vary={"event.nodes": [["h/a"], ["h/far"]]}, **QUICK)
-    other, far = result.table.to_pylist()
-    plant = gridsieve.run(
-        scenario | {"event": [lie | {"nodes": ["h/far"]}]}, engine="virtual", workers=1
-    ).frame("plant")
-    lowest = plant.query("round >= 200").voltage.min()
-    assert far["voltage_deviation_v"] == pytest.approx(750 * (1 - lowest))
-    assert far["voltage_deviation"] > other["voltage_deviation"]
+    for row, victim in zip(result.table.to_pylist(), ("h/a", "h/far"), strict=True):
+        attacked = scenario | {"event": [lie | {"nodes": [victim]}]}
+        plant = gridsieve.run(attacked, engine="virtual", workers=1).frame("plant")
+        error = (plant.query("round >= 200").set_index("node").voltage - 1).abs()
+        assert error.idxmax() == "h/far"
+        assert row["voltage_deviation"] == pytest.approx(error.max())
+        assert row["voltage_deviation_v"] == pytest.approx(750 * error.max())
 
 
 def test_holding_by_being_excused_does_not_look_like_holding(shell):
