@@ -25,7 +25,7 @@ and the judge changed too, so `verify` is given as the part of `report` that is 
 | 64, 30,000 | 0.99-1.24 to 1.12-1.17 | 1.56-1.89 to 1.94-2.33 | 0.29 to 1.20 | 4.1-6.3 to 4.7-5.2 |
 | Tarnvale | 1.28-1.59 to 1.63-1.97 | 2.68-2.76 to 3.11-3.62 | 1.89 to 4.08 | 4.6-5.0 to 4.9-5.7 |
 
-So the report is about half a second slower, most of it in the judge, and up to 2 MB larger. For that it holds transients round by
+So the report is about half a second slower, part of it in the judge, and up to 2 MB larger. For that it holds transients round by
 round, where the old one had 414 columns. A sweep of 4 seeds with figures went from 4.5-5.1 s to 3.0-3.3 s, and one of 40 from
 12.2-12.8 s to 11.0-11.5 s. The gauntlet's page drew its first island 0.7 s after Chromium opened it, in one try.
 
