@@ -30,6 +30,7 @@ class Case(Struct, kw_only=True):
     """A scenario that failed."""
 
     seed: int | None  # None for a file
+    source: str  # the seed in words, or the file
     failures: list[Failure]
     replay: str  # a command
     file: str = ""  # its scenario
@@ -102,8 +103,12 @@ def _try_all(
             outcome.false_alarms.append(name)
         if trial.failures:
             replay = _command([source], policy)
+            words = f"seed {source}" if isinstance(source, int) else str(source)
             failed.append(
-                (source, Case(seed=_seed(source), failures=trial.failures, replay=replay))
+                (
+                    source,
+                    Case(seed=_seed(source), source=words, failures=trial.failures, replay=replay),
+                )
             )
         if progress:
             progress(trial)
@@ -160,7 +165,7 @@ def describe(outcome: Outcome) -> str:
     for case in outcome.failed:
         command = shlex.join(["gridsieve", "run", case.file, "--engine", "virtual", "--out", "DIR"])
         lines += [
-            f"{'a file' if case.seed is None else f'seed {case.seed}'}: {case.failures[0]}",
+            f"{case.source}: {case.failures[0]}",
             f"  replay: {case.replay}",
             f"  {'shrunk' if case.shrunk else 'whole'}: {command}",
         ]
