@@ -1,5 +1,7 @@
 # Attacks that are meant to win
 
+This describes the attacks on the census, at 199df50. [Searching for attacks](attack-search.md) has those that replaced them.
+
 An attack written by reading the screen's thresholds stops testing anything once those change. And one
 that a proof catches at its first message tests only that proof.
 

@@ -26,3 +26,9 @@ the island's least degree, up to 3.
 event at a time from 60 of them separated stealth attacks, sensor noise magnified by a low droop, pieces
 too small for a census majority, and plain slowness on trees. Only three seeds of a clause are shrunk, so
 after a fix the campaign has to be run again, not just its kept files.
+
+**Wider, for real converters.** Limits, trips and open lines are added after the loads have been fitted to the ratings,
+and are not checked against them. An island that then cannot carry its load is a fair test: its incidents must have a
+cause. About one scenario in twenty ends that way. Long spikes count as measured faults, so the judge now finds the
+minority assumption left for a few rounds in one scenario in nine, and shrinking no longer refuses those.
+[Searching for attacks](attack-search.md) lists what the wider fuzzer found.
