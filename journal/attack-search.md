@@ -58,8 +58,16 @@ Each kind was shrunk, traced, and answered by one rule or left as a known miss. 
 | search | one liar breaks `agreement`, 9 of 960 | It makes its piece a majority, and switches that off and on by signing two readings for a turn. |
 | search | the mean voltage is 0.018 off with three liars | The middle one is undisputed, and so bore out its disputed accomplices. |
 | search | five or more liars part true shares by 0.02 to 0.06 | They starve each other's controllers, whose converters then swing like loads. |
+| 199df50's scenarios | a forged voltage of 0.93 passes | A joining node's estimates are zero, and its gate spanned them. |
+| 199df50's scenarios | a setpoint moves for 101 rounds uncommitted | The disk takes 50 rounds, and the move begins while an older write is out. |
+| search | one `drive` with a load step leaves a bus at 0.934 for 25 rounds | Not traced. |
 | extreme values | `hold` and `stale`, 4 of 537 | The judge's mistake: a liar that dates its messages five rounds ahead is heard over a link that the judge took for silent. |
 
 We expected the search to find the grave failures, and the fuzzer the dull ones. It was the other way round. Every grave one
 needed an odd grid or a pile of faults, which the search does not vary. The search found what only an attacker would do,
 on ordinary islands.
+
+The old fuzzer's scenarios were worth keeping. They found two kinds that the wider one had not. To draw them, install 199df50
+and write `gridsieve.scenario.dumps(gridsieve.fuzz.generate(seed))` to a file for each seed; `gridsieve fuzz FILE...` runs them.
+At f78aad7, seeds 9470000 to 9474999 took 72 CPU minutes, and 91 failed where the census had 18: 57 by the missing evidence, and most of the
+rest in `agreement`, over half of those beside a full disk.

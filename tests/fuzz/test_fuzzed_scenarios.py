@@ -13,7 +13,6 @@ FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart"
 KNOWN_MISSES = {
     "a-minority-unwinds-from-its-floor": "a minority closes a wide gap too slowly",
     "liars-starve-their-own-controllers": "a hijacked converter swings like a load",
-    "three-liars-bear-each-other-out": "disputed voltages count in full",
 }
 
 
