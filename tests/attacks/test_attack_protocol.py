@@ -93,3 +93,12 @@ def test_a_liar_that_comes_and_goes_cannot_throw_a_node_back_into_overload(optio
     step = {"at": 400, "do": "load", "nodes": "w", "scale": 6.5}
     events = [hijack("L", 250, "Flicker", **options), step]
     unbroken(island("wLabc", "wL La ab bc ca", events, 700))
+
+
+def test_a_setpoint_that_starts_to_move_as_a_slow_sync_ends_is_committed_in_time():
+    events = [
+        {"at": 100, "until": 400, "do": "disk", "nodes": "a", "fault": "full"},
+        {"at": 390, "do": "disk", "nodes": "a", "fault": "slow", "delay_ms": 500},
+        hijack("b", 450, "offset") | {"share": 0.1},
+    ]
+    unbroken(island("abcd", "ab bc cd da", events, 800))

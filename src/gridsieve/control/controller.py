@@ -132,11 +132,15 @@ class Controller:
         return self._report()
 
     def confirm(self, round: i64, ok: bool) -> Output:
-        """The commit that was out has ended. Gives any new verdicts, and the next commit."""
+        """The commit that was out has ended. Gives any new verdicts, and the next commit.
+
+        Just before a round, that waits for the round's move, which would otherwise take two syncs.
+        """
         self.output.clear()
         self.isolation.confirm(round, ok, self.mode is HOLD)
         self.links.review(round)
-        self._commit()
+        if round <= self.own.round:
+            self._commit()
         return self.output
 
     def order(self, round: i64, order: bytes) -> None:
