@@ -253,7 +253,7 @@ def load_plug_ins(scenario: Scenario) -> None:
 def _check_room(scenario: Scenario, out: Path) -> None:
     from gridsieve.engine.live import limits
 
-    rows = scenario.rounds * sum(len(island.converters) for island in scenario.islands)
+    rows = scenario.rounds * sum(island.size for island in scenario.islands)
     limits.check(workers=0, descriptors=0, folder=out, disk_bytes=rows * _LOG_AND_TABLE_ROW_BYTES)
 
 

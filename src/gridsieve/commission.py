@@ -12,15 +12,17 @@ _LEAST_RESPONSE: float = 0.01  # a converter that is alone cannot move its own s
 
 def sites(scenario: Scenario, island: Island) -> list[Site]:
     """Each controller's site, by index: the island's drawings, without loads or events."""
-    ratings = [float(bus.rating_kw or 0.0) for bus in island.converters]
-    index = {bus.name: i for i, bus in enumerate(island.converters)}
+    ratings, meters = island.base_kw, len(island.meters)
+    nodes_at: dict[str, list[int]] = {bus.name: [] for bus in island.buses}
+    for node, bus in enumerate(island.node_buses):
+        nodes_at[bus].append(node)
     kw_per_siemens = island.volts**2 / 1000
     feeders: list[list[Feeder]] = [[] for _ in ratings]
     for line in island.lines:
         for near, far in ((line.start, line.end), (line.end, line.start)):
-            if near in index:
-                resistance = line.ohm * ratings[index[near]] / kw_per_siemens
-                feeders[index[near]].append(Feeder(index.get(far, -1), resistance))
+            for node in nodes_at[near]:
+                resistance = line.ohm * ratings[node] / kw_per_siemens
+                feeders[node].append(Feeder(nodes_at[far], resistance))
     sensors, converters, limits = scenario.sensors, scenario.converters, scenario.limits
     grid = Grid(
         f=scenario.control.f,
@@ -41,19 +43,20 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         ),
         names=island.nodes,
         ratings=ratings,
+        meters=meters,
         links=island.neighbors(),
         feeders=feeders,
-        impedances=_impedances(island, ratings),
+        impedances=_impedances(island) + [float(island.droop)] * meters,
         phase=crc32(island.name.encode()),
     )
     return [Site(grid, i, name) for i, name in enumerate(island.nodes)]
 
 
-def _impedances(island: Island, ratings: list[float]) -> list[float]:
+def _impedances(island: Island) -> list[float]:
     """The step of each setpoint that moves its converter's share by 1, at the stated ohms."""
     import numpy as np  # only here, so that a controller's process does not load NumPy
 
-    stiffness = np.array(ratings) / island.droop  # kW per unit of voltage
+    stiffness = np.array([bus.rating_kw for bus in island.converters]) / island.droop  # kW a unit
     admittance = kron(island) * island.volts**2 / 1000 + np.diag(stiffness)
     response = 1.0 - np.diag(np.linalg.inv(admittance)) * stiffness
     # Neighbors redo the filter bit for bit, and machines differ in the last bits of an inverse.

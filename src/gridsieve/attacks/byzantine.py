@@ -153,11 +153,8 @@ class Byzantine(Disguised):
         lines = zip(
             self.site.grid.feeders[self.site.index], self.controller.sensors.lines, strict=True
         )
-        ends = [
-            far
-            for _, far in sorted((-line.resistance * current, line.far) for line, current in lines)
-            if far >= 0 and far not in self.accomplices
-        ]
+        rises = ((-line.resistance * current, far) for line, current in lines for far in line.ends)
+        ends = [far for _, far in sorted(rises) if far not in self.accomplices]
         witnessed = self.site.grid.witnessed[self.site.index]
         everybody = [node for node in witnessed if node not in self.accomplices]
         return {"low": ends[:1], "high": ends[-1:], "lines": ends}.get(self.tactic.doubt, everybody)

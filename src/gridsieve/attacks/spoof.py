@@ -53,7 +53,7 @@ class Spoof(Attack):
         sign = -1 if flip and (self.round - event.at) // flip % 2 else 1
         voltage, share = (sign * bounded(lie or 0.0) for lie in (event.voltage, event.share))
         lines = [  # an accomplice's end of a line moves as far as this one
-            current + (0.0 if line.far in self.accomplices else voltage / line.resistance)
+            current + (0.0 if set(line.ends) & set(self.accomplices) else voltage / line.resistance)
             for current, line in zip(true.lines, grid.feeders[self.site.index], strict=True)
         ]
         moved = voltage + grid.droop * share

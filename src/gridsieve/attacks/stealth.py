@@ -103,7 +103,7 @@ class Stealth(Byzantine):
         sensors, standing = self.controller.sensors, self.controller.links.flooding.standing
         for place, line in enumerate(self.site.grid.feeders[self.site.index]):
             date, count, mean = self.errors.get(place, (-1, 0, 0.0))
-            far = standing[line.far] if line.far in self.witnesses else None
+            far = next((standing[end] for end in line.ends if end in self.witnesses), None)
             if far is not None and far.date > date and sensors.has_sample(far.date):
                 drop = line.resistance * sensors.line_at(far.date, place)
                 error = sensors.voltage_at(far.date) - drop - far.voltage
@@ -114,7 +114,7 @@ class Stealth(Byzantine):
         """The size of the greatest lie that leaves each witness room for its own noise."""
         grid, sensors, most = self.site.grid, self.controller.sensors, _GROSS_VOLTAGE
         for place, line in enumerate(grid.feeders[self.site.index]):
-            if line.far in self.witnesses:
+            if self.witnesses.intersection(line.ends):
                 _, count, error = self.errors.get(place, (-1, 0, 0.0))
                 room = ohm_room(grid, line.resistance, sensors.lines[place], 1.0, 1.0)
                 spread = (2.0 + 2.0 / max(count, 1)) ** 0.5  # both voltmeters, and the mean's own

@@ -33,7 +33,8 @@ class Consensus(Policy):
         self.keeps_messages = type(self) not in (Average, Trim, Threshold)
         tuned = self.tuned() | options
         # How much of its own reading a node mixes into each estimate, each round.
-        self.voltage_weight = float(tuned["voltage_weight"])
+        self.in_the_mean = site.index < site.grid.converters  # a meter's voltage is not
+        self.voltage_weight = float(tuned["voltage_weight"]) if self.in_the_mean else 0.0
         self.share_weight = float(tuned["share_weight"])
         self.voltage_gain = float(tuned["voltage_gain"])
         self.share_gain = float(tuned["share_gain"]) * site.grid.droop
@@ -87,7 +88,8 @@ class Average(Consensus):
     def prepare(self, own: Own, message: Message) -> None:
         if message.last_voltage == message.voltage and message.last_share == message.share:
             self._smoothed = message.voltage  # the node has just joined
-        self._change = self.smoothing * (message.voltage - self._smoothed)
+        if self.in_the_mean:
+            self._change = self.smoothing * (message.voltage - self._smoothed)
         self._smoothed += self._change
 
     def rule(self, message: Message) -> tuple[float, float]:

@@ -105,7 +105,7 @@ class Board:
         size = site.grid.size
         self.entries = [Entry() for _ in range(size)]  # by index
         self.majority = False  # over half of the island is counted
-        self.mean_offset = 0.0  # of the voltages, each less this node's at its date
+        self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
         self.median_gap = 0.0  # of the shares, likewise
         self.median_share = 0.0
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
@@ -235,7 +235,7 @@ class Board:
         ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
         total = 0.0
         plain, doubtful = self._plain, self._doubtful
-        for node in range(self._grid.size):
+        for node in range(self._grid.converters):
             offset = clip(plain[2 * node], floor, ceiling) - plain[2 * node + 1]
             if not doubtful[node]:
                 total += offset
@@ -253,7 +253,7 @@ class Board:
             else:  # it is disputed, and whoever bears it out may be an accomplice
                 offset = (offset + typical) / 2.0
             total += offset
-        return total / float(self._grid.size)
+        return total / float(self._grid.converters)
 
 
 def _nearest(wired: list[list[int]], among: list[bool]) -> list[list[int]]:

@@ -14,7 +14,7 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import FLOOD_ROUNDS, NEVER, READING_LIFE_ROUNDS
 from gridsieve.control.sensors import Sensors
-from gridsieve.control.site import Grid, Site
+from gridsieve.control.site import Feeder, Grid, Site
 
 _NOT_YET: Final = 1 << 60
 
@@ -57,7 +57,10 @@ class Doubts:
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
         self._grid, self._me = site.grid, site.index
         self._sensors, self._keyring = sensors, keyring
-        self._lines = site.grid.feeders[site.index]
+        self._lines_to: list[list[tuple[int, Feeder]]] = [[] for _ in range(size)]  # with places
+        for place, line in enumerate(site.grid.feeders[site.index]):
+            for far in line.ends:
+                self._lines_to[far].append((place, line))
         self._until: dict[int, int] = {}  # this node's doubts of others
         self._mine: tuple[int, ...] = ()
         self._mine_until: i64 = _NOT_YET
@@ -173,9 +176,7 @@ class Doubts:
     def _watch_lines(self, origin: i64, date: i64, voltage: float) -> None:
         """Ohm's law. A line without current may be open, and shows nothing."""
         sensors = self._sensors
-        for place, line in enumerate(self._lines):
-            if line.far != origin:
-                continue
+        for place, line in self._lines_to[origin]:
             if date > sensors.round:
                 self._early[origin] = date, voltage
             elif sensors.has_sample(date):

@@ -188,9 +188,9 @@ class Flooding:
         grid, me = self._site.grid, self._site.index
         drops: i64 = 0
         for at, line in enumerate(grid.feeders[me]):
-            if line.far >= 0:
+            for far in line.ends:
                 drop = line.resistance * self._sensors.lines[at]
-                drops = with_drop(drops, grid.wired[me].index(line.far), drop)
+                drops = with_drop(drops, grid.wired[me].index(far), drop)
         return drops
 
     def _start_over(self, slot: i64, incarnation: i64) -> None:

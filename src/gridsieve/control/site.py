@@ -19,11 +19,12 @@ _MOST_WITNESSED: Final = 52  # a reading holds its doubts as the bits of one dou
 @final
 @mypyc_attr(serializable=True)
 class Feeder:
-    """A line as seen from the converter at one of its ends."""
+    """A line as seen from a node at one of its ends."""
 
-    def __init__(self, far: i64, resistance: float) -> None:
-        self.far = far  # the controller at the other end, or -1 for a bus without one
-        self.resistance = resistance  # as stated, per unit of the near converter
+    def __init__(self, ends: list[int], resistance: float) -> None:
+        self.ends = ends  # the nodes at the other end: a converter's, or any number of meters
+        self.far: i64 = ends[0] if ends else -1  # the first of them
+        self.resistance = resistance  # as stated, per unit of the near node
 
 
 @final
@@ -62,7 +63,8 @@ def _tolerance(reading: float, error: float, noise: float) -> float:
 class Grid:
     """An island's drawings, the same for each of its controllers. They hold no loads.
 
-    The lists are by node.
+    The lists are by node, and the meters come last. A meter runs as a tripped converter does, so
+    its share is what a droop line at its bus would ask for.
     """
 
     def __init__(
@@ -80,12 +82,14 @@ class Grid:
         accuracy: Accuracy,
         names: list[str],
         ratings: list[float],
+        meters: i64,
         links: list[list[int]],
         feeders: list[list[Feeder]],
         impedances: list[float],
         phase: i64,
     ) -> None:
         self.size: i64 = len(ratings)
+        self.converters: i64 = self.size - meters
         self.f = f
         self.volts = volts  # nominal
         self.round_ms = round_ms
@@ -97,7 +101,7 @@ class Grid:
         self.share_limit = share_limit
         self.accuracy = accuracy
         self.names = names
-        self.ratings = ratings  # kW
+        self.ratings = ratings  # kW; for a meter, what its line currents are per unit of
         self.links = links
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
@@ -105,12 +109,12 @@ class Grid:
         # The share loop's gain: the droop, unless long lines would leave it under half its speed.
         # A converter that is large against the rest gains nothing, as its step is theirs too.
         self.share_gains = [
-            max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings)))
+            max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings[: self.converters])))
             for impedance, rating in zip(impedances, ratings, strict=True)
         ]
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
-        self.wired = [sorted({int(line.far) for line in row} - {-1}) for row in feeders]
+        self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]
         # Whom a node can doubt: itself, its neighbors, and those far ends.
         self.witnessed = [
             list(dict.fromkeys([node, *links[node], *self.wired[node]]))[:_MOST_WITNESSED]

@@ -35,6 +35,7 @@ class Causes:
         timeline = chunk.setting.timeline
         beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS)
         able = chunk.healthy & chunk.running & timeline.can_commit[chunk.stretch]
+        able &= self._grid.is_converter
         self.free = (able & (beside | (chunk.status == OK)))[rows]
         self._free_kw = self.free * self._grid.rating_kw
 
@@ -70,7 +71,7 @@ class Causes:
         closed = now.line_closed[rows]
         changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
         others = np.where(self.free, 0, self._share) * self._grid.rating_kw
-        voltage = np.ones(power.shape)
+        voltage, converters = np.ones(power.shape), self._grid.is_converter.sum()
         for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
             impedance = self._grid.impedance(closed[part[0]])
             for _ in range(_FLOW_PASSES):
@@ -79,8 +80,8 @@ class Causes:
                 flow[:, :size] += others[part]
                 flow[:, :size] += self._free_kw[part] * self._equal_shares(-flow.sum(axis=1), part)
                 drops = flow @ impedance
-                voltage[part] = drops + 1 - drops[:, :size].mean(axis=1, keepdims=True)
-        weak = near_a_limit(voltage, self._limits.voltage).any(axis=1)
+                voltage[part] = drops + 1 - drops[:, :converters].mean(axis=1, keepdims=True)
+        weak = (near_a_limit(voltage, self._limits.voltage) & self._grid.is_bus).any(axis=1)
         return np.asarray(weak & self.free.any(axis=1))
 
     def _equal_shares(self, demand_kw: Array, part: Array) -> Array:

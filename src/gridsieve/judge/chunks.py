@@ -65,7 +65,7 @@ class Chunk:
         self.voltage, self.share = plant["voltage"], plant["share"]
         self.sensed_voltage, self.sensed_share = plant["sensed_voltage"], plant["sensed_share"]
 
-        # Of every bus, the converters' first. Format 1 has no rows for the others.
+        # By ``Island.points``: the nodes first. Format 1 has no rows for the others.
         self.bus_voltage, self.bus_present = self.voltage, self.plant_present
         if others := len(setting.grid.names) - size:
             buses = self._lay_out(cursors["buses"], "bus", others, mark="bus")

@@ -66,7 +66,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         placed = outside_file.place(outside_faults, told, scenario, run)
         faults = measured.read(folder, scenario, run, damage)
         cases = case.split(folder, scenario, run, outside_file.added(placed, faults), damage)
-    rows = sum(one.rounds * len(one.island.converters) for one in cases)
+    rows = sum(one.rounds * one.island.size for one in cases)
     outcomes = list(
         each(judge_island, cases, min(workers or cores(), rows // _ROWS_PER_WORKER + 1))
     )
@@ -109,7 +109,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         seed=scenario.seed,
         policy=scenario.control.policy,
         engine=run.engine,
-        controllers=sum(len(island.converters) for island in scenario.islands),
+        controllers=sum(island.size for island in scenario.islands),
         rounds=scenario.rounds,
         rounds_run=run.rounds_run,
         slowdown=run.slowdown,

@@ -14,12 +14,15 @@ _ROUNDING = 1e-9
 
 
 class Grid:
-    """Arrays by bus list the converters' buses first."""
+    """Arrays by bus follow ``Island.points``. A meter's column has no line, load or rating."""
 
     def __init__(self, island: Island) -> None:
-        self.names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
-        self.rating_kw = np.array([bus.rating_kw for bus in island.converters])
-        place = {bus.name: at for at, bus in enumerate(island.bus_order)}
+        self.names = island.points
+        self.is_converter = np.arange(island.size) < len(island.converters)  # by node
+        self.is_bus = np.r_[self.is_converter, np.ones(len(island.plain_buses), bool)]
+        self.rating_kw = np.array(island.base_kw) * self.is_converter
+        place = {name.partition("/")[2]: at for at, name in enumerate(self.names)}
+        self._sensed = np.array([place[bus] for bus in island.node_buses])  # by node
         ends = [(place[line.start], place[line.end]) for line in island.lines]
         self.ends = np.array(ends, np.int64).reshape(-1, 2).T
         self._conductance = np.array([island.volts**2 / 1000 / line.ohm for line in island.lines])
@@ -27,10 +30,10 @@ class Grid:
 
     @cached_property
     def beside(self) -> Array:
-        """By bus and converter: 1 if they are within one line of each other."""
+        """By bus and node: 1 if they are within one line of each other."""
         near = np.eye(len(self.names), dtype=np.float32)
         near[self.ends, self.ends[::-1]] = 1
-        return near[:, : len(self.rating_kw)]
+        return near[:, self._sensed]
 
     def impedance(self, closed: Array) -> Array:
         """What turns the buses' net injections into their voltages, up to a common offset."""
@@ -44,12 +47,14 @@ class Grid:
         return self._impedances[key]
 
     def unwitnessed(self, healthy: Array, closed: Array) -> Array:
-        """By round: the fraction of converters that are compromised, beside no healthy one."""
+        """By round: the fraction of converters that are compromised, beside no healthy node."""
         witnessed = healthy.copy()
-        for line in np.flatnonzero((self.ends < len(self.rating_kw)).all(axis=0)):
-            ends = self.ends[:, line]
-            witnessed[:, ends] |= healthy[:, ends[::-1]] & closed[:, line, None]
-        result: Array = 1 - witnessed.mean(axis=1)
+        for line, ends in enumerate(self.ends.T.tolist()):
+            for near, far in (ends, ends[::-1]):
+                if near < len(self.is_converter):
+                    watched = healthy[:, self._sensed == far].any(axis=1)
+                    witnessed[:, near] |= watched & closed[:, line]
+        result: Array = 1 - witnessed[:, self.is_converter].mean(axis=1)
         return result
 
 
@@ -65,7 +70,7 @@ class Loads:
         )
         # A limit that moves within the rating is a load that moves.
         moving = [values[:, (values != values[0]).any(axis=0)] for values in (load, least, most)]
-        self._moving = np.hstack(moving) / grid.rating_kw.min()
+        self._moving = np.hstack(moving) / grid.rating_kw[grid.is_converter].min()
         self.stir = self.moved(QUIET)
         total = load.sum(axis=1)
         self.excessive = total > LOADING * most.sum(axis=1) + _ROUNDING

@@ -108,7 +108,7 @@ class Circuit:
         self._descend()
         for level in self.voltage:
             if level < BROWNOUT:
-                highest = max(self.reference)
+                highest = max(self.reference[: len(self.rating)])
                 for bus in range(i64(len(self.voltage))):
                     self.voltage[bus] = highest
                 self._stale = True

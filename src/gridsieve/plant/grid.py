@@ -28,6 +28,7 @@ class Plant:
 
     The buffers are per unit, by controller index, and stay where they are for the plant's life.
     ``line_currents[line_start[i]:line_start[i + 1]]`` are the line readings of controller i.
+    A meter keeps a setpoint and a reference like any converter, and carries no current.
     """
 
     def __init__(self, scenario: Scenario, island: Island) -> None:
@@ -40,14 +41,18 @@ class Plant:
         self._lag = math.exp(-scenario.round_ms / lag_ms) if lag_ms else 0.0
         self._round: i64 = -1
 
-        rating = self._circuit.rating
-        count = len(island.converters)
-        taps: list[list[tuple[int, float]]] = [[] for _ in range(count)]
-        for line, (start, end) in enumerate(line_ends(island)):
-            if start < count:
-                taps[start].append((line, 1.0 / rating[start]))
-            if end < count:
-                taps[end].append((line, -1.0 / rating[end]))
+        count, ends = island.size, line_ends(island)
+        place = {bus.name: at for at, bus in enumerate(island.bus_order)}
+        self._converters: i64 = len(island.converters)
+        self._buses = vec[i64]([place[name] for name in island.node_buses])
+        taps = [
+            [
+                (line, (1.0 if bus == start else -1.0) / base_kw)
+                for line, (start, end) in enumerate(ends)
+                if bus in (start, end)
+            ]
+            for bus, base_kw in zip(list(self._buses), island.base_kw, strict=True)
+        ]
         offsets = [0]
         for row in taps:
             offsets.append(offsets[-1] + len(row))
@@ -58,19 +63,19 @@ class Plant:
         self.line_start = vec[i64](offsets)
         self._voltmeters = self._bank(scenario, "voltage", count)
         self._ammeters = self._bank(scenario, "current", count)
-        self._line_meters = self._bank(scenario, "line", offsets[-1])
+        self._line_sensors = self._bank(scenario, "line", offsets[-1])
         for event in scenario.events:
             self._break_sensors(event)
 
         self.setpoints = array("d", [1.0] * count)  # the only buffer that NumPy may write to
         self.followed = vec[float]([1.0] * count)  # the setpoints that the converters accepted
-        self.reference = self._circuit.reference
+        self.reference = self._circuit.reference = vec[float]([1.0] * count)
         self.voltage = zeros(count)
-        self.bus_voltage = zeros(len(island.buses) - count)  # of the buses without a converter
-        self.share = self._circuit.share
+        self.bus_voltage = zeros(len(island.plain_buses))  # of the buses without a converter
+        self.share = self._circuit.share = zeros(count)
         self.sensed_voltage = self._voltmeters.readings
         self.sensed_share = self._ammeters.readings
-        self.line_currents = self._line_meters.readings
+        self.line_currents = self._line_sensors.readings
 
     def _bank(self, scenario: Scenario, kind: str, count: int) -> Bank:
         sensors = scenario.sensors
@@ -99,7 +104,7 @@ class Plant:
                 bank = self._voltmeters if event.sensor == "voltage" else self._ammeters
                 bank.add(Fault(event, index, stream))
             elif self.line_start[index] < self.line_start[index + 1]:
-                self._line_meters.add(Fault(event, self.line_start[index], stream))
+                self._line_sensors.add(Fault(event, self.line_start[index], stream))
 
     def resume(
         self, setpoints: list[float], sensed_voltage: list[float], sensed_share: list[float]
@@ -132,23 +137,25 @@ class Plant:
         circuit.settle()
 
         for index in range(count):
-            self.voltage[index] = circuit.voltage[index]
+            self.voltage[index] = circuit.voltage[self._buses[index]]
         for index in range(i64(len(self.bus_voltage))):
-            self.bus_voltage[index] = circuit.voltage[count + index]
+            self.bus_voltage[index] = circuit.voltage[self._converters + index]
         for tap in range(i64(len(self._tap_line))):
             self._tap_current[tap] = self._tap_scale[tap] * circuit.flow[self._tap_line[tap]]
         self._voltmeters.read(round, self.voltage)
         self._ammeters.read(round, self.share)
-        self._line_meters.read(round, self._tap_current)
+        self._line_sensors.read(round, self._tap_current)
         self._round = round
 
     def at_floor(self, index: i64) -> bool:
-        """Whether the converter is at its lower limit. A tripped one is at both."""
+        """Whether the converter is at its lower limit. A tripped one, or a meter, is at both."""
+        if index >= self._converters:
+            return True
         circuit = self._circuit
         return circuit.limited[index] < 0 or circuit.floor[index] == circuit.ceiling[index]
 
     def at_ceiling(self, index: i64) -> bool:
-        return self._circuit.limited[index] > 0
+        return index >= self._converters or self._circuit.limited[index] > 0
 
     def sample(self, index: i64, spare: Sample | None = None) -> Sample:
         """What converter `index` tells its controller about the last step, in `spare` if given."""

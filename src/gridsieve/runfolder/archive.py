@@ -125,7 +125,6 @@ class Archive:
 
     def dossier(self, number: int) -> Dossier:
         island, run = self.scenario.islands[number], self._run
-        buses = (f"{island.name}/{bus.name}" for bus in island.buses)
         return Dossier(
             folder=self.folder,
             settings=msgspec.structs.replace(self.scenario, islands=[], events=[]),
@@ -133,7 +132,7 @@ class Archive:
             cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in hosts.of(run)),
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
-            hits={bus: self._hits[bus] for bus in buses if bus in self._hits},
+            hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},
             groups={table: found[island.name] for table, found in self._groups.items()},
             problems=list(self._problems),
         )

@@ -89,7 +89,7 @@ class RoundLog:
 
 def plant_size(island: Island) -> int:
     """The bytes in a ``plant_row``."""
-    return 8 * (1 + len(island.buses) + (len(PLANT_COLUMNS) - 1) * len(island.converters))
+    return 8 * (1 + len(PLANT_COLUMNS) * island.size + len(island.plain_buses))
 
 
 def plant_row(round: int, plant: Any) -> bytes:
@@ -98,10 +98,10 @@ def plant_row(round: int, plant: Any) -> bytes:
     return b"".join([_pack_mark(round + 1), *truth, plant.bus_voltage])
 
 
-def plant_column(row: bytes, name: str, converters: int) -> list[float]:
+def plant_column(row: bytes, name: str, nodes: int) -> list[float]:
     """One of ``PLANT_COLUMNS`` from a ``plant_row``."""
-    start = 8 * (1 + PLANT_COLUMNS.index(name) * converters)
-    return list(Struct(f"<{converters}d").unpack_from(row, start))
+    start = 8 * (1 + PLANT_COLUMNS.index(name) * nodes)
+    return list(Struct(f"<{nodes}d").unpack_from(row, start))
 
 
 def first_round(notes: bytes) -> int:

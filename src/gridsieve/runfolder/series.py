@@ -65,7 +65,7 @@ TABLES = tuple(_SCHEMAS)
 
 def block_rounds(island: Island) -> int:
     """The rounds in one row group."""
-    return min(_BLOCK_ROUNDS, _BLOCK_ROWS // len(island.converters))
+    return min(_BLOCK_ROUNDS, _BLOCK_ROWS // island.size)
 
 
 @dataclass

@@ -11,7 +11,10 @@ from gridsieve.scenario.schedule import Schedule
 
 
 class Conditions(NamedTuple):
-    """Each array has a row for each round of a span. Buses are in ``Island.bus_order``."""
+    """Each array has a row for each round of a span. The columns are ``Island.points``.
+
+    A meter has no load, and counts as a converter that is always tripped.
+    """
 
     power_kw: NDArray[np.float64]  # by bus: the constant-power load; negative generates
     current_kw: NDArray[np.float64]  # by bus: the constant-current load, at nominal voltage
@@ -52,6 +55,13 @@ def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Con
         np.asarray(row).reshape(len(changes), len(buffer)).repeat(lengths, axis=0)
         for row, buffer in zip(rows, buffers, strict=True)
     )
+    if island.meters:
+        at = [len(island.converters)] * len(island.meters)
+        power, current, resistance, floor, ceiling = (
+            np.insert(each, at, 0.0, axis=1)
+            for each in (power, current, resistance, floor, ceiling)
+        )
+        trips = np.insert(trips, at, 1, axis=1)
     return Conditions(power, current, resistance, floor, ceiling, trips > 0, openings == 0)
 
 

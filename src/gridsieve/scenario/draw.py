@@ -34,6 +34,7 @@ SEARCH_STEPS_LAST = 200_000
 class Request(NamedTuple):
     event: Event
     size: int
+    among: int
     place: Place
 
 
@@ -52,10 +53,11 @@ def fill(
             if draw.count is None:
                 event.nodes += [f"{name}/{bus.name}" for bus in island.buses]
                 continue
-            if draw.count > (size := len(island.converters)):
+            size = island.size if event.can_hit_a_meter else len(island.converters)
+            if draw.count > size:
                 cause = f"cannot draw {draw.count} of the {size} controllers of island {name!r}"
                 raise (place / number / "count").error(cause)
-            requests.setdefault(name, []).append(Request(event, draw.count, place / number))
+            requests.setdefault(name, []).append(Request(event, draw.count, size, place / number))
 
     named: dict[str, list[Event]] = {}
     for event in events:
@@ -124,10 +126,10 @@ def _lottery(
 ) -> list[Hit] | None:
     """Draw the compromised nodes first, then each other event around them."""
     tickets, seen = [], Counter[str]()
-    for event, size, _ in requests:
+    for event, size, among, _ in requests:
         key = f"{prefix}/{event.do}/{event.at}"
         seen[key] += 1
-        tickets.append(Ticket(event, size, Random(f"{key}/{seen[key]}")))
+        tickets.append(Ticket(event, size, Random(f"{key}/{seen[key]}"), among))
 
     fixed = [standing.hit(event) for event in named]
     search = Search(standing, fixed, [t for t in tickets if t.event.kind.compromises], steps)
@@ -137,7 +139,7 @@ def _lottery(
     calendar = Calendar(fixed + drawn, [ticket.event for ticket in tickets])
     for ticket in tickets:
         event = ticket.event
-        samples = _samples(ticket, len(standing.links))
+        samples = _samples(ticket)
         if event.kind.disrupts:
             around = calendar.during(event)
             around += [
@@ -154,9 +156,10 @@ def _lottery(
     return drawn
 
 
-def _samples(ticket: Ticket, among: int) -> Iterator[list[Hit]]:
+def _samples(ticket: Ticket) -> Iterator[list[Hit]]:
     while True:
-        yield [Hit(ticket.event, graph.mask(ticket.random.sample(range(among), ticket.size)))]
+        nodes = ticket.random.sample(range(ticket.among), ticket.size)
+        yield [Hit(ticket.event, graph.mask(nodes))]
 
 
 def _least_strain(

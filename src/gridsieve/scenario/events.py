@@ -163,9 +163,14 @@ def check_names(event: Event, by_name: Mapping[str, Island], place: Place) -> No
         if island_name not in by_name:
             raise here.unknown(f"node {shown(node)}: no island", island_name, by_name)
         island = by_name[island_name]
+        if any(meter.name == name for meter in island.meters):
+            if not event.can_hit_a_meter:
+                what = "current sensor" if event.sensor else "converter, load or line"
+                raise here.error(f"{node!r} is a meter, and has no {what} of its own")
+            continue
         bus = next((bus for bus in island.buses if bus.name == name), None)
         if bus is None:
-            raise here.unknown("node", node, (f"{island_name}/{bus.name}" for bus in island.buses))
+            raise here.unknown("node", node, island.points)
         if bus.rating_kw is None and not event.kind.any_bus:
             raise here.error(f"{node!r} has no converter, so only a load or line event can name it")
         if event.sensor == "line" and not island.lines:

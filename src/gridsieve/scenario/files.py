@@ -87,6 +87,8 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
     data: dict[str, Any] = msgspec.to_builtins(bare, enc_hook=_scalar)
     for island in data["island"]:
         island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
+        if not island["meters"]:
+            del island["meters"]
         if island["policy"] is None:
             del island["policy"], island["options"]
     data["event"] = [without_defaults(event, Event) for event in data["event"]]

@@ -11,10 +11,10 @@ from msgspec import structs
 
 from gridsieve.scenario import generate, graph, limits
 from gridsieve.scenario.generate import Recipe
-from gridsieve.scenario.model import Bus, Island, Line
+from gridsieve.scenario.model import Bus, Island, Line, Meter
 from gridsieve.scenario.place import Place, shown
 
-_WRITTEN_KEYS = ("buses", "lines", "links")
+_WRITTEN_KEYS = ("buses", "lines", "meters", "links")
 _SHARED_KEYS = ("name", "count", "volts", "droop", "policy", "options")
 
 
@@ -49,7 +49,7 @@ def plan(
     for number, table in enumerate(tables):
         here = place / number
         recipe, written = _read(table, base, here, notify)
-        size = len(written.converters) if written else recipe.controllers
+        size = written.size if written else recipe.controllers
         controllers += size * (recipe.count or 1)
         (here / "count").at_most(controllers, limits.CONTROLLERS, "controllers in all")
         names = [f"{recipe.name}-{copy}" for copy in range(recipe.count or 0)] or [recipe.name]
@@ -81,7 +81,7 @@ def _read(
         if key not in (*_SHARED_KEYS, *_WRITTEN_KEYS):
             raise (place / key).error("only for a generated island, and this one lists its buses")
     files = None
-    if filed := [key for key in lists if _is_file(lists[key])]:
+    if filed := [key for key in lists if key != "meters" and _is_file(lists[key])]:
         from gridsieve.scenario.grid_files import GridFiles  # it loads NumPy and Arrow
 
         files = GridFiles(base, place, notify)
@@ -95,8 +95,9 @@ def _read(
         lines = files.lines(lists["lines"], names)
     else:
         lines = (place / "lines").convert(lists.get("lines", []), list[Line])
+    meters = (place / "meters").convert(lists.get("meters", []), list[Meter])
     if files and "links" in filed:
-        links = files.links(lists["links"], names)
+        links = files.links(lists["links"], names | {meter.name for meter in meters})
     else:
         links = (place / "links").convert(lists.get("links", []), list[tuple[str, str]])
     island = Island(
@@ -107,6 +108,7 @@ def _read(
         options=recipe.options,
         buses=buses,
         lines=lines,
+        meters=meters,
         links=links,
     )
     check(island, place, files.places if files else None)
@@ -127,7 +129,7 @@ def check(island: Island, place: Place, places: Mapping[str, list[Place]] | None
         return places[key][number] if places and key in places else place / key / number
 
     _check_name(island.name, place / "name")
-    (place / "buses").at_most(len(island.converters), limits.CONTROLLERS_PER_ISLAND, "controllers")
+    (place / "buses").at_most(island.size, limits.CONTROLLERS_PER_ISLAND, "controllers")
     if not island.converters:
         raise (place / "buses").error("no bus has a rating_kw, so nothing feeds the island")
     index: dict[str, int] = {}
@@ -140,10 +142,14 @@ def check(island: Island, place: Place, places: Mapping[str, list[Place]] | None
             cause = "missing; min_kw and max_kw are limits of a converter"
             raise (locate("buses", number) / "rating_kw").error(cause)
 
+    _check_meters(island, place / "meters")
+    meters = {meter.name for meter in island.meters}
     lines = [(line.start, line.end) for line in island.lines]
     for key, pairs in (("lines", lines), ("links", island.links)):
         for number, (a, b) in enumerate(pairs):
             for end in (a, b):
+                if key == "links" and end in meters:
+                    continue
                 if end not in index:
                     raise locate(key, number).unknown("bus", end, index)
                 if key == "links" and island.buses[index[end]].rating_kw is None:
@@ -161,6 +167,22 @@ def check(island: Island, place: Place, places: Mapping[str, list[Place]] | None
             f"island {island.name!r} is in {len(pieces)} pieces: no lines connect {a!r} to {b!r}; "
             "add a line, or make each piece an island"
         )
+
+
+def _check_meters(island: Island, place: Place) -> None:
+    buses = {bus.name: bus for bus in island.buses}
+    taken = set(buses)
+    for number, meter in enumerate(island.meters):
+        _check_name(meter.name, place / number / "name")
+        if meter.name in taken:
+            cause = f"{meter.name!r} is already the name of a bus or a meter"
+            raise (place / number / "name").error(cause)
+        taken.add(meter.name)
+        if meter.bus not in buses:
+            raise (place / number / "bus").unknown("bus", meter.bus, buses)
+        if buses[meter.bus].rating_kw is not None:
+            cause = f"bus {meter.bus!r} has a converter, whose controller senses it already"
+            raise (place / number / "bus").error(cause)
 
 
 def apart(island: Island, opened: Container[frozenset[str]] = ()) -> list[str]:

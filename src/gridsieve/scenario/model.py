@@ -80,19 +80,27 @@ class Line(Struct, kw_only=True, forbid_unknown_fields=True):
     ohm: Positive  # what controllers are told; the plant draws the true value
 
 
+class Meter(Struct, kw_only=True, forbid_unknown_fields=True):
+    """A node without a converter. It senses a bus's voltage, and the currents in its lines."""
+
+    name: str
+    bus: str
+
+
 class Island(Struct, kw_only=True, forbid_unknown_fields=True):
     name: str
     volts: Volts = 380.0
     droop: Droop = 0.05
     buses: list[Bus]
     lines: list[Line] = []
+    meters: list[Meter] = []
     links: list[tuple[str, str]] = []
     policy: str | None = None  # in place of the scenario's
     options: dict[str, Any] = {}  # handed to that policy
 
     @property
     def converters(self) -> list[Bus]:
-        """The buses that have a controller. A controller's index is its place in this list."""
+        """The buses that have a converter. Its controller's index is its place in this list."""
         return [bus for bus in self.buses if bus.rating_kw is not None]
 
     @property
@@ -102,17 +110,48 @@ class Island(Struct, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def bus_order(self) -> list[Bus]:
-        """The order of every array by bus: the converters' by index, then the others."""
+        """The order of the circuit's arrays by bus: the converters' by index, then the others."""
         return self.converters + self.plain_buses
+
+    @property
+    def names(self) -> list[str]:
+        """Of its buses and then its meters, as they were written."""
+        return [bus.name for bus in self.buses] + [meter.name for meter in self.meters]
+
+    @property
+    def size(self) -> int:
+        """How many nodes it has."""
+        return len(self.converters) + len(self.meters)
+
+    @property
+    def node_names(self) -> list[str]:
+        """By index, without the island's name: the converters, then the meters."""
+        return [bus.name for bus in self.converters] + [meter.name for meter in self.meters]
 
     @property
     def nodes(self) -> list[str]:
         """The controllers' full names, by index."""
-        return [f"{self.name}/{bus.name}" for bus in self.converters]
+        return [f"{self.name}/{name}" for name in self.node_names]
+
+    @property
+    def node_buses(self) -> list[str]:
+        """The bus that each node senses."""
+        return [bus.name for bus in self.converters] + [meter.bus for meter in self.meters]
+
+    @property
+    def base_kw(self) -> list[float]:
+        """What each node's currents are per unit of: its rating, or for a meter the largest."""
+        ratings = [float(bus.rating_kw or 0.0) for bus in self.converters]
+        return ratings + [max(ratings)] * len(self.meters)
+
+    @property
+    def points(self) -> list[str]:
+        """The full names of all that has a voltage in the records: nodes, then plain buses."""
+        return self.nodes + [f"{self.name}/{bus.name}" for bus in self.plain_buses]
 
     def neighbors(self) -> list[list[int]]:
         """Each controller's neighbors, in rising order. A neighbor's slot is its place there."""
-        index = {bus.name: i for i, bus in enumerate(self.converters)}
+        index = {name: i for i, name in enumerate(self.node_names)}
         found: list[list[int]] = [[] for _ in index]
         for a, b in self.links:
             found[index[a]].append(index[b])
@@ -156,6 +195,10 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
     @property
     def kind(self) -> Kind:
         return KINDS[self.do]
+
+    @property
+    def can_hit_a_meter(self) -> bool:
+        return not self.kind.moves_grid and self.sensor != "current"
 
     def active(self, round: int) -> bool:
         return self.at <= round and (self.until is None or round < self.until)

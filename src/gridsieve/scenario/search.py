@@ -20,6 +20,7 @@ class Ticket(NamedTuple):
     event: Event
     size: int
     random: Random
+    among: int  # it may take any of the first so many nodes
 
 
 class Search:
@@ -49,7 +50,7 @@ class Search:
             return
         while all(2 * ticket.size < self._size for ticket in self._tickets):
             hits = [Hit(ticket.event, 0) for ticket in self._tickets]
-            orders = [t.random.sample(range(self._size), self._size) for t in self._tickets]
+            orders = [t.random.sample(range(t.among), t.among) for t in self._tickets]
             self._bad = self._calendar.compromised()
             self._busy = [graph.union(hit.nodes for hit in now) for now in self._calendar.active]
             self._states = Counter(self._bad)

@@ -174,7 +174,7 @@ class Configs:
 
     def _lines(self, one: Placement) -> int:
         island = self._part.scenario.islands[one.island]
-        bus = island.converters[one.place].name
+        bus = island.node_buses[one.place]
         return sum(bus in (line.start, line.end) for line in island.lines)
 
     def _order_key(self, one: Placement) -> bytes:

@@ -66,7 +66,7 @@ class _Tally:
 
     def __init__(self, job: Job, progress: Progress) -> None:
         self.progress = progress
-        self._sizes = [len(part.islands[0].converters) for part in job.parts]
+        self._sizes = [part.islands[0].size for part in job.parts]
         self.controllers = sum(self._sizes)
         self._rounds = [0] * len(self._sizes)
         self._total = 0

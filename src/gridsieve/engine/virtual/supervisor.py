@@ -78,7 +78,7 @@ class Supervisor:
         self._count = count
         self._stop = _shared_cell()
         self._waiting = sorted(  # the largest is taken first, from the end
-            range(len(job.parts)), key=lambda at: (len(job.parts[at].islands[0].converters), -at)
+            range(len(job.parts)), key=lambda at: (job.parts[at].islands[0].size, -at)
         )
         self._busy: dict[Any, _Worker] = {}  # by pipe
         self._patience_s = float("inf") if os.isatty(0) else HANG_S

@@ -87,7 +87,8 @@ class Agreement(Check):
         yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
 
     def _mean_voltage(self, chunk: Chunk, whole: Array) -> Array:
-        mean = np.where(whole, chunk.voltage.mean(axis=1), np.nan)
+        is_converter = self.setting.grid.is_converter
+        mean = np.where(whole, chunk.voltage[:, : is_converter.sum()].mean(axis=1), np.nan)
         off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), MEAN_VOLTAGE_LIMIT)
         if not chunk.healthy.all():
             closed = chunk.loads.conditions.line_closed
@@ -99,7 +100,7 @@ class Agreement(Check):
         def exceptions() -> Exceptions:
             yield from self._beyond_help(chunk, off[:, 0] > limit)
             # Promises 3 and 5 forbid a node to move without a neighbor, or without its disk.
-            able = chunk.healthy & self.timeline.can_commit[chunk.stretch]
+            able = chunk.healthy & self.timeline.can_commit[chunk.stretch] & is_converter
             yield "must_hold", np.asarray(~able.any(axis=1) | (self.graph.size == 1))
 
         return self._gauge(chunk, "mean", "mean voltage off", off, limit, describe, exceptions())
@@ -107,6 +108,7 @@ class Agreement(Check):
     def _true_shares(self, chunk: Chunk, whole: Array) -> Array:
         """One at its upper limit may be lower than the others, and one at its lower, higher."""
         now, counted = chunk.loads.conditions, chunk.healthy & whole[:, None]
+        counted &= self.setting.grid.is_converter
         highs = np.where(counted & (chunk.share > now.min_share + NEAR_LIMIT), chunk.share, np.nan)
         lows = np.where(counted & (chunk.share < now.max_share - NEAR_LIMIT), chunk.share, np.nan)
         frozen = self._frozen(chunk, whole)

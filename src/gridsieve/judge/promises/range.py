@@ -45,7 +45,9 @@ class Range(Check):
     def see(self, chunk: Chunk) -> None:
         bound = chunk.healthy & chunk.active & ~self.timeline.mending[chunk.stretch]
         voltages = np.where(chunk.healthy, chunk.sensed_voltage, np.nan)
-        shares = np.where(chunk.healthy, chunk.sensed_share, np.nan)
+        shares = np.where(
+            chunk.healthy & self.setting.grid.is_converter, chunk.sensed_share, np.nan
+        )
         if not np.isnan(chunk.asked_share).all():
             shares = np.hstack([shares, self._asked(chunk, bound)])
         self._judge(chunk, "voltage", bound, chunk.est_voltage, _extremes(voltages))

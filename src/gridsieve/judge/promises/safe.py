@@ -105,7 +105,11 @@ class Safe(Check):
     def see(self, chunk: Chunk) -> None:
         new, late = chunk.new, (chunk.rounds >= QUIET)[:, None]
         strict = chunk.quiet & (chunk.loads.stir <= CALM) & self.timeline.whole[chunk.stretch]
-        counted = (late & chunk.bus_present)[new], (late & chunk.plant_present & chunk.honest)[new]
+        grid = self.setting.grid
+        counted = (
+            (late & chunk.bus_present & grid.is_bus)[new],
+            (late & chunk.plant_present & chunk.honest & grid.is_converter)[new],
+        )
         self.ledger.exercised |= bool(counted[0].any())
         voltage, low = self._judge(chunk, self._voltages, chunk.bus_voltage, counted[0], strict)
         share, high = self._judge(chunk, self._shares, chunk.share, counted[1], strict)

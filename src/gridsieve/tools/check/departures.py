@@ -100,7 +100,7 @@ def departures(
     island: Island, events: list[Event], settings: Settings, span: int | None, stages: list[Stage]
 ) -> list[Departure]:
     shape: State = {}
-    if (count := len(island.converters)) > MOST_CONTROLLERS:
+    if (count := island.size) > MOST_CONTROLLERS:
         shape["size"] = f"{count} controllers are more than {MOST_CONTROLLERS}"
     if span is not None and span > MOST_HOPS:
         shape["span"] = f"the links span {span} hops, more than {MOST_HOPS}"

@@ -61,8 +61,8 @@ def stages(
 
 
 def unchecked(island: Island) -> list[str]:
-    """The converters whose line currents no other converter measures from the far end."""
-    names = {bus.name for bus in island.converters}
+    """The converters whose line currents no other node measures from the far end."""
+    names = set(island.node_buses)
     ends = [(line.start, line.end) for line in island.lines]
     checked = {name for pair in ends if names.issuperset(pair) for name in pair}
     return [f"{island.name}/{bus.name}" for bus in island.converters if bus.name not in checked]

@@ -44,7 +44,7 @@ def half_life_rounds(radius: float) -> float:
 
 
 def _response(island: Island, droop: float) -> Matrix:
-    """How each converter's bus voltage moves with each reference."""
+    """How each node's voltage moves with each reference. A meter's reference moves none."""
     place = {bus.name: at for at, bus in enumerate(island.buses)}
     kw_per_siemens = island.volts**2 / 1000
     # A constant-power load draws more as its voltage falls.
@@ -59,13 +59,14 @@ def _response(island: Island, droop: float) -> Matrix:
     at = [place[bus.name] for bus in island.converters]
     stiffness = np.array([bus.rating_kw for bus in island.converters]) / droop
     admittance[at, at] += stiffness
-    response: Matrix = np.linalg.inv(admittance)[np.ix_(at, at)] * stiffness
-    return response
+    sensed = [place[bus] for bus in island.node_buses]
+    response = np.linalg.inv(admittance)[np.ix_(sensed, at)] * stiffness
+    return np.hstack([response, np.zeros((island.size, len(island.meters)))])
 
 
 def _loop(island: Island, gains: Matrix, true_droop: float, lag: float, pull: float) -> Matrix:
     """One round, as a matrix. Each variable below is its own row of that, over the old state."""
-    size = len(island.converters)
+    size, converters = island.size, len(island.converters)
     state = np.eye(6 * size + 1)
     setpoint, reference, est_voltage, est_share, offset, posted = np.split(state[:-1], 6)
     posted_share = state[-1:]
@@ -75,7 +76,7 @@ def _loop(island: Island, gains: Matrix, true_droop: float, lag: float, pull: fl
     reference = setpoint + lag * (reference - setpoint)
     voltage = _response(island, true_droop) @ reference
     share = (reference - voltage) / true_droop
-    posted = posted + (voltage.mean(0) - voltage - posted) / _BOARD_DELAY_ROUNDS
+    posted = posted + (voltage[:converters].mean(0) - voltage - posted) / _BOARD_DELAY_ROUNDS
     posted_share = posted_share + (share.mean(0) - posted_share) / _BOARD_DELAY_ROUNDS
     offset = offset + EASE_PER_ROUND * (posted - offset)
     gain = (INPUT_WEIGHT + pull * neighbors) / inertia

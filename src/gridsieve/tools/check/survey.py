@@ -40,7 +40,7 @@ def _mends(
 
 def _stability(part: Scenario) -> Stability | None:
     (island,) = part.islands
-    if part.control.policy != "screened" or len(island.converters) > MOST_CONTROLLERS:
+    if part.control.policy != "screened" or island.size > MOST_CONTROLLERS:
         return None
     radius = stability.spectral_radius(part, island)
     half_life = stability.half_life_rounds(radius) if 0 < radius < 1 else None
@@ -104,7 +104,7 @@ def analyse(scenario: Scenario) -> Analysis:
             batches.append([])
             room = BATCH
         batches[-1].append(part)
-        room -= len(part.islands[0].converters)
+        room -= part.islands[0].size
     done = workers.each(_analyse_batch, batches)
     return Analysis(
         scenario=scenario.name,

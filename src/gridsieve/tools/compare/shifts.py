@@ -35,7 +35,7 @@ class IslandShifts(Struct, kw_only=True):
 
 def measure(cases: tuple[Case, Case]) -> IslandShifts:
     island = cases[0].island
-    names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
+    names = island.points
 
     def greater(known: Shift, differences: Array, start: int, bases: list[float]) -> Shift:
         differences = np.nan_to_num(differences)

@@ -22,6 +22,11 @@ def grounds(dossier: Dossier, case: Case, node: str, reason: str, round: int) ->
     if reason == EXCLUDED.reason:
         return _accusers(dossier, case, round)
     sensed = _rows(dossier, "plant", node, round)
+    if reason == BROKEN.reason and dossier.island.nodes.index(node) >= len(
+        dossier.island.converters
+    ):
+        words = "A meter doubts a voltage that is dead, never changes or is at odds with its lines."
+        return [words, *_sensor_errors(dossier, sensed)]
     if reason == BROKEN.reason:
         return _droop_line(dossier, sensed) + _sensor_errors(dossier, sensed)
     return _claims(_rows(dossier, "claims", node, round), sensed) + _sensor_errors(dossier, sensed)

@@ -41,7 +41,7 @@ def withstands(island: Island, events: list[Event], settings: Settings) -> bool:
         if strain.exposed or strain.outnumbered:
             return False
     most = max((compromised(hits, round).bit_count() for round in turning_points(hits)), default=0)
-    return 2 * most < len(island.converters)
+    return 2 * most < island.size
 
 
 def _poor_link(event: Event, settings: Settings) -> bool:

@@ -13,11 +13,12 @@ from gridsieve.scenario.assumptions import Standing
 from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
 from gridsieve.scenario.generate import rounded
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
-from gridsieve.tools.fuzz import bounds, gangs, grids, lies, profiles
+from gridsieve.tools.fuzz import bounds, gangs, grids, lies, metering, profiles
 
 BURST = 120  # rounds in which a burst's events start, and its short ones end
 QUIET = 260  # rounds after a burst: the promises' 200, and some to judge
 LASTING = 400  # further rounds in half of the runs, for harm that builds up
+METERED = 0.5  # of the islands that have a bus without a converter
 PROPOSALS = 12  # for each event wanted
 
 _DOWN = ("crash", "pause")
@@ -43,11 +44,20 @@ def generate(seed: int, policy: str = "screened") -> Scenario:
     fields = profiles.solar(island, random)
     for start in starts:
         script.add_mishaps(start, fields)
+    series, events = profiles.draw(island, settings.rounds, random), script.events
+    # Meters have a stream of their own, and leave all that is drawn above as it is.
+    random = Random(f"fuzz/{seed}/meters")
+    if island.plain_buses and random.random() < METERED:
+        island = metering.added(island, events, settings, random)
+        script = _Script(island, settings, starts, random)
+        script.events = events
+        for start in starts * len(island.meters[:3]):
+            script.add(start, on_meters=True)
     return Scenario(
         **structs.asdict(settings),
         islands=[island],
-        events=sorted(script.events, key=lambda event: event.at),
-        series=profiles.draw(island, settings.rounds, random),
+        events=sorted(events, key=lambda event: event.at),
+        series=series,
     )
 
 
@@ -63,7 +73,7 @@ class _Script:
             for node, row in zip(self._nodes, island.neighbors(), strict=True)
         }
 
-    def add(self, start: int) -> None:
+    def add(self, start: int, on_meters: bool = False) -> None:
         kinds: dict[Callable[[int], Event | None], int] = {
             self._hijack: 8,
             self._sensor: 4,
@@ -76,8 +86,12 @@ class _Script:
             self._reinstate: 3,
         }
         (propose,) = self._random.choices(list(kinds), list(kinds.values()))
+        meters = set(self._nodes[len(self._island.converters) :])
         for _ in range(PROPOSALS):
-            if (event := propose(start)) and self._fits(event):
+            event = propose(start)
+            if event and on_meters and not (event.can_hit_a_meter and meters & set(event.named)):
+                continue
+            if event and self._fits(event):
                 self.events.append(event)
                 return
 

@@ -11,7 +11,7 @@ PLACINGS = ("scattered", "huddled", "cut", "largest")
 
 def largest(island: Island) -> int:
     """The most liars that are still a minority."""
-    return (len(island.converters) - 1) // 2
+    return (island.size - 1) // 2
 
 
 def draw(
@@ -22,7 +22,7 @@ def draw(
     order = random.sample(range(len(links)), len(links))
     placing = random.choice(PLACINGS)
     if placing == "largest":
-        ratings = [bus.rating_kw or 0.0 for bus in island.converters]
+        ratings = island.base_kw
         order.sort(key=lambda node: -ratings[node] * random.uniform(0.7, 1.0))
     elif placing != "scattered":
         order = _spreading(links, order)

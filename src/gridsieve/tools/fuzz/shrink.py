@@ -126,11 +126,12 @@ def _plainer(event: Event) -> Iterator[Event]:
 
 
 def _fewer_buses(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
-    """Remove buses that no event but a load names: a half, a quarter and so on down to one."""
+    """Remove buses and meters that no event but a load names: a half, a quarter and so on."""
     (island,) = scenario.islands
     named = {node for event in scenario.events if event.do != "load" for node in event.named}
-    spare = [bus.name for bus in island.buses if f"{island.name}/{bus.name}" not in named]
-    groups = [[bus.name for bus in island.buses if bus.rating_kw is None]]
+    named |= {f"{island.name}/{meter.bus}" for meter in island.meters}
+    spare = [name for name in island.names if f"{island.name}/{name}" not in named]
+    groups = [[bus.name for bus in island.plain_buses if bus.name in spare]]
     size = len(spare)
     while size := size // 2:
         groups += [spare[start : start + size] for start in range(0, len(spare), size)]
@@ -166,7 +167,8 @@ def _without(island: Island, names: list[str]) -> Island:
         moved = ((linked.get(a, a), linked.get(b, b)) for a, b in links)
         links = islands.distinct((a, b) for a, b in moved if a != b)
     buses = [bus for bus in island.buses if bus.name not in names]
-    return structs.replace(island, buses=buses, lines=lines, links=links)
+    meters = [meter for meter in island.meters if meter.name not in names]
+    return structs.replace(island, buses=buses, lines=lines, meters=meters, links=links)
 
 
 def _heir(name: str, pairs: list[tuple[str, str]]) -> dict[str, str]:

@@ -51,9 +51,9 @@ def headline(verdict: Verdict) -> str:
 
 def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
     bases = {
-        f"{island.name}/{bus.name}": {"V": island.volts, "A": amperes}
+        point: {"V": island.volts, "A": amperes}
         for island in islands
-        for bus, amperes in zip(island.bus_order, rated_amperes(island), strict=True)
+        for point, amperes in zip(island.points, rated_amperes(island), strict=True)
     }
     return [
         Extreme(what, bus, value, f"{value * bases[bus][unit]:.1f} {unit}")

@@ -31,7 +31,7 @@ class History:
     def __init__(self, case: Case, dossier: Dossier) -> None:
         setting = Setting(case)
         self._dossier, self._graph = dossier, setting.graph
-        self._names = [f"{case.island.name}/{bus.name}" for bus in case.island.bus_order]
+        self._names = case.island.points
         limits = dossier.settings.limits
         self._limits = {"voltage": limits.voltage, "share": (-limits.share, limits.share)}
         most = min(_MOST_COLUMNS, _MOST_CELLS // len(self._names))
@@ -123,7 +123,8 @@ class History:
         groups = dict(zip(HEALTH, (healthy, honest & ~healthy, ~honest), strict=False))
         voltage, size = chunk.bus_voltage[new], self._graph.size
         self._take("voltage", start, voltage[:, :size], groups)
-        self._take("share", start, chunk.share[new], groups)
+        carries = chunk.setting.grid.is_converter
+        self._take("share", start, chunk.share[new], {k: v & carries for k, v in groups.items()})
         if voltage.shape[1] > size:
             self._take(
                 "voltage", start, voltage, {"no converter": np.arange(voltage.shape[1]) >= size}
@@ -169,7 +170,8 @@ class History:
 def _honest_range(chunk: chunks.Chunk, estimate: str) -> tuple[Array, Array]:
     sensed, healthy = getattr(chunk, estimate.replace("est", "sensed")), chunk.healthy
     if estimate == "est_share":
-        sensed, healthy = np.hstack([sensed, chunk.asked_share]), np.hstack([healthy, healthy])
+        sensed = np.hstack([sensed, chunk.asked_share])
+        healthy = np.hstack([healthy & chunk.setting.grid.is_converter, healthy])
     return honest_range(sensed, healthy, WINDOW)
 
 

@@ -139,7 +139,7 @@ def _choose(entries: list[Entry], glob: str | None, folder: Path) -> list[Entry]
 
 def _weight(island: Island) -> int:
     """About what an island costs on the page, in nodes."""
-    return len(island.converters) + len(island.links) // 8 + len(island.buses) // 16
+    return island.size + len(island.links) // 8 + len(island.buses) // 16
 
 
 def _make_folder(figures: Path) -> None:

@@ -57,12 +57,14 @@ class Circle:
         for line in island.lines:
             wired[line.start].append(line.end)
             wired[line.end].append(line.start)
+        for meter in island.meters:  # each comes right after its bus
+            wired[meter.bus].insert(0, meter.name)
         self.place: dict[str, int] = {}
         waiting = list(reversed(wired))
         while waiting:
             if (bus := waiting.pop()) not in self.place:
                 self.place[bus] = len(self.place)
-                waiting += reversed(wired[bus])
+                waiting += reversed(wired.get(bus, []))
         self._parts = np.linspace(0, 1, 7 if len(island.links) < 500 else 2)
 
     def at(self, bus: str) -> complex:
@@ -89,18 +91,18 @@ def _xy(points: Any) -> dict[str, list[float]]:
 
 def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
     """The data that never change."""
-    circle, crowded = Circle(island), len(island.buses) > 24
+    circle, crowded = Circle(island), len(island.points) > 24
 
     def full(bus: str) -> str:
         return f"{island.name}/{bus}"
 
-    def bus_row(name: str, converter: bool) -> dict[str, Any]:
+    def bus_row(name: str, is_node: bool) -> dict[str, Any]:
         at = circle.at(name)
         left = at.real < -0.01
         return {
             "node": full(name),
-            "label": name if len(island.buses) <= _MOST_LABELS else "",
-            "converter": converter,
+            "label": name if len(circle.place) <= _MOST_LABELS else "",
+            "is_node": is_node,
             "x": round(at.real, 3),
             "y": round(at.imag, 3),
             "align": "center"
@@ -111,12 +113,12 @@ def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
             "angle": -math.degrees(cmath.phase(-at if left else at)) if crowded else 0,
         }
 
+    wires = [(line.start, line.end) for line in island.lines]
+    wires += [(meter.bus, meter.name) for meter in island.meters]
     return {
-        "buses": [bus_row(bus.name, bus.rating_kw is not None) for bus in island.buses],
-        "wires": [
-            circle.line(line.start, line.end) | {"half": number}
-            for number, line in enumerate(island.lines)
-        ],
+        "buses": [bus_row(bus.name, bus.rating_kw is not None) for bus in island.buses]
+        + [bus_row(meter.name, True) for meter in island.meters],
+        "wires": [circle.line(*ends) | {"half": number} for number, ends in enumerate(wires)],
         "halves": [
             circle.chord(subject, observer, 0.5)
             | {"half": f"{full(observer)} {full(subject)}"}
@@ -128,8 +130,8 @@ def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
 
 
 def spec(island: Island, now: int) -> Spec:
-    count = len(island.buses)
-    longest = min(max(len(bus.name) for bus in island.buses), 9) if count <= _MOST_LABELS else 0
+    count = len(island.points)
+    longest = min(max(map(len, island.names)), 9) if count <= _MOST_LABELS else 0
     reach = _SIZE / (_SIZE - 44 - 11 * longest)
     dot = max(min(17, 700 / count), 3) ** 2
     lasts = {"filter": "datum.round <= now && now < datum.until"}
@@ -146,7 +148,7 @@ def spec(island: Island, now: int) -> Spec:
         return {"lookup": key, "from": {"data": {"name": data}, "key": key, "fields": fields}}
 
     node = {"type": "point", "stroke": "#44546a", "strokeWidth": 1.3, "opacity": 1}
-    node |= {"size": {"expr": f"datum.converter ? {dot} : {dot / 4}"}, "cursor": "pointer"}
+    node |= {"size": {"expr": f"datum.is_node ? {dot} : {dot / 4}"}, "cursor": "pointer"}
     label = {"type": "text", "color": SOFT, "fontSize": 11, "limit": 60}
     label |= {"align": {"expr": "datum.align"}, "angle": {"expr": "datum.angle"}}
     outward = 1 + (math.sqrt(dot) / 2 + 9) * 2 * reach / _SIZE
@@ -174,7 +176,7 @@ def spec(island: Island, now: int) -> Spec:
         },
         {
             "data": {"name": "buses"},
-            "mark": node | {"fill": {"expr": "datum.converter ? '#fff' : '#b79a5e'"}},
+            "mark": node | {"fill": {"expr": "datum.is_node ? '#fff' : '#b79a5e'"}},
             "encoding": {"tooltip": {"field": "node"}},
         },
         {
@@ -183,7 +185,7 @@ def spec(island: Island, now: int) -> Spec:
                 lasts,
                 {"calculate": f"indexof({list(CAUSES)[::-1]}, datum.cause)", "as": "rank"},
                 {"filter": "datum.rank >= 0"},
-                joined("node", "buses", "x", "y", "converter"),
+                joined("node", "buses", "x", "y", "is_node"),
             ],
             "mark": node,
             "encoding": {

@@ -52,13 +52,15 @@ _PANELS: Final = {
 
 
 def rated_amperes(island: Island) -> list[float]:
-    return [(bus.rating_kw or 0) * 1000 / island.volts for bus in island.bus_order]
+    """By ``Island.points``; 0 where there is no converter."""
+    rated = [(bus.rating_kw or 0) * 1000 / island.volts for bus in island.converters]
+    return rated + [0.0] * (len(island.meters) + len(island.plain_buses))
 
 
 def lanes(island: Island, marked: Rows) -> list[str]:
     """The timeline's rows: whatever has an event or a doubt, in the order of the buses."""
     named = {row["node"] for row in marked}
-    buses = (f"{island.name}/{bus.name}" for bus in island.buses)
+    buses = (f"{island.name}/{name}" for name in island.names)
     return [name for name in ("loads", *buses) if name in named]
 
 

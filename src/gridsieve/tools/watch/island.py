@@ -61,8 +61,8 @@ class Island:
         self.name = island.name
         self.events: list[tuple[str, model.Event]] = []  # with each node that it names, by round
         self._island, self._settings, self._feed = island, settings, feed
-        self._names = [f"{island.name}/{bus.name}" for bus in island.bus_order]
-        self._size = count = len(island.converters)
+        self._names = island.points
+        self._size = count = island.size
         self._amperes = rated_amperes(island)
         self._neighbors = island.neighbors()
         width = plant_size(island) // 8
