@@ -44,7 +44,7 @@ class Attack(Struct, kw_only=True):
 
     def on(self, scenario: Scenario) -> Scenario:
         """The attacked island of the scenario that was searched, under this attack."""
-        (peace,) = _parts(scenario, None, self.hijack.nodes[0])
+        (peace,) = peaceful(scenario, None, self.hijack.nodes[0])
         return structs.replace(peace, events=[*peace.events, self.hijack])
 
 
@@ -90,7 +90,7 @@ def search(
     if scenario.open_ended:
         raise InputError("a search needs runs that end; give --rounds and --set open_ended=false")
     api.precheck(scenario, scenario.name, plug_ins=True)
-    space = Space([Target(part, liars, victim) for part in _parts(scenario, island, victim)])
+    space = Space([Target(part, liars, victim) for part in peaceful(scenario, island, victim)])
     peace = list(each(attempt, [target.peace for target in space.targets], workers))
     results = []
     for result in climb(space, peace, trials, lambda batch: each(attempt, batch, workers)):
@@ -130,7 +130,7 @@ def run(scenario: Scenario, out: Path, **limits: Any) -> Outcome:
     return outcome
 
 
-def _parts(scenario: Scenario, island: str | None, victim: str | None) -> list[Scenario]:
+def peaceful(scenario: Scenario, island: str | None, victim: str | None) -> list[Scenario]:
     """A scenario for each island that may be attacked, with its other events."""
     islands = scenario.islands
     if island is not None:

@@ -4,6 +4,8 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
+from gridsieve.scenario.model import Meter
+
 FORMAT: Final = 2
 
 Assumption = Literal[
@@ -92,9 +94,18 @@ class Mend(Struct, kw_only=True):
     exposure: Exposure | None = None  # then: what they do at the present `f`
 
 
+class Witnesses(Struct, kw_only=True):
+    """What to add for a false voltage in a converter's signed readings to be named."""
+
+    meters: list[Meter]
+    links: list[tuple[str, str]]  # also those that keep it connected under `f` hijacks
+    unnamed: list[str]  # converters that even then have too few lines to other nodes
+
+
 class IslandAnalysis(Struct, kw_only=True):
     name: str
     controllers: int
+    meters: int  # how many of those; they come last in lists by node
     links: int
     degree: tuple[int, int]  # the least and the most
     span: int | None  # the diameter in hops; None if the links are in pieces
@@ -106,10 +117,11 @@ class IslandAnalysis(Struct, kw_only=True):
     robustness: Robustness
     naming: list[Naming]  # empty, like `stability`, under a baseline policy
     stability: Stability | None  # None above 64 controllers, too
-    unchecked: list[str]  # converters with no line to another converter's bus
+    unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]
     departures: list[Departure]
     mends: list[Mend]
+    witnesses: Witnesses | None
 
 
 class Analysis(Struct, kw_only=True):

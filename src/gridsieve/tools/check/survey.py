@@ -3,7 +3,16 @@
 from gridsieve import workers
 from gridsieve.scenario import graph, split
 from gridsieve.scenario.model import Scenario, Settings
-from gridsieve.tools.check import cuts, liars, margins, mending, robustness, span, stability
+from gridsieve.tools.check import (
+    cuts,
+    liars,
+    margins,
+    mending,
+    robustness,
+    span,
+    stability,
+    witnesses,
+)
 from gridsieve.tools.check.departures import MOST_CONTROLLERS, MOST_HOPS, departures
 from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness, Stability
 
@@ -69,6 +78,7 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
     found = IslandAnalysis(
         name=island.name,
         controllers=len(links),
+        meters=len(island.meters),
         links=sum(degrees) // 2,
         degree=(min(degrees), max(degrees)),
         span=hops,
@@ -86,6 +96,7 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
         stages=stages,
         departures=departures(island, events, settings, hops, stages),
         mends=[],
+        witnesses=witnesses.suggest(settings),
     )
     found.mends = _mends(links, names, settings, found)
     return found

@@ -1,8 +1,17 @@
 """An analysis as plain text: a table of the islands, then what is weak and how to mend it."""
 
+import json
 from collections.abc import Iterator
 
-from gridsieve.tools.check.result import Analysis, Assumption, IslandAnalysis, Mend, Stage
+from gridsieve.tools.check.result import (
+    Analysis,
+    Assumption,
+    IslandAnalysis,
+    Mend,
+    Naming,
+    Stage,
+    Witnesses,
+)
 
 SHOWN = 6  # names, stages and stretches in one list; the JSON has all of them
 
@@ -14,7 +23,8 @@ HEADINGS = (
     "connectivity",
     "robustness",
     "largest f",
-    "nameable",
+    "false message named",
+    "false voltage named",
     "peak load",
     "voltage margin",
     "split by hijacking",
@@ -54,9 +64,12 @@ def _margin(stage: Stage) -> float:
     return -1.0 if stage.steady is None else stage.steady.voltage_margin
 
 
-def _nameable(island: IslandAnalysis) -> str:
-    spoof = sum(each.spoof for each in island.naming)
-    return f"{spoof}, {sum(each.voltage for each in island.naming)}" if island.naming else "-"
+def _converters(island: IslandAnalysis) -> list[Naming]:
+    return island.naming[: island.controllers - island.meters]
+
+
+def _how_many(named: list[bool]) -> str:
+    return f"at {sum(named)} of {len(named)}" if named else "-"
 
 
 def _row(island: IslandAnalysis) -> tuple[str, ...]:
@@ -73,7 +86,8 @@ def _row(island: IslandAnalysis) -> tuple[str, ...]:
         str(island.connectivity),
         _range(island.robustness.at_least, island.robustness.at_most),
         str(island.largest_f),
-        _nameable(island),
+        _how_many([each.spoof for each in island.naming]),
+        _how_many([each.voltage for each in _converters(island)]),
         f"{max((stage.load for stage in island.stages), key=abs):.2f}",
         "none" if tightest is None else f"{tightest.voltage_margin:.4f}",
         split,
@@ -84,6 +98,23 @@ def _table(rows: list[tuple[str, ...]]) -> Iterator[str]:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         yield "  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip()
+
+
+def _quoted(name: str) -> str:
+    return json.dumps(name, ensure_ascii=False)
+
+
+def _pasteable(links: list[tuple[str, str]]) -> str:
+    return ", ".join(f"[{_quoted(_bus(a))}, {_quoted(_bus(b))}]" for a, b in links)
+
+
+def _witnesses(offer: Witnesses) -> Iterator[str]:
+    but = f" but {listing(offer.unnamed)}" if offer.unnamed else ""
+    yield f"To name it at every converter{but}, add:"
+    if offer.meters:
+        meters = (f"{{ name = {_quoted(m.name)}, bus = {_quoted(m.bus)} }}" for m in offer.meters)
+        yield f"  {_count(len(offer.meters), 'meter')}: {', '.join(meters)}"
+    yield f"  {_count(len(offer.links), 'link')}: {_pasteable(offer.links)}"
 
 
 def _mend(mend: Mend, f: int) -> Iterator[str]:
@@ -99,7 +130,7 @@ def _mend(mend: Mend, f: int) -> Iterator[str]:
         if len(mend.links) == mend.at_least
         else f"fewer may do, down to {mend.at_least}"
     )
-    links = ", ".join(f'["{_bus(a)}", "{_bus(b)}"]' for a, b in mend.links)
+    links = _pasteable(mend.links)
     yield f"To {goal}, add {_count(len(mend.links), 'link')} ({proof}): {links}"
     if mend.needs_f is not None:
         yield f"  The promises cover that many only with f = {mend.needs_f} as well."
@@ -131,8 +162,10 @@ def _liars(island: IslandAnalysis, f: int) -> Iterator[str]:
 
 def _details(island: IslandAnalysis) -> Iterator[str]:
     """What is told only of a few islands."""
-    if few := [each.node for each in island.naming if not each.voltage]:
+    if few := [each.node for each in _converters(island) if not each.voltage]:
         yield f"A false voltage in signed readings alone could not be named at {listing(few)}."
+    if island.witnesses:
+        yield from _witnesses(island.witnesses)
     if island.stability and (half_life := island.stability.half_life_rounds) is not None:
         yield f"The loop is stable: its slowest disturbance halves in {half_life:.0f} rounds."
     yield from _stages(island)
@@ -161,7 +194,7 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     if island.unchecked and island.controllers > 1:
         yield (
             f"No line sensor can check {listing(island.unchecked)}: "
-            "no line runs from there to another converter's bus."
+            "no line runs from there to another converter or a meter."
         )
     for stage in island.stages:
         steady = stage.steady

@@ -60,6 +60,10 @@ def attempt(scenario: Scenario) -> Trial:
             verdict = api.open_run(folder, workers=1).verdict
         except Exception as error:  # a crash is a finding like any other
             return Trial(failures=[_crash(error)])
+    return trial_of(verdict)
+
+
+def trial_of(verdict: Verdict) -> Trial:
     earliest: dict[str, Failure] = {}
     for failure in sorted(_broken(verdict), key=lambda failure: failure.round or 0):
         earliest.setdefault(failure.kind, failure)
