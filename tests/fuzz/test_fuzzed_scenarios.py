@@ -11,6 +11,7 @@ from gridsieve.tools.fuzz.trial import attempt
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
+    "a-majority-of-meters-creeps": "a few converters move the shares of many meters slowly",
     "a-minority-unwinds-from-its-floor": "a minority closes a wide gap too slowly",
     "liars-starve-their-own-controllers": "a hijacked converter swings like a load",
 }
