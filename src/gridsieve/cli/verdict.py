@@ -120,11 +120,11 @@ def _lists(verdict: Verdict) -> Iterator[str]:
         for left in island.assumptions_left
     ]
     exceptions = {
-        (promise, one.excuse): f"{promise}, as at {one.node or one.island} in round {one.round}: "
+        (promise, one.excuse): f"{promise}, from round {one.round} at {one.node or one.island}: "
         + words.EXCUSES[one.excuse]
         for promise, finding in verdict.findings.items()
         for one in reversed(finding.excused)
-        if one.excuse in words.EXCUSES
+        if one.excuse in words.EXCUSES and finding.status != "broken"
     }
     for title, lines in (
         ("Liars:", liars),

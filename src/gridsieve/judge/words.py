@@ -31,8 +31,9 @@ def fraction(judged: float) -> str:
 def incident(found: Incident) -> str:
     """All but the node: "its voltage reached 323.0 V (0.850 pu; limit 0.95) ..."."""
     size = f"{found.amperes:.4g} A" if found.volts is None else f"{found.volts:.4g} V"
+    what = "current" if found.what == "share" else found.what
     words = (
-        f"its {found.what} reached {size} ({found.worst:.4g} pu; limit {found.limit:g}),"
+        f"its {what} reached {size} ({found.worst:.4g} pu; limit {found.limit:g}),"
         f" outside for {found.seconds:g} s in rounds {found.round} to {found.until - 1}"
     )
     if found.cause:
