@@ -46,7 +46,7 @@ def test_a_longer_one_needs_a_witness_and_then_ends_the_quiet(run):
 def test_a_witness_covers_only_its_own_nodes_and_rounds(run):
     run.drop("rounds", rows("isle/5", 1000, 1060))
     run.measure("skipped", 1000, 1061, "isle/6")
-    run.measure("skipped", 1000, 1030, "isle/5")  # and then it has 20 rounds to wake
+    run.measure("skipped", 1000, 1050, "isle/5")
     inconclusive(run, "controller isle/5 are missing from round 1050")
     run.set("plant", rows("holm/5", 1100), share=0.9)
     assert broken(run.judge()) == {APART}
@@ -59,8 +59,8 @@ def test_what_broke_before_a_gap_stands_and_so_does_an_unsafe_grid(run):
     assert {promise for promise, _ in broken(run.judge())} == {"agreement", "safe"}
 
 
-@pytest.mark.parametrize(("first", "status"), [(30, 0), (31, 3)])
-def test_a_real_process_has_20_rounds_more_to_start(run, first, status):
+@pytest.mark.parametrize(("first", "status"), [(10, 0), (11, 3)])
+def test_a_real_process_has_no_more_time_to_start(run, first, status):
     run.drop("rounds", rows("isle/5", 0, first - 1))
     verdict = run.judge()
     assert verdict.exit_code == status

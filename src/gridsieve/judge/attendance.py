@@ -24,7 +24,6 @@ class Turnout:
     due: int = 0
     present: int = 0
     overrun: int = 0  # run, but not done when the next round was due
-    starting: int = 0  # not due, as the process was being started or woken, but missed
     link_rounds: int = 0
     latest_ms: float = 0.0
     bins: Counter[int] = field(default_factory=Counter)
@@ -37,8 +36,7 @@ class Turnout:
 
     @property
     def missed_fraction(self) -> float:
-        running = self.due + self.starting
-        return (running - self.present + self.overrun) / max(running, 1)
+        return (self.due - self.present + self.overrun) / max(self.due, 1)
 
     def lateness(self) -> Lateness:
         if not self.bins:
@@ -60,11 +58,10 @@ class Attendance:
 
     def see(self, chunk: Chunk) -> None:
         turnout, new, timeline = self.turnout, chunk.new, self._setting.timeline
-        due = (chunk.running & ~timeline.starting[chunk.stretch]) | chunk.present
+        due = chunk.running | chunk.present
         present, stopped = chunk.present[new], timeline.stopped[chunk.stretch[new]]
         turnout.due += int(np.count_nonzero(due[new]))
         turnout.present += int(np.count_nonzero(present))
-        turnout.starting += int(np.count_nonzero((chunk.running & ~due)[new]))
         watching = (present & chunk.honest[new]).sum(axis=0)
         turnout.link_rounds += int(watching @ self._setting.graph.degree)
         self._stopped += np.array([stopped.sum(axis=0), (stopped & present).sum(axis=0)])

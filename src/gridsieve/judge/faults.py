@@ -9,7 +9,7 @@ import numpy as np
 from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import Fault
-from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, START_UP, Array
+from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, Array
 
 _SLOW_DISK_MS = 500.0
 
@@ -36,7 +36,6 @@ class Faults:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
-      starting                    a real process is being started or woken
       disk, slow, syncing         ``amount`` is a sync's rounds; writes land late; so measured
     On edges:
       cut, loss, delay            by an event
@@ -50,7 +49,6 @@ class Faults:
         self._case = case
         self._graph = graph
         self._marks = {0}
-        self._add("starting", 0, START_UP * case.live, np.ones(graph.size, bool))
         spans: dict[int, list[Hit]] = defaultdict(list)  # the hits of each cut or link event
         for hit in case.hits:
             if hit.event.do == "reinstate" and hit.node in graph.index:
@@ -88,7 +86,6 @@ class Faults:
                 self._add("lingering", start, until + LINGERING, node)
             case "crash" | "pause":
                 self._add("stopped", start, until, node)
-                self._add("starting", until, until + START_UP * self._case.live, node)
                 if event.do == "crash":
                     self.restarts.append(Restart(until, node, event.disk in ("keep", "unsynced")))
             case "disk" if event.fault == "full":
@@ -122,7 +119,6 @@ class Faults:
         match fault.kind:
             case "restart":
                 self._add("away", start, until, node)
-                self._add("starting", until, until + START_UP, node)
                 self.restarts.append(Restart(until, node, "empty" not in fault.detail))
             case "lost":
                 # Verdicts were lost with its rows, so what it holds is unknown until it restarts.
@@ -131,7 +127,6 @@ class Faults:
                 self._add("away", start, min(ends, default=NEVER), node)
             case "skipped":
                 self._add("away", start, until, node)
-                self._add("starting", until, until + START_UP, node)
             case "no_plant":
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)

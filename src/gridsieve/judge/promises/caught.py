@@ -142,9 +142,6 @@ class Caught(Check):
         limit = max(hijack.limit, told.delay + 1 + self.setting.case.live)
         cause = "its first lie"
         observer = int(self.graph.observer[edge])
-        starting = timeline.during(first_lie - self.setting.start_up, first_lie)
-        if not timeline.running[starting, observer].all():
-            limit += self.setting.start_up
         start = timeline.first_spell(bound, first_lie, limit, first_lie)
         if start is None:
             # The neighbor missed the first lies. No record says which later ones reached it.
