@@ -5,6 +5,7 @@ import pytest
 from gridsieve.engine.live.pacing import (
     LOOK_ROUNDS,
     Governor,
+    first_slowdown,
     least_slowdown,
     rounded_up,
     usable_cores,
@@ -26,6 +27,11 @@ def test_a_short_run_cannot_afford_to_miss_its_first_rounds():
 @pytest.mark.parametrize(("idle", "usable"), [(32, 32), (17, 32), (10, 10), (0, 4)])
 def test_only_a_crowded_machine_starts_slower(idle, usable):
     assert usable_cores(32, idle) == usable
+
+
+@pytest.mark.parametrize(("least", "crowded", "first"), [(1, 1, 1), (1, 1.6, 5), (3, 24, 24)])
+def test_a_crowded_start_leaves_room_for_a_long_wait(least, crowded, first):
+    assert first_slowdown(least, crowded) == first
 
 
 def test_a_run_that_started_slowly_speeds_up_to_what_an_idle_machine_holds():

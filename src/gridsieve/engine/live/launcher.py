@@ -246,12 +246,12 @@ class Launcher:
         group.warm_up(moment + lead_s + period, period)
         self._call_roll(group, WARM)
         start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
-        least, first = (
+        least, crowded = (
             pacing.least_slowdown(start_s, calm_s, count, scenario.round_ms, scenario.rounds)
             for count in (cores, usable)
         )
         self._least = least
-        slowdown, moment = self._agree(part.slowdown or first)
+        slowdown, moment = self._agree(part.slowdown or pacing.first_slowdown(least, crowded))
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, moment + lead_s + part.period(slowdown)

@@ -9,6 +9,7 @@ _START_LOAD, _LONG_START_LOAD = 0.75, 1.15
 _LONG_ROUNDS = 1000
 _CROWDED_IDLE = 0.5  # of the cores; with less, other programs crowd the machine
 _CROWDED_SHARE = 0.125  # of the cores, which a run gets even then
+_CROWDED_SLOWDOWN = 5.0
 
 LOOK_ROUNDS = 2  # between two calls of the governor
 _FORGIVEN = 0.01  # of a round, in each
@@ -44,6 +45,14 @@ def least_slowdown(
 def usable_cores(cores: float, idle: float) -> float:
     """What a start-up can count on. A governor can only follow, and would come too late for it."""
     return cores if idle >= _CROWDED_IDLE * cores else max(idle, _CROWDED_SHARE * cores)
+
+
+def first_slowdown(least: float, crowded: float) -> float:
+    """From the least slowdowns on all of the cores, and on those that start-up can count on.
+
+    Among other programs, a worker can wait 0.2 s for its first turn. That must be under 10 rounds.
+    """
+    return max(crowded, _CROWDED_SLOWDOWN) if crowded > least else least
 
 
 class Governor:
