@@ -88,6 +88,8 @@ def messages(isle: Island) -> Iterator[str]:
         sure = ~lately(~(isle.lossless & isle.connects & isle.honest[:, :, None]), 20)
         sure[:20] = False
         deaf = (isle.column["heard"] < sure.sum(axis=1)) & isle.honest.all(axis=0)
+        for order in isle.of("reinstate"):  # its links get new keys
+            deaf[order["round"] : order["round"] + 50] = False
         yield from first(isle, deaf & ~lately(~isle.prompt, 50), "did not hear a neighbor")
 
 

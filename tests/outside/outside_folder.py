@@ -244,8 +244,7 @@ class Island:
                 most = all(good[group == g].mean() > 0.5 for g in set(group[up]))
                 flags[r:end] = few and most and good.any()
         self.majority = 2 * self.size > len(self.nodes)
-        hops = shortest_path(self.linked)
-        self.covered = len(self.nodes) <= 64 and hops[np.isfinite(hops)].max() <= 8
+        self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
 
     @cached_property
     def holds(self) -> np.ndarray:

@@ -203,7 +203,7 @@ def lives(isle: Island, i: int) -> Iterator[str]:
         last, back = rows[k : k + 2]
         since = rows[spans(isolated[: k + 1, j])[-1][0]]
         lied = np.flatnonzero(~isle.honest[: since + 1, j]).max(initial=0)
-        if not isle.honest[back, i] or reinstated(isle, j, lied, back + SETTLE):
+        if not isle.honest[since : back + 1, i].all() or reinstated(isle, j, lied, back + SETTLE):
             continue
         if k + 1 not in wiped:
             yield f"{node} has lost its isolation of {isle.nodes[j]} in round {back}"

@@ -127,6 +127,25 @@ add("spikes", STEP, network={"loss": 0.2, "spike_rate": 0.02, "spike_ms": 200, "
 add("overloaded", event("load", range(12), scale=2.5), event("load", range(12), 600, scale=1.0))
 add("weak", STEP, island=written(band(8, 1, 2), [*LOADS[:8], 60], [50] * 8 + [0], ohm=0.3))
 
+DOWN = event("hijack", range(3), attack="stealth", direction=-1)
+add(
+    "most-stealth-down",
+    DOWN,
+    event("load", [0, 6], 550, scale=1.8),
+    island=CLIQUE,
+    control={"f": 3},
+)
+add("noisy-ammeters", sensors={"current_noise": 0.01})
+for sensor in ("line", "voltage"):
+    add(f"wild-{sensor}-sensor", event("sensor", [0], 0, sensor=sensor, fault="noise", size=5.0))
+add(
+    "giant-line-sensor",
+    event("sensor", [1], 250, sensor="line", fault="bias", size=0.5),
+    island=GIANT,
+)
+CREEP = event("sensor", [0, 6], sensor="current", fault="drift", size=-0.0006)
+add("creep-at-a-small-droop", CREEP, island=RING | {"droop": 0.01})
+
 # In a triangle, only w/2 can tell w/1 of the liar again. Without it, the liar is no minority.
 BACK = 350
 KEEPERS = {
