@@ -146,6 +146,9 @@ add(
 CREEP = event("sensor", [0, 6], sensor="current", fault="drift", size=-0.0006)
 add("creep-at-a-small-droop", CREEP, island=RING | {"droop": 0.01})
 
+BRIEF = event("hijack", [0], until=301, attack="forge", share=1.3)
+add("reinstated-at-once", BRIEF, event("reinstate", [0], 301), rounds=600)
+
 # In a triangle, only w/2 can tell w/1 of the liar again. Without it, the liar is no minority.
 BACK = 350
 KEEPERS = {

@@ -182,7 +182,8 @@ class Caught(Check):
         start = chunk.first + int(ripe[0] - lasted[ripe[0]]) + 1
         read = first_lie + told.delay  # the first lie that got through
         limit = max(PHYSICS, read + 1 - start)
-        if self.timeline.first_spell(self._bound[:, told.edge], start, limit, start) is not None:
+        bound = self._bound[:, told.edge] & ~self.timeline.honest[:, node]  # until it is reinstated
+        if self.timeline.first_spell(bound, start, limit, start) is not None:
             hijack.must_catch = True
             duty = "rounds until a forger is left out", "the forgery"
             self._add(duty, told.edge, start, LEFT_OUT, limit)
