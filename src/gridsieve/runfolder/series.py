@@ -176,12 +176,13 @@ class Series:
     def _write_rounds(self, grid: NDArray[Any], ran: NDArray[np.bool_]) -> None:
         values = {name: grid[name][ran] for name in _ROW.names or ()}
         joining = values["status"] == STATUSES.index("joining")
+        faulty = values["status"] == STATUSES.index("sensor_fault")
         self._files["rounds"].write(
             numbers(values["round"].astype(np.int64) - 1),
             _text(np.nonzero(ran)[1], self._nodes),
             _text(values["status"], column(STATUSES, pa.string())),
-            numbers(values["est_voltage"], joining | np.isnan(values["est_voltage"])),
-            numbers(values["est_share"], joining | np.isnan(values["est_share"])),
+            numbers(values["est_voltage"], joining | faulty & np.isnan(values["est_voltage"])),
+            numbers(values["est_share"], joining | faulty & np.isnan(values["est_share"])),
             numbers(values["setpoint"], np.isnan(values["setpoint"])),
             numbers(values["committed"], np.isnan(values["committed"])),
             numbers(values["heard"].astype(np.int32)),

@@ -129,7 +129,7 @@ def explain(folder: Path | str, node: str) -> Explanation:
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
         () if unfinished else _truth(events, case),
         _limits(case, archive.scenario.control_of(island).policy),
-        _conclusion(case),
+        _conclusion(case, unfinished),
         ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
         + [f"  {flaw}" for flaw in damaged],
     )
@@ -259,7 +259,7 @@ def _limits(case: Case, policy: str) -> Iterator[str]:
         )
 
 
-def _conclusion(case: Case) -> Iterator[str]:
+def _conclusion(case: Case, unfinished: bool) -> Iterator[str]:
     if case.problems:
         yield "The evidence does NOT stand:"
         yield from (f"  {problem}" for problem in case.problems)
@@ -282,5 +282,7 @@ def _conclusion(case: Case) -> Iterator[str]:
     ]
     if parts:
         yield f"The evidence is intact. Isolations: {', '.join(parts)}."
+    elif unfinished:
+        yield "The stores in this folder hold nothing against it. Other hosts' come at the end."
     else:
         yield "Its neighbors' stores are intact, and hold nothing against it."
