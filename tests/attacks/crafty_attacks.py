@@ -1,5 +1,7 @@
 """Plug-in attacks on the protocol around the law. journal/controller-review.md has their story."""
 
+from struct import pack
+
 from gridsieve.attacks.attack import Attack, fit
 from gridsieve.attacks.slander import Slander
 from gridsieve.control.message import JOINING
@@ -78,3 +80,29 @@ class Libel(Attack):
     def tamper(self, slot, packet):
         self.slander.spread(slot, packet)
         fit(packet)
+
+
+class Hoarder(Attack):
+    """Keeps every reading, record and datagram that it sees, and plays old ones to everybody."""
+
+    def start(self):
+        self.readings, self.records, self.datagrams = [], {}, []
+
+    def watch(self, truth):
+        self.readings += [each for packet in self.received() for each in packet.readings]
+        self.datagrams += self.inbox[:1]
+        for record in self.controller.isolation.records.values():
+            self.records |= {record.signed: None, record.bare: None}
+
+    def tamper(self, slot, packet):
+        draw = self.random
+        doubting = [each for each in self.readings[-150:] if each.doubts]
+        pools = [pool for pool in (doubting, self.readings[-150:], self.readings) if pool]
+        packet.readings = [draw.choice(pool) for pool in pools for _ in range(2)]
+        if self.records:
+            signed = draw.choice(list(self.records))
+            pieces = [signed[at : at + 384] for at in range(0, len(signed), 384)]
+            heads = [pack("<8sBBH", signed, k, len(pieces), len(p)) for k, p in enumerate(pieces)]
+            packet.records = pack("<HHB", 1, 0, 0) + b"".join(map(bytes.__add__, heads, pieces[:2]))
+        fit(packet)
+        return [self.seal(slot, packet), *draw.sample(self.datagrams, min(2, len(self.datagrams)))]

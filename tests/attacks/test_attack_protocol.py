@@ -1,4 +1,4 @@
-"""Attacks on the protocol around the law. Each of them once broke a promise, or `explain`."""
+"""Attacks on the protocol around the law. journal/controller-review.md has what each once did."""
 
 from itertools import pairwise
 from pathlib import Path
@@ -18,7 +18,7 @@ def island(names, links, events, rounds):
         "name": "i",
         "buses": [{"name": name, "rating_kw": 50, "load_kw": 20} for name in names],
         "lines": [{"from": a, "to": b, "ohm": 0.04} for a, b in pairwise(names)],
-        "links": [list(pair) for pair in links.split()],
+        "links": [list(pair) for pair in (links.split() if isinstance(links, str) else links)],
     }
     named = [event | {"nodes": [f"i/{name}" for name in event["nodes"]]} for event in events]
     return api.build({"rounds": rounds, "island": [isle], "event": named})
@@ -102,3 +102,60 @@ def test_a_setpoint_that_starts_to_move_as_a_slow_sync_ends_is_committed_in_time
         hijack("b", 450, "offset") | {"share": 0.1},
     ]
     unbroken(island("abcd", "ab bc cd da", events, 800))
+
+
+def test_replayed_readings_records_and_datagrams_harm_nobody_across_restarts():
+    events = [
+        hijack("a", 20, "Hoarder"),
+        hijack("d", 100, "offset", until=110) | {"share": 0.1},
+        reinstate("d", 140),
+        {"at": 160, "until": 165, "do": "crash", "nodes": "c", "disk": "empty"},
+        {"at": 180, "until": 185, "do": "crash", "nodes": "e", "disk": "old"},
+        {"at": 200, "until": 205, "do": "crash", "nodes": "b", "disk": "damaged"},
+    ]
+    unbroken(island("abcdef", "ab bc cd de ef fa bf", events, 450))
+
+
+# Known misses. docs/promises.md says why no rule mends them.
+
+
+def miss(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@miss("a hijacked node that is down still signs, through an accomplice that has its key")
+def test_the_keys_of_liars_that_are_down_make_no_majority():
+    down = {"at": 120, "do": "crash", "nodes": "ab"}
+    events = [hijack("L", 100, "Heir"), hijack("ab", 100, "Leak"), down, hijack("e", 150, "Leak")]
+    unbroken(island("wcdLabe", "wc cd dL La Lb Le", events, 300))
+
+
+@miss("an unnoticed fault's reading still counts after the sensor is mended")
+def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority():
+    fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.005}
+    events = [
+        {"at": 200, "until": 400, "do": "trip", "nodes": "m"},
+        {"at": 250, "until": 300, "nodes": "m"} | fault,
+        hijack("L", 300, "byzantine", first={"voltage": 0.03, "relay": "none"}),
+    ]
+    unbroken(island("Lmw", "mL Lw", events, 400))
+
+
+@miss("readings run out before they have crossed the island")
+def test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_range():
+    names = [f"n{number}" for number in range(64)]
+    slow = {"at": 0, "do": "link", "nodes": names, "loss": 0.19, "delay_ms": 50}
+    step = {"at": 200, "do": "load", "nodes": names, "scale": 1.5}
+    events = [hijack(["n0"], 100, "byzantine", first={"voltage": 0.05}), slow, step]
+    links = list(pairwise(names))
+    assert attempt(island(names, links, events, 260)).promises["range"] == "held"
+
+
+@miss("a sync that lands during a hold may not move the setpoint")
+def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk():
+    events = [
+        {"at": 0, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 450},
+        hijack("L", 250, "Flicker", period=9, age=9),
+        {"at": 400, "do": "load", "nodes": "w", "scale": 6.5},
+    ]
+    unbroken(island("wLabc", "wL La ab bc ca", events, 700))
