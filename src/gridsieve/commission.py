@@ -40,6 +40,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
             sensors.voltage_error,
             sensors.current_error,
             sensors.line_error,
+            *sensors.steps(island),
         ),
         names=island.nodes,
         ratings=ratings,

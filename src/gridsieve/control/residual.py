@@ -44,6 +44,8 @@ class Residual:
         self._voltage_slope = accuracy.voltage_error / (1.0 - accuracy.voltage_error)
         error = accuracy.current_error + grid.droop_error
         self._current_slope = grid.droop * error / (1.0 - accuracy.current_error)
+        self._rounding = (1.0 + self._voltage_slope) * accuracy.voltage_rounding
+        self._rounding += (grid.droop + self._current_slope) * accuracy.current_rounding
         self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
         self._round: i64 = NEVER
         self._count: i64 = 0
@@ -73,7 +75,7 @@ class Residual:
             return False
         fixed = self._voltage_slope * abs(now.voltage) + self._current_slope * now.size
         return (
-            max(now.least, -now.most) <= fixed + self._most_noise
+            max(now.least, -now.most) <= fixed + self._rounding + self._most_noise
             and self._change_from(self._usual) <= _CREEP_STEPS * self._step
         )
 
@@ -81,4 +83,4 @@ class Residual:
         now = self._now
         explained = self._voltage_slope * abs(now.voltage - then.voltage)
         explained += self._current_slope * abs(now.current - then.current)
-        return max(now.least - then.most, then.least - now.most) - explained
+        return max(now.least - then.most, then.least - now.most) - explained - 2.0 * self._rounding

@@ -55,7 +55,7 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
 
     # The converter stays inside its rating. Past the margin it sheds twice as fast, as it would
     # otherwise trail a falling voltage by more than the margin ...
-    most_share = grid.share_limit - 2.0 * MARGIN
+    most_share = grid.share_limit - 2.0 * MARGIN - grid.accuracy.current_rounding
     gain = SHED_PER_ROUND * grid.impedances[message.sender]
     down, up = most_share + share, most_share - share
     move = clip(move, -gain * min(down, 2.0 * down), gain * min(up, 2.0 * up))

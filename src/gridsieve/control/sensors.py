@@ -68,6 +68,13 @@ class Sensors:
         accuracy = grid.accuracy
         noise = accuracy.voltage_noise + grid.droop * accuracy.current_noise
         self._noise_room = NOISE_SIGMAS * noise
+        # A sensor that reads in steps repeats itself in good health.
+        self._voltage_jitters = (
+            accuracy.voltage_noise > _FAINTEST_NOISE and not accuracy.voltage_rounding
+        )
+        self._current_jitters = (
+            accuracy.current_noise > _FAINTEST_NOISE and not accuracy.current_rounding
+        )
         self._dates = vec[i64]([NEVER] * _KEPT_ROUNDS)
         self._voltages = vec[float]([1.0] * _KEPT_ROUNDS)
         self._shares = vec[float]([0.0] * _KEPT_ROUNDS)
@@ -123,8 +130,8 @@ class Sensors:
     def _passes(self, sample: Sample) -> bool:
         grid, voltage, current = self._grid, sample.voltage, sample.share
         accuracy = grid.accuracy
-        repeated = (voltage == self._raw_voltage and accuracy.voltage_noise > _FAINTEST_NOISE) or (
-            current == self._raw_current and accuracy.current_noise > _FAINTEST_NOISE
+        repeated = (voltage == self._raw_voltage and self._voltage_jitters) or (
+            current == self._raw_current and self._current_jitters
         )
         self._repeats = self._repeats + 1 if repeated else i64(0)
         self._raw_voltage, self._raw_current = voltage, current

@@ -39,23 +39,28 @@ class Accuracy:
         voltage_error: float,
         current_error: float,
         line_error: float,
+        voltage_step: float = 0.0,
+        current_step: float = 0.0,
     ) -> None:
         self.voltage_noise = voltage_noise
         self.current_noise = current_noise
         self.voltage_error = voltage_error
         self.current_error = current_error
         self.line_error = line_error
+        # What a sensor that reads in steps can round away. Unlike noise, it does not average out.
+        self.voltage_rounding = voltage_step / 2.0
+        self.current_rounding = current_step / 2.0
 
     def voltage_tolerance(self, voltage: float) -> float:
         """How far from the truth a healthy voltmeter that reads ``voltage`` can be."""
-        return _tolerance(voltage, self.voltage_error, self.voltage_noise)
+        return _tolerance(voltage, self.voltage_error, self.voltage_noise, self.voltage_rounding)
 
     def current_tolerance(self, current: float) -> float:
-        return _tolerance(current, self.current_error, self.current_noise)
+        return _tolerance(current, self.current_error, self.current_noise, self.current_rounding)
 
 
-def _tolerance(reading: float, error: float, noise: float) -> float:
-    return (abs(reading) * error + NOISE_SIGMAS * noise) / (1.0 - error) + _ROUNDING
+def _tolerance(reading: float, error: float, noise: float, rounding: float) -> float:
+    return (abs(reading) * error + NOISE_SIGMAS * noise + rounding) / (1.0 - error) + _ROUNDING
 
 
 @final

@@ -64,6 +64,13 @@ class Plant:
         self._voltmeters = self._bank(scenario, "voltage", count)
         self._ammeters = self._bank(scenario, "current", count)
         self._line_sensors = self._bank(scenario, "line", offsets[-1])
+        if step_v := scenario.sensors.resolution_v:
+            self._voltmeters.steps = vec[float]([step_v / island.volts] * count)
+        if step_a := scenario.sensors.resolution_a:
+            step_kw = step_a * island.volts / 1000.0
+            steps = [step_kw / kw for kw in island.base_kw]
+            self._ammeters.steps = vec[float](steps)
+            self._line_sensors.steps = vec[float]([steps[i] for i in range(count) for _ in taps[i]])
         for event in scenario.events:
             self._break_sensors(event)
 

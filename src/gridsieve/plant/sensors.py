@@ -1,4 +1,4 @@
-"""Sensors: a fixed gain error, noise, and the ways in which they break.
+"""Sensors: a fixed gain error, noise, steps, and the ways in which they break.
 
 Where faults overlap on one sensor, ``bias``, ``drift`` and ``noise`` add up, ``stuck`` hides
 those, and ``dead`` hides everything.
@@ -7,6 +7,7 @@ those, and ``dead`` hides everything.
 from __future__ import annotations
 
 from heapq import heappop, heappush
+from math import remainder
 from typing import TYPE_CHECKING, Final, final
 
 from librt.vecs import vec
@@ -60,6 +61,7 @@ class Bank:
     def __init__(self, count: int, error: float, noise: float, stream: Stream) -> None:
         self.readings = zeros(count)
         self._gain = vec[float]([1.0 + error * stream.uniform() for _ in range(count)])
+        self.steps = zeros(0)  # by sensor, if they read in steps
         self._noise = noise
         self._stream = stream
         self._has_read = False
@@ -100,3 +102,5 @@ class Bank:
             readings[sensor] = gain[sensor] * truth[sensor] + self._noise * stream.normal()
         for fault in self._active:
             readings[fault.sensor] = fault.distort(round, readings[fault.sensor])
+        for sensor in range(i64(len(self.steps))):
+            readings[sensor] -= remainder(readings[sensor], self.steps[sensor])

@@ -91,6 +91,9 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
             del island["meters"]
         if island["policy"] is None:
             del island["policy"], island["options"]
+    for key in ("resolution_v", "resolution_a"):
+        if not data["sensors"][key]:
+            del data["sensors"][key]
     data["event"] = [without_defaults(event, Event) for event in data["event"]]
     return data | {"series": scenario.series}
 

@@ -45,6 +45,16 @@ class Sensors(Struct, kw_only=True, forbid_unknown_fields=True):
     voltage_error: Fraction = 0.001
     current_error: Fraction = 0.005
     line_error: Fraction = 0.2
+    resolution_v: Size = 0.0  # readings come in steps of so many volts; 0: in none
+    resolution_a: Size = 0.0  # and of so many amperes, in lines too
+
+    def steps(self, island: "Island") -> tuple[float, float]:
+        """The steps of voltage and share, per unit. The smallest converter has the coarsest."""
+        smallest_kw = min(island.base_kw)
+        return (
+            self.resolution_v / island.volts,
+            self.resolution_a * island.volts / (1000 * smallest_kw),
+        )
 
 
 class Converters(Struct, kw_only=True, forbid_unknown_fields=True):

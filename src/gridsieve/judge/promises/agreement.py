@@ -47,7 +47,9 @@ class Agreement(Check):
         super().__init__(setting)
         self.stopwatch = Stopwatch(setting)
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
-        self._share_limit = 2 * setting.case.settings.sensors.current_error + SHARE_BASE_LIMIT
+        sensors = setting.case.settings.sensors
+        _, share_step = sensors.steps(setting.case.island)
+        self._share_limit = 2 * sensors.current_error + SHARE_BASE_LIMIT + share_step
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
         self._upsets = np.zeros(graph.size, np.int64)  # of each node, since its disk failed

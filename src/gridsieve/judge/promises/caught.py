@@ -240,6 +240,8 @@ class Caught(Check):
         voltmeter = steady * sensors.voltage_error * settings.limits.voltage[1]
         ammeter = steady * sensors.current_error * CURRENT_LIMIT * droop
         noise = SIGMAS * math.hypot(sensors.voltage_noise, droop * sensors.current_noise)
+        voltage_step, share_step = sensors.steps(self.setting.case.island)
+        noise += voltage_step + droop * share_step  # half is allowed for, and half may hide it
         if event.sensor == "voltage":
             return max(VOLTAGE_OFF, unhidable * (voltmeter + 2 * ammeter + noise))
         promised = SHARE_OFF + _PER_DROOP_ERROR * settings.converters.droop_error

@@ -107,6 +107,8 @@ class Range(Check):
         ammeter = sensors.current_error + settings.converters.droop_error
         room = (2 * voltmeter + 3 * SIGMAS * sensors.voltage_noise) / droop
         room += ammeter * CURRENT_LIMIT + SIGMAS * sensors.current_noise + TOLERANCE
+        voltage_step, share_step = sensors.steps(self.setting.case.island)
+        room += voltage_step / droop + share_step / 2
         true = (chunk.followed - chunk.voltage) / droop
         both = np.fmin(true, chunk.share), np.fmax(true, chunk.share)
         low, high = _over(both, NOTICE)
