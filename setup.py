@@ -47,6 +47,7 @@ def compiled() -> list[Extension]:
         flags = ["-ffp-contract=off", "-Wno-error"]
         extension.extra_compile_args = [*extension.extra_compile_args, *flags, *PARALLEL]
         extension.extra_link_args = [*extension.extra_link_args, *flags, *PARALLEL]
+    extensions[0].extra_compile_args += ["-include", "src/gridsieve/_native/cold.h"]
     return extensions
 
 

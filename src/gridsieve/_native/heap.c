@@ -17,7 +17,7 @@ enum {
     REGION = 2 << 20,
     GRAIN = 16,
     HEADER = sizeof(size_t),
-    LARGEST = 2048 - HEADER,
+    LARGEST = 2560 - HEADER, /* a frame fits */
     PREFAULTED = 256 << 10,
 };
 

@@ -10,6 +10,7 @@ on each link says how much of it the neighbor has without a gap.
 
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.board import Board
@@ -81,6 +82,7 @@ class Flooding:
         self._board = board
         self._origins = [Origin(index) for index in range(site.grid.size)]
         self._receipts = [Receipts(0) for _ in site.neighbors]
+        self._neighbors = vec[i64](site.neighbors)
         self._queue: list[Origin] = []
         self._log: list[Origin] = []  # by rising number
         self._last_number: i64 = 0
@@ -165,7 +167,7 @@ class Flooding:
         if overdue or link.acknowledged >= link.sent:
             link.sent, link.progress_at = link.acknowledged, round
         packet.echo, packet.received, packet.after = link.incarnation, link.received, link.sent
-        log, neighbor = self._log, self._site.neighbors[slot]
+        log, neighbor = self._log, self._neighbors[slot]
         at: i64 = len(log)
         while at > 0 and log[at - 1].number > link.sent:
             at -= 1

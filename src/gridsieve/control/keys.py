@@ -4,6 +4,7 @@ import struct
 from hashlib import blake2b
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 from nacl.bindings import (
     crypto_scalarmult,
@@ -40,7 +41,7 @@ class Keyring:
         self.private = _private_key(keys.signing)
         self.operator = keys.operator
         self.public = list(keys.public)
-        self.generations = [0] * len(keys.public)
+        self.generations = vec[i64]([0] * len(keys.public))
         self._neighbors = neighbors
         self.links = [self._link_key(neighbor) for neighbor in neighbors]  # by slot
 

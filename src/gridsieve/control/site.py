@@ -1,8 +1,10 @@
 """What a controller is told when it is commissioned. Nothing here changes during a run."""
 
+import copyreg
 from math import fsum
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.params import (
@@ -14,6 +16,14 @@ from gridsieve.control.params import (
 
 _ROUNDING: Final = 1e-9
 _MOST_WITNESSED: Final = 52  # a reading holds its doubts as the bits of one double
+
+
+def _vector(values: list[float]) -> vec[float]:
+    return vec[float](values)
+
+
+# A grid is pickled on its way to a live controller, and vectors do not know how.
+copyreg.pickle(type(_vector([])), lambda values: (_vector, (list(values),)))
 
 
 @final
@@ -110,13 +120,14 @@ class Grid:
         self.links = links
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
-        self.impedances = impedances
+        self.impedances = vec[float](impedances)
         # The share loop's gain: the droop, unless long lines would leave it under half its speed.
         # A converter that is large against the rest gains nothing, as its step is theirs too.
-        self.share_gains = [
+        gains = [
             max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings[: self.converters])))
             for impedance, rating in zip(impedances, ratings, strict=True)
         ]
+        self.share_gains = vec[float](gains)
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]
