@@ -14,7 +14,7 @@ the exchange of records. The fuzzer reinstates seldom, and its liars sign few re
 
 | attack | result | the missing invariant, and the mend |
 |---|---|---|
-| A node hears its own order from a neighbor 2 to 4 rounds before the operator gives it its key, and then a load steps. | **An honest neighbor is `hijacked`** in 5 of 12 timings, for echoing a gate stamped with the old key. Run on the controllers alone, as the virtual engine hands over every order at once. | A stamp is under the key that checks it. The gate was renewed on a new generation, and is now renewed on a new key. |
+| A node hears its own order from a neighbor 2 to 4 rounds before the operator gives it its key, and then a load steps. | **An honest neighbor is `hijacked`** in 4 of 12 timings, for echoing a gate stamped with the old key. Run on the controllers alone, as the virtual engine hands over every order at once. | A stamp is under the key that checks it. The gate was renewed on a new generation, and is now renewed on a new key. |
 | `Leak` and `Heir`: a liar gets an accomplice's key, and withholds the order that voids it. | **`range`:** three of five entries were false, and a share estimate was −1.0 against 0.10 to 0.57. | No liar may stand between a node and an order. The operator hands it to the whole island, not only to the neighbors. |
 | A node is driven for 5 rounds and reinstated, behind a liar. | **`range`:** its memory of safe values held its own samples from while it was hijacked. 1.012 against at most 0.993. | Nothing from before joining is current. The estimator starts afresh. |
 | Seven accomplices sign 12 slanders, chosen by Gaussian elimination. | **`durable`:** the keeper's digest, an XOR of public marks, equals an empty disk's. The isolation never comes back, and the liar is `trusted`. | Nobody but a link's ends can work out its digest. It is a keyed hash of the list. |

@@ -95,6 +95,18 @@ def test_a_liar_that_comes_and_goes_cannot_throw_a_node_back_into_overload(optio
     unbroken(island("wLabc", "wL La ab bc ca", events, 700))
 
 
+def test_a_write_that_is_out_may_hold_the_same_setpoint_as_an_old_one():
+    """The filter moves in equal steps from the held setpoint, so values recur."""
+    down = {"share": -1.5, "voltage": 0.05, "relay": "none"}
+    flips = {"first": down, "second": down | {"share": 1.5}, "switch": "clock", "period": 48}
+    events = [
+        hijack("L", 250, "byzantine", **flips),
+        hijack("L", 250, "Flicker", period=9, age=8, joins=True),
+        {"at": 0, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 30},
+    ]
+    assert attempt(island("wLabc", "wL La ab bc ca", events, 900)).promises["durable"] != "broken"
+
+
 def test_a_setpoint_that_starts_to_move_as_a_slow_sync_ends_is_committed_in_time():
     events = [
         {"at": 100, "until": 400, "do": "disk", "nodes": "a", "fault": "full"},

@@ -31,7 +31,7 @@ class Memory(NamedTuple):
         """Its store is never older than its last row. If it ran on, that may be much newer."""
         if math.isnan(self.committed):
             return True
-        if stored not in (self.committed, self.setpoint) and stored in self.lately_committed:
+        if stored != self.committed and stored in self.lately_committed:
             return False
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
@@ -158,5 +158,8 @@ class Commits:
         round, timeline = chunk.first + last, self._setting.timeline
         final = bool(timeline.stopped[timeline.at(round + 1), node])
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
-        lately = chunk.committed[:last, node].copy()
+        # A write that is out holds a setpoint from since the last one ended, and values can recur.
+        earlier = chunk.committed[:last, node]
+        since = np.flatnonzero(earlier != committed).max(initial=0)
+        lately = np.setdiff1d(earlier, chunk.setpoint[since : last + 1, node])
         return Memory(round, chunk.setpoint[last, node], committed, low, high, final, lately)
