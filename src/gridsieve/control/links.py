@@ -74,7 +74,6 @@ class Links:
         self._outgoing = Packet(self.blank_message())
         self._started_at: i64 = NEVER
         self._isolation_version: i64 = -1
-        self._left_out = [False] * site.grid.size
 
     def blank_message(self) -> Message:
         message = Message(self._site.index)
@@ -213,17 +212,16 @@ class Links:
 
     def _note_standings(self, round: i64) -> None:
         """Hand what the records and the doubts now hold of each node to those who act on it."""
-        isolation, doubts = self._isolation, self.doubts
+        isolation, doubts, board = self._isolation, self.doubts, self._own.board
         self._isolation_version = isolation.version
         for node in range(self._site.grid.size):
             excluded = self._screens and isolation.excluded[node]
             left_out = excluded or doubts.named[node]
             doubts.note_excluded(node, excluded)
-            self._own.board.note_standing(node, left_out, doubts.disputed[node])
-            if left_out != self._left_out[node]:
-                self._left_out[node] = left_out
+            if left_out != board.entries[node].left_out:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
+            board.note_standing(node, left_out, doubts.disputed[node])
             neighbor = self._by_index[node]
             if neighbor is None:
                 continue

@@ -34,10 +34,7 @@ class Policy:
         return ()
 
     def gate_slack(self) -> tuple[float, float]:
-        """How far beyond a node's own voltage and share its gate reaches, if the policy screens.
-
-        It must be the same at every node: each works out its neighbors' gates with it.
-        """
+        """How far beyond a node's own voltage and share its gate reaches, if it screens."""
         return inf, inf
 
     def judge(self, own: Own, neighbor: Neighbor) -> Finding | None:
