@@ -120,7 +120,8 @@ class _Host:
                 own = [seen for seen in life.observations if seen.node in (None, node)]
                 found = [f"disk={seen.detail}" for seen in own if seen.what == "disk"]
                 found += [seen.detail for seen in own if seen.what == "found"]
-                until = self._within(life.first_round)
+                turns = [_span(seen)[1] for seen in own if seen.what == "turn"]
+                until = self._within(max([life.first_round, *turns]))
                 yield Fault(start, until, node, None, "restart", " ".join(found))
             before = life
         if before is None or before.end is None or before.rounds < self._rounds:

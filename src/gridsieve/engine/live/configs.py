@@ -10,7 +10,14 @@ from nacl.secret import SecretBox
 
 from gridsieve import keying
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live.layout import SHIFT_SIZE, Placement, PlantProcess, deal_cores
+from gridsieve.engine.live import limits
+from gridsieve.engine.live.layout import (
+    SHIFT_SIZE,
+    Placement,
+    PlantProcess,
+    deal_cores,
+    rejoining_delays,
+)
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool
@@ -32,18 +39,20 @@ Config = ControllerConfig | PlantConfig | MonitorConfig
 
 
 class Configs:
-    """``last_rows`` has, by island, the newest rows of a plant that is to resume."""
+    """``last_rows`` is for a host that rejoins: by island, the newest rows of its plants."""
 
     def __init__(
-        self, part: Part, nonce: str, ports: list[list[int]], last_rows: dict[int, bytes]
+        self, part: Part, nonce: str, ports: list[list[int]], last_rows: dict[int, bytes] | None
     ) -> None:
         self._part = part
         self._layout = part.layout
         self._nonce = nonce
         self._ports = ports
-        self._last_rows = last_rows
+        self._last_rows = last_rows or {}
         self._islands = scenarios.split(part.scenario)
         self._controllers = part.layout.controllers_on(part.host)
+        count = len(self._controllers)
+        self.delays = [0] * count if last_rows is None else rejoining_delays(count, limits.cores())
         here = {one.island for one in self._controllers}
         self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
         self._kits = {
@@ -126,6 +135,7 @@ class Configs:
             island=one.island,
             phase=self._layout.plants[one.plant].phase,
             core=core,
+            delay_rounds=self.delays[one.worker],
             lines=self._lines(one),
             addresses=[self._address(other.host, other.worker) for other in neighbors],
             areas=spool.add_node(one.worker, one.island, one.place),

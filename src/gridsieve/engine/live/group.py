@@ -92,6 +92,8 @@ class ProcessGroup:
                 env=_ONE_THREAD | environment(),
             )
             keyring.fill()
+            if not warm_up:
+                os.eventfd_write(self._warm_up_gate, 1)
         for own in sockets:
             own.close()
 

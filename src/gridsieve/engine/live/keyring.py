@@ -21,7 +21,7 @@ class Keyring(NamedTuple):
         return cls(descriptor, public_keys)
 
     def fill(self) -> None:
-        """This may go on while the workers start, but must be done before they run a round."""
+        """This may go on while the workers start, but must be done before they check anything."""
         with open(self.descriptor, "wb", closefd=False) as file:
             for key in self.public_keys:
                 table = curve.tabulate(key)

@@ -163,7 +163,7 @@ class Launcher:
         disk = "keep" if held.of_host(part.host) else "empty"
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
-        configs = Configs(part, joined.nonce, ports, self._plant_rows() if terms else {})
+        configs = Configs(part, joined.nonce, ports, self._plant_rows() if terms else None)
         found = survey(part.folder, list(self._nodes), 0, disk) if terms else []
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
@@ -187,6 +187,9 @@ class Launcher:
         start.keys = configs.public_keys()
         recorder = Recorder(held, terms.nonce, SegmentKey(part.host, first, 0), start)
         recorder.add(*found)
+        for node, delay in zip(self._nodes, configs.delays, strict=True):
+            if delay:
+                recorder.add(Observation("turn", first, first + delay, node))
         group.set(self._epoch, part.period(terms.slowdown), first, part.scenario.rounds)
         group.pages.set(part.layout.monitors[part.host], LEAST_SLOWDOWN, self._least)
         running = Running(configs, group, recorder)

@@ -17,6 +17,8 @@ SHIFT_SIZE = 8  # the most controllers that wake together on one core
 LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
 GROUP_SIZE = 8  # hosts over which an island is spread, or up to twice as many
 BACKUP_CANDIDATES = 3
+REJOINING_ROUNDS = 6  # between two controllers' starts on one core
+LONGEST_REJOINING_ROUNDS = 100  # a host with more controllers to a core has longer rounds
 
 
 class Placement(NamedTuple):
@@ -115,6 +117,16 @@ def deal_cores(controllers: int, cores: list[int]) -> list[int]:
     """
     shifts = len(cores) * math.ceil(controllers / (len(cores) * SHIFT_SIZE))
     return [cores[worker * shifts // controllers % len(cores)] for worker in range(controllers)]
+
+
+def rejoining_delays(controllers: int, cores: float) -> list[int]:
+    """By worker number: how many rounds after its host each controller is to rejoin.
+
+    Catching up takes a controller about a whole round of a core. If all began at once, on a host
+    that is already loaded, some would wait for longer than a gap may last.
+    """
+    rounds = min(REJOINING_ROUNDS * math.floor(controllers / cores), LONGEST_REJOINING_ROUNDS)
+    return [worker * rounds // controllers for worker in range(controllers)]
 
 
 def _groups(hosts: int, islands: int) -> list[range]:

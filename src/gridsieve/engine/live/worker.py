@@ -66,7 +66,7 @@ class Shared(NamedTuple):
     pages: int
     spool: int
     orders: int
-    warm_up_gate: int
+    warm_up_gate: int  # even without a warm-up it opens, once the keyring is filled
     start_gate: int
     warm_up: bool  # a host that rejoins has none
     observers: list[Area]  # by worker, and then by fork server
@@ -96,6 +96,7 @@ class ControllerConfig(NamedTuple):
     island: int
     phase: float
     core: int | None
+    delay_rounds: int  # from the host's first round to its own
     lines: int
     addresses: list[Address]  # of the neighbors, by slot
     areas: list[Area]
@@ -107,6 +108,7 @@ class ControllerConfig(NamedTuple):
         kit = self.kit._replace(site=site, keys=keys)
         warm_up = shared.warm_up and birth.restart is None
         if not warm_up:
+            _wait(shared.warm_up_gate)  # the store's records are checked against the keyring
             self._limber_up(kit)
         if birth.restart is not None:
             _wait(birth.gate)
@@ -140,7 +142,7 @@ class ControllerConfig(NamedTuple):
             _wait(birth.gate)
         port.receive()  # what was sent while it was down is lost
         clock.read()
-        first = clock.first if birth.restart is None else birth.restart.round
+        first = clock.first + self.delay_rounds if birth.restart is None else birth.restart.round
         obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)
         loop.run(node, writer, obey, first, kit.scenario.rounds)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
