@@ -179,6 +179,17 @@ def test_an_event_due_on_a_lost_node_is_not_exercised(run):
     assert verdict.islands[0].promises["caught"] == "not_exercised"
 
 
+def test_controllers_whose_records_are_gone_leave_judged(run):
+    before = run.judge().islands[0].judged
+    for node in ISLE[2:]:
+        run.drop("rounds", rows(node, 900, 1199))
+        run.measure("lost", 900, None, node, detail="host")
+    isle, holm = (island.judged for island in run.judge().islands)
+    for promise in ("range", "hold", "stale", "durable", "caught"):
+        assert isle[promise] == pytest.approx(before[promise] - 6 / 8 * 300 / 1200)
+    assert (isle["safe"], holm["hold"]) == (before["safe"], 1)
+
+
 def test_a_hosts_error_is_shown_and_is_no_broken_promise(run):
     error = "state/isle/6/store: Input/output error"
     run.info(failures=[f"{error}\nwith a traceback"], failed_round=451)

@@ -42,7 +42,7 @@ def inside(chunk: Chunk, promise: str) -> Array:
 
 class Coverage:
     def __init__(self) -> None:
-        self.judged = dict.fromkeys(PROMISES, 0)  # rounds
+        self.judged = dict.fromkeys(PROMISES, 0.0)  # rounds
         self.left: list[Departure] = []
         self._latest: dict[str, Departure] = {}
 
@@ -51,9 +51,11 @@ class Coverage:
             "agreement": chunk.quiet & (chunk.loads.stir <= CALM),
             "safe": chunk.rounds >= QUIET,
         }
+        # The other promises are about each controller, so a round counts by those on record.
+        recorded = 1 - chunk.setting.timeline.unrecorded[chunk.stretch].mean(axis=1)
         for promise in PROMISES:
-            judged = inside(chunk, promise) & further.get(promise, True)
-            self.judged[promise] += int(judged[chunk.new].sum())
+            judged = inside(chunk, promise) * further.get(promise, recorded)
+            self.judged[promise] += float(judged[chunk.new].sum())
         for name, rounds in chunk.outside.items():
             for first, stop in windows.spans(rounds[chunk.new]):
                 self._leave(chunk, name, chunk.start + first, chunk.start + stop)

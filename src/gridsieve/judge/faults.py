@@ -36,6 +36,7 @@ class Faults:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
+      unrecorded                  measured: it was dead, or its records are gone
       disk, slow, syncing         ``amount`` is a sync's rounds; writes land late; so measured
     On edges:
       cut, loss, delay            by an event
@@ -119,12 +120,14 @@ class Faults:
         match fault.kind:
             case "restart":
                 self._add("away", start, until, node)
+                self._add("unrecorded", start, until, node)
                 self.restarts.append(Restart(until, node, "empty" not in fault.detail))
             case "lost":
                 # Verdicts were lost with its rows, so what it holds is unknown until it restarts.
                 later = (one for one in self._case.faults if one.node == fault.node)
                 ends = [one.until for one in later if one.kind == "restart" and one.until >= until]
-                self._add("away", start, min(ends, default=NEVER), node)
+                for what in ("away", "unrecorded"):
+                    self._add(what, start, min(ends, default=NEVER), node)
             case "skipped":
                 self._add("away", start, until, node)
             case "no_plant":

@@ -36,6 +36,7 @@ class Timeline:
         self.stopped = self._any("stopped", graph.size)
         self.away = self._any("away", graph.size)
         self.running = ~self.stopped & ~self.away
+        self.unrecorded = self._any("unrecorded", graph.size)
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
         self.can_commit = self.disk <= COMMIT / 2
