@@ -1,4 +1,4 @@
-"""What hosts say to each other. Every request can be repeated, so after any trouble it is.
+"""What hosts say to each other. A request can be repeated, so after any trouble it is.
 
 These are all that a host accepts. None holds a command, a path to write to or code.
 """
@@ -9,7 +9,7 @@ import msgspec
 
 from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Terms
-from gridsieve.runfolder.segment import Observation, SegmentKey
+from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 Stage = Annotated[int, msgspec.Meta(ge=0, le=15)]  # how many meetings came before
@@ -113,6 +113,16 @@ class Obey(Message):
     orders: Orders
 
 
+class Propose(Message):
+    """To host 0, which gives each event its index. This alone is never repeated."""
+
+    table: str
+
+
+class Accepted(Message):
+    injected: Injected
+
+
 class Release(Message):
     """The asker has synced its copy of the logs."""
 
@@ -126,5 +136,5 @@ class Refused(Message):
     usage: bool = False  # one of the two was started wrongly
 
 
-Request = Hello | Meet | Abandon | List | Get | Tail | Put | Listen | Obey | Release
-Answer = Welcome | Meeting | Keys | Frames | News | Done | Refused
+Request = Hello | Meet | Abandon | List | Get | Tail | Put | Listen | Obey | Propose | Release
+Answer = Welcome | Meeting | Keys | Frames | News | Accepted | Done | Refused

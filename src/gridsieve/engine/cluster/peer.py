@@ -18,6 +18,7 @@ from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.messages import (
     Abandon,
+    Accepted,
     Answer,
     Done,
     Frames,
@@ -30,6 +31,7 @@ from gridsieve.engine.cluster.messages import (
     Meeting,
     News,
     Obey,
+    Propose,
     Refused,
     Request,
     Tail,
@@ -47,7 +49,7 @@ from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.status import BACKUP, BACKUP_INCARNATION
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.runfolder.segment import Observation, SegmentKey
+from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
 SILENT_SHARE = 1 / 3  # of --wait, for a host that is silent at the end
 _ASKING_S = 1.0  # for answers that a host which rejoins can do without
@@ -246,6 +248,18 @@ class Peer(Peers):
             for host in self._others:
                 self._spawn(host, _Follower(self._held, host).step, lambda: not self._ended)
 
+    def propose(self, table: str) -> Injected:
+        try:
+            with Client(self._caller, 0) as client:
+                return client.ask(Propose(table), Accepted).injected
+        except Refusal as error:
+            raise InputError(str(error)) from None
+        except OSError:
+            raise InputError(
+                f"{self._hosts.label(0)}, which numbers the events, has not answered. If it had "
+                "the event, its terminal shows that"
+            ) from None
+
     def finish(self, leaving: bool) -> None:
         """Host 0 collects every log. The others serve theirs until it has, and keep them."""
         part, server, interrupts = self._part, self._server, self._interrupts
@@ -300,6 +314,11 @@ class Peer(Peers):
         if isinstance(request, Obey):
             self._dispatcher.merge(request.orders)
             return Done()
+        if isinstance(request, Propose) and self._part.host == 0:
+            try:
+                return Accepted(self._dispatcher.inject(request.table))
+            except InputError as error:
+                return Refused(str(error), True)
         if isinstance(request, Listen):
             with self._news:
                 self._news.wait_for(lambda: len(self._told) > request.after, LONG_POLL_S)

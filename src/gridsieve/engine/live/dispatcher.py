@@ -12,7 +12,7 @@ from gridsieve.engine.live.orders import Orders, Stop
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import End, Injected, Observation
-from gridsieve.scenario.model import Event, Scenario
+from gridsieve.scenario.model import Scenario
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
@@ -60,13 +60,17 @@ class Dispatcher:
         with self._lock:
             return self._running and self._running.group.clock.position()
 
-    def inject(self, read: Callable[[Scenario, int], Event]) -> Injected:
-        """``read`` makes the event, from the scenario so far and the round that it is for."""
+    def inject(self, table: str) -> Injected:
+        """On host 0. The event is inline TOML, without ``at``."""
+        from gridsieve import attacks
+
         with self._lock:
             at, end = self._ahead()
             if at >= end:
                 raise InputError(f"it is too late for an event: the run ends at round {end}")
-            injected = Injected(len(self._scenario.events), read(self._scenario, at))
+            event = scenarios.read_event(table, self._scenario, at)
+            attacks.check(scenarios.extended(self._scenario, event))
+            injected = Injected(len(self._scenario.events), event)
             self.merge(Orders([*self.orders.events, injected.event]), own=True)
             return injected
 

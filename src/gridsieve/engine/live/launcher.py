@@ -27,7 +27,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import Pace, RunInfo
-from gridsieve.runfolder.segment import PLANT, End, Observation, SegmentKey, Start
+from gridsieve.runfolder.segment import PLANT, End, Injected, Observation, SegmentKey, Start
 from gridsieve.scenario.model import Scenario
 
 TICK_S = 0.05
@@ -74,6 +74,10 @@ class Peers:
 
     def follow(self) -> None:
         """From now on, add every other host's segments to this one's log as they are cut."""
+
+    def propose(self, table: str) -> Injected:
+        """Have host 0 inject an event."""
+        raise NotImplementedError
 
     def finish(self, leaving: bool) -> None:
         """The last segment is cut. ``leaving``: the run goes on without this host."""
@@ -199,7 +203,8 @@ class Launcher:
         recorder.cut(min(first, group.clock.end))
         exits.callback(self._peers.close)  # before the group, whose pages it reads
         self._peers.begin(terms, group)
-        desk = Desk(part.host, self._dispatcher, held, self._peers.follow)
+        inject = self._peers.propose if part.host else self._dispatcher.inject
+        desk = Desk(inject, self._dispatcher, held, self._peers.follow)
         exits.enter_context(desk.open(part.folder))
         if part.host == 0:
             announcing = Thread(target=self._announce, args=(start,))

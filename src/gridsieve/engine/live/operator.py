@@ -19,10 +19,8 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import Injected, Segment
-from gridsieve.scenario.model import Event, Scenario
 
 if TYPE_CHECKING:
     from gridsieve.engine.live.dispatcher import Dispatcher
@@ -144,9 +142,13 @@ class Desk:
     """The launcher's end. ``follow`` is called when somebody wants the other hosts' segments."""
 
     def __init__(
-        self, host: int, dispatcher: Dispatcher, held: HostLog, follow: Callable[[], None]
+        self,
+        inject: Callable[[str], Injected],
+        dispatcher: Dispatcher,
+        held: HostLog,
+        follow: Callable[[], None],
     ) -> None:
-        self._host = host
+        self._inject = inject
         self._dispatcher = dispatcher
         self._held = held
         self._follow = follow
@@ -190,9 +192,7 @@ class Desk:
         try:
             if isinstance(request, _Stop):
                 return _Answer(end=self._dispatcher.stop("asked"))
-            if self._host != 0:
-                raise InputError("events are injected on host 0, which gives each its index")
-            return _Answer(injected=self._dispatcher.inject(lambda *args: _read(request, *args)))
+            return _Answer(injected=self._inject(request.table))
         except InputError as error:
             return _Answer(str(error))
 
@@ -206,11 +206,3 @@ class Desk:
             for frame in held.frames(held.keys[sent:]):
                 connection.send_bytes(frame)
                 sent += 1
-
-
-def _read(request: _Inject, scenario: Scenario, at: int) -> Event:
-    from gridsieve import attacks
-
-    event = scenarios.read_event(request.table, scenario, at)
-    attacks.check(scenarios.extended(scenario, event))
-    return event
