@@ -13,8 +13,10 @@ import pytest
 from live_rigs import ENDLESS, NAMES, SECRET, alive, during, free_port, hijack, scenario, wait_for
 
 import gridsieve
+from gridsieve.control.records import Record
 from gridsieve.engine.live import operator
 from gridsieve.engine.node import store
+from gridsieve.errors import InputError
 from gridsieve.runfolder import log
 
 pytestmark = pytest.mark.serial
@@ -133,6 +135,36 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
         assert len({row["setpoint"] for row in held if row["round"] > killed + 10} - still) <= 1
     else:
         assert gap <= plant.keys()
+
+
+SLOW_KEYRING = """
+import time
+from gridsieve.engine.live.keyring import Keyring
+fill = Keyring.fill
+Keyring.fill = lambda self: (time.sleep(3), fill(self))
+"""
+
+
+def test_stored_isolations_survive_a_slow_start_and_any_host_injects(part, write, tmp_path):
+    """The workers are ready long before the tables with which they check their stores."""
+    write("open_ended = true\n" + scenario(ENDLESS))
+    first, victim = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(30)
+    with pytest.raises(InputError, match="nobody"):
+        operator.inject(victim.out, {"do": "pause", "nodes": ["nobody"]})
+    lie = {key: value for key, value in hijack(0, "isle-0/0").items() if key != "at"}
+    first.reach(operator.inject(victim.out, lie).event.at + 60)
+    victim.kill(first)
+    (tmp_path / "sitecustomize.py").write_text(SLOW_KEYRING)
+    victim = part(1, 2, *SPREAD, env={"PYTHONPATH": str(tmp_path)})
+    victim.says("started")
+    first.wait(80)
+    operator.stop(first.out)
+    first.ends(0)
+    assert first.isolations() == CAUGHT and first.summary["promises"]["durable"] == "held"
+    for node, _ in CAUGHT:  # none had to isolate it a second time
+        records = map(Record, store.read(first.out / "state" / node).notices)
+        assert [f"isle-0/{record.accuser}" for record in records].count(node) == 1
 
 
 @pytest.mark.parametrize("count", [2, 3])

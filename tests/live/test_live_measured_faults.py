@@ -65,6 +65,14 @@ def test_missing_rows_are_skipped_only_as_far_as_a_witness_saw(seen, skipped):
     assert spans(derive(life(1, *seen), rows={B: [(100, 160)]}), "skipped") == skipped
 
 
+def test_a_restart_lasts_until_the_turn_that_the_launcher_gave_and_no_longer():
+    before = life(1, rounds=300, end=None, successor=500)
+    after = life(1, Observation("turn", 500, 540, B), first=500)
+    found = derive(before, after, rows={B: [(300, 570)], "isle-0/3": [(300, 570)]})
+    assert spans(found, "restart") == [(300, 540)]
+    assert spans(found, "restart", "isle-0/3") == [(300, 500)]
+
+
 @pytest.mark.parametrize(
     ("unheard", "near", "far", "silent"),
     [
