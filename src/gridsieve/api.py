@@ -234,6 +234,10 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
 
     try:
         plant.precheck(scenario)
+        if scenario.expect:
+            from gridsieve.judge import gate
+
+            gate.check(scenario.expect)
         if plug_ins:
             load_plug_ins(scenario)
     except InputError as error:
@@ -243,7 +247,9 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
 def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
     from gridsieve import attacks, plugins
+    from gridsieve.firmware import program
 
+    program.check(scenario)
     plugins.check_options(scenario)
     plugins.try_out(scenario)
     plugins.policy(scenario)

@@ -24,6 +24,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
                 resistance = line.ohm * ratings[node] / kw_per_siemens
                 feeders[node].append(Feeder(nodes_at[far], resistance))
     sensors, converters, limits = scenario.sensors, scenario.converters, scenario.limits
+    programmed = {node for program in scenario.programs for node in program.nodes}
     grid = Grid(
         f=scenario.control.f,
         volts=float(island.volts),
@@ -45,6 +46,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         names=island.nodes,
         ratings=ratings,
         meters=meters,
+        programmed=[node in programmed for node in island.nodes],
         links=island.neighbors(),
         feeders=feeders,
         impedances=_impedances(island) + [float(island.droop)] * meters,

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from gridsieve import api
-from gridsieve.cli import hosts, shell, terminal, verdict
+from gridsieve.cli import gating, hosts, shell, terminal, verdict
 from gridsieve.cli.progress import RunBar
 from gridsieve.cli.shell import INCONCLUSIVE, Answer
 from gridsieve.errors import InputError, SimulatorError
@@ -50,6 +50,8 @@ report_option = click.option(
 )
 @shell.workers_option
 @report_option
+@gating.timeout_option
+@gating.junit
 @hosts.options
 def run(
     source: str,
@@ -62,6 +64,7 @@ def run(
     watch_port: int,
     workers: int | None,
     report: bool,
+    timeout: float | None,
     **host_options: Any,
 ) -> Answer:
     """Run a scenario file, or a bundled one by name, and judge it."""
@@ -74,7 +77,7 @@ def run(
     )
     stop: BaseException | None = None
     try:
-        with RunBar(scenario, engine) as bar:
+        with gating.deadline(timeout), RunBar(scenario, engine) as bar:
             api.record(
                 scenario,
                 out,
@@ -185,6 +188,7 @@ def _report(result: api.Run, workers: int | None) -> list[str]:
     help="Faults that hit the run from outside the program. DIR keeps them, and the new verdict.",
 )
 @shell.workers_option
+@gating.junit
 def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     """Judge a run folder again, from its files alone."""
     result = api.open_run(folder, outside=outside, workers=workers)

@@ -124,10 +124,13 @@ def _describe(result: Sweep) -> Iterator[RenderableType]:
         ),
     )
     yield "Mean over seeds, with the wider side of its 95% interval. n: runs that had a value."
-    for status, words in (("broken", "broke a promise"), ("inconclusive", "gave no verdict")):
-        if found := [run for run in runs if run["status"] == status]:
+    for column, status, words, style in (
+        ("status", "broken", "broke a promise", terminal.STYLES["broken"]),
+        ("status", "inconclusive", "gave no verdict", terminal.STYLES["inconclusive"]),
+        ("gate", "failed", "failed the gate", terminal.STYLES["broken"]),
+    ):
+        if found := [run for run in runs if run.get(column) == status]:
             yield ""
-            style = terminal.STYLES[status]
             yield terminal.text(f"{len(found):,} of {len(runs):,} runs {words}. The first:", style)
             yield from (f"  {found[0][key]}" for key in ("error", "replay") if found[0][key])
     yield ""

@@ -12,7 +12,7 @@ from gridsieve.cli import terminal
 from gridsieve.cli.terminal import command_line, count, text
 
 if TYPE_CHECKING:
-    from gridsieve.judge.verdict import Finding, Margin, Verdict, Violation
+    from gridsieve.judge.verdict import Finding, Gate, Margin, Verdict, Violation
 
 LISTED = 8  # of a list that may be long; summary.json has all of it
 
@@ -50,8 +50,21 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
         *_breaks(verdict, folder),
         "",
         text(_conclusion(verdict), terminal.STYLES[verdict.status]),
+        *(_gate(verdict.gate) if verdict.gate else []),
         *closing,
     )
+
+
+def _gate(gate: Gate) -> Iterator[RenderableType]:
+    unmet = [one for one in gate.expectations if not one.met]
+    if gate.status == "passed":
+        words = f"The gate passed: all {len(gate.expectations)} expectations are met."
+        yield text(words, terminal.STYLES["held"])
+    elif gate.status == "failed":
+        yield text("The gate failed.", terminal.STYLES["broken"])
+        yield from (f"  expected: {one.wanted}; found: {one.found}" for one in unmet)
+    else:
+        yield text("The gate is inconclusive.", terminal.STYLES["inconclusive"])
 
 
 def _pace(verdict: Verdict) -> str:

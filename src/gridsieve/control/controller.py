@@ -4,6 +4,7 @@ A round is ``begin``, ``receive`` for each datagram where it lies, and ``finish`
 the three for a caller that has the datagrams as bytes.
 """
 
+from collections.abc import Callable
 from math import isnan, nan
 from typing import Final
 
@@ -68,6 +69,8 @@ class Controller:
             self.isolation,
             self.output,
         )
+        # If set, it is told of every round, and steers in the policy's place.
+        self.program: Callable[[Own, Message], float] | None = None
         self.mode = CATCHING_UP
         self.message = self.links.blank_message()  # the last that it sent
         self._screens = policy.screens()
@@ -230,9 +233,12 @@ class Controller:
     def _drive(self, mode: Mode, message: Message) -> None:
         own, committed = self.own, self.isolation.commits.committed
         message.setpoint_before = 0.0 if isnan(own.setpoint) else own.setpoint
+        program = self.program
+        asked = 0.0 if program is None else program(own, message)
         if mode is STEER:
             lowest, highest = setpoint_bounds(self.site.grid, CURRENT_LIMIT)
-            own.setpoint = clip(_sendable(self.policy.steer(own, message)), lowest, highest)
+            wanted = self.policy.steer(own, message) if program is None else asked
+            own.setpoint = clip(_sendable(wanted), lowest, highest)
         elif mode.falls_back and not isnan(committed):
             own.setpoint = committed
         message.setpoint_after = 0.0 if isnan(own.setpoint) else own.setpoint

@@ -50,7 +50,9 @@ class Screened(Policy):
         return self._setpoint(message)
 
     def redo_setpoint(self, message: Message) -> float:
-        return self._setpoint(message) if self._steers_by_the_law else nan
+        if not self._steers_by_the_law or self._grid.programmed[message.sender]:
+            return nan
+        return self._setpoint(message)
 
     def _setpoint(self, message: Message) -> float:
         grid = self._grid

@@ -98,6 +98,7 @@ class Grid:
         names: list[str],
         ratings: list[float],
         meters: i64,
+        programmed: list[bool],
         links: list[list[int]],
         feeders: list[list[Feeder]],
         impedances: list[float],
@@ -117,6 +118,7 @@ class Grid:
         self.accuracy = accuracy
         self.names = names
         self.ratings = ratings  # kW; for a meter, what its line currents are per unit of
+        self.programmed = programmed  # a user's program steers it, so nobody can redo its setpoint
         self.links = links
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, hosts, measured
+from gridsieve.judge import case, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import Outcome, judge_island
@@ -104,7 +104,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     if stopped and cases:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
     missed = turnout.missed_fraction
-    return Verdict(
+    verdict = Verdict(
         name=scenario.name,
         seed=scenario.seed,
         policy=scenario.control.policy,
@@ -149,6 +149,9 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         liars=liars,
         islands=islands,
     )
+    if scenario.expect:
+        verdict.gate = gate.judge(scenario.expect, verdict)
+    return verdict
 
 
 def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> None:

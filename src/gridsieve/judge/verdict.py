@@ -3,10 +3,11 @@
 from collections.abc import Iterable
 from typing import Annotated, Final, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 FORMAT: Final = 2
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
+EXIT_CODES: Final = {"broken": 1, "failed": 1, "inconclusive": 3}  # any other status gives 0
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
 Cause = Literal["overload", "held", "unseen", "weak_lines", "step"]
@@ -200,6 +201,19 @@ class IslandVerdict(Struct, kw_only=True):
     false_alarms: int = 0
 
 
+class Expectation(Struct):
+    wanted: str  # in words, like the next
+    found: str
+    met: bool
+
+
+class Gate(Struct):
+    """How a run stands to its scenario's ``[expect]``."""
+
+    status: Literal["passed", "failed", "inconclusive"]
+    expectations: list[Expectation]
+
+
 class Verdict(Struct, kw_only=True):
     format: int = FORMAT
     name: str
@@ -239,8 +253,12 @@ class Verdict(Struct, kw_only=True):
     notes: list[str] = []  # what limits the verdict: a run stopped early, a folder of format 1
     errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
     measured_faults: list[str] = []  # in words; faults.parquet has the rows
+    gate: Gate | UnsetType = UNSET  # only if the scenario has an `[expect]`
 
     @property
     def exit_code(self) -> int:
-        """0 if every promise held, 1 if one broke, 3 if the run is inconclusive."""
-        return {"broken": 1, "inconclusive": 3}.get(self.status, 0)
+        """0 if every promise held, 1 if one broke, 3 if the run is inconclusive.
+
+        A gate decides in the promises' place.
+        """
+        return EXIT_CODES.get(self.gate.status if self.gate else self.status, 0)

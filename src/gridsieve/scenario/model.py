@@ -274,6 +274,24 @@ class Series(Struct, kw_only=True, forbid_unknown_fields=True):
         return f"Series({self.drives} of {len(self.nodes)} buses, {len(self.values) // 8} rows)"
 
 
+class Program(Struct, kw_only=True, forbid_unknown_fields=True):
+    """A user's program that chooses these nodes' setpoints, as a process for each."""
+
+    nodes: Annotated[list[str], Meta(min_length=1)]  # full names
+    command: Annotated[list[str], Meta(min_length=1)]
+    timeout_s: Annotated[float, Meta(ge=0.01, le=86_400)] = 5.0  # for each answer
+
+
+class Expect(Struct, kw_only=True, forbid_unknown_fields=True):
+    """What a run must show to pass as a gate."""
+
+    held: list[str] = []  # promises
+    broken: list[str] = []
+    at_least: dict[str, Any] = {}  # by dotted name in summary.json
+    at_most: dict[str, Any] = {}
+    dropped_events: Round = 0  # by a shorter `rounds` than the file's; any fails the gate
+
+
 class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     """What a scenario says about all of its islands."""
 
@@ -287,6 +305,8 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     sensors: Sensors = field(default_factory=Sensors)
     converters: Converters = field(default_factory=Converters)
     limits: Limits = field(default_factory=Limits)
+    programs: list[Program] = field(name="program", default_factory=list)
+    expect: Expect | None = None
 
     def control_of(self, island: Island) -> Control:
         """The ``[control]`` table as it applies to one island."""

@@ -21,7 +21,11 @@ def apply(data: Mapping[str, Any], overrides: Mapping[str, object], place: Place
     attacks = [key for key in overrides if key.endswith(".attack")]
     for key in attacks + sorted(overrides, key=lambda key: overrides[key] is None):
         steps = _INDEX.sub(r".\g<0>", key).split(".")
-        if steps[0] in ("island", "event", "profile") and steps[1:] and not result.get(steps[0]):
+        if (
+            steps[0] in ("island", "event", "profile", "program")
+            and steps[1:]
+            and not result.get(steps[0])
+        ):
             raise (place / key).error(f"the scenario has no [[{steps[0]}]] to set this in")
         result = _with(result, steps, overrides[key], place / key)
     return result

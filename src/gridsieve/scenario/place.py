@@ -82,6 +82,8 @@ class Place:
                 kind = next(field.type for field in kind.fields if field.encode_name == step)
             elif isinstance(kind, inspect.ListType):
                 kind = kind.item_type
+            if isinstance(kind, inspect.UnionType):  # a table that may be left out
+                kind = kind.types[0]
         if cause.startswith("Object contains unknown") and isinstance(kind, inspect.StructType):
             keys = [field.encode_name for field in kind.fields]
             stray: str = next(key for key in value if key not in keys)

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 from msgspec import field, structs
 
-from gridsieve.scenario import draw, events, islands, limits, overrides, series
+from gridsieve.scenario import draw, events, expect, islands, limits, overrides, programs, series
 from gridsieve.scenario.model import Event, Island, Profile, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
@@ -33,7 +33,7 @@ def resolve(
     if changes.get("open_ended", data.get("open_ended")) is True:
         data = {"rounds": limits.OPEN_ENDED_ROUNDS, **data}
     written_rounds = (place / "rounds").convert(data.get("rounds", Settings().rounds), Span)
-    for key in ("island", "event", "profile", "series"):
+    for key in ("island", "event", "profile", "series", "program"):
         if isinstance(data.get(key), dict):
             raise (place / key).error(f"write [[{key}]], with two brackets")
     document = place.convert(overrides.apply(data, changes, place), Document)
@@ -68,12 +68,18 @@ def resolve(
     draw.fill(listed, draws, built, document, place / "event")
     events.check_reinstatements(listed, place / "event")
     events.check_open_lines(listed, built, place / "event")
+    programs.check(document.programs, built, place / "program")
+    for number, program in enumerate(document.programs):
+        programs.locate(program, base, place / "program" / number)
 
     settings = {key: getattr(document, key) for key in Settings.__struct_fields__}
     fitting = events.fitting(listed, document.rounds)
     if dropped := len(listed) - len(fitting):
         what = "event that no longer fits" if dropped == 1 else "events that no longer fit"
         notify(f"dropped {dropped} {what} in {document.rounds} rounds")
+    if document.expect:
+        expect.check(document.expect, place / "expect")
+        document.expect.dropped_events += dropped
     driven = series.read(document.series, built, document.rounds, base, place / "series")
     for number, profile in enumerate(document.profile):
         _check_start(
@@ -121,6 +127,9 @@ def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenari
         event, _ = events.read(table, None, here)
         _check_start(event.at, scenario.rounds, here)
         events.check_names(event, by_name, here)
+    programs.check(scenario.programs, by_name, place / "program")
+    if scenario.expect:
+        expect.check(scenario.expect, place / "expect")
     tables = (place / "series").convert(data.get("series", []), list[Any])
     scenario.series = series.read(tables, by_name, scenario.rounds, base, place / "series")
     return scenario

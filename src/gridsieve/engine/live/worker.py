@@ -298,7 +298,7 @@ def _go_first() -> None:
 
 
 def _calm(part: Scenario) -> Scenario:
-    return replace(part, events=[], rounds=WARM_UP_ROUNDS)
+    return replace(part, events=[], programs=[], rounds=WARM_UP_ROUNDS)
 
 
 def _warm_up(

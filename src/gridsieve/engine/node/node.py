@@ -21,6 +21,7 @@ from gridsieve.control.frame import Frame
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node.weather import NO_LIE, Weather
 from gridsieve.errors import SimulatorError
+from gridsieve.firmware import program
 from gridsieve.plugins import failure, policy
 from gridsieve.runfolder.raw import Notes, RoundLog
 
@@ -71,6 +72,7 @@ class Node:
             self._controller = (build or Controller)(
                 kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
             )
+            self._program = self._controller.program = program.start(scenario, kit.site)
         except (Exception, SystemExit) as error:
             raise self._blame(error, [scenario.control.policy]) from error
         self._output = self._controller.output
@@ -101,6 +103,11 @@ class Node:
                 self._malware.apply(number, event)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
+
+    def close(self) -> None:
+        """End its program. A node that is a process of its own need not."""
+        if self._program is not None:
+            self._program.close()
 
     def is_plain(self) -> bool:
         """Whether nothing keeps its samples or datagrams, so that they may be written over."""

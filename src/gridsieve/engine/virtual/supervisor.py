@@ -149,7 +149,8 @@ class Supervisor:
         if position := worker.position[0]:
             round, index = divmod(abs(position) - 1, NODES)
             node, specs = part.islands[0].nodes[index], " or ".join(plugins.specs(part))
-            words = f"{node}: in round {round}, plug-in {specs} {how}"
+            what = f"plug-in {specs}" if specs else "its controller"
+            words = f"{node}: in round {round}, {what} {how}"
         log_failure(self._job, worker.island, words)
         self._stop[0] = 1
 

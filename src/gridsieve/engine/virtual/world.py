@@ -46,6 +46,11 @@ class Host:
         self.neighbors: list[int] = kit.neighbors
         self._announce = announce
 
+    def end_node(self) -> None:
+        if self.node is not None:
+            self.node.close()
+        self.node = None
+
     def announce(self, round: int, subject: int, reason: str) -> None:
         self._announce(round, self.kit.name, self.kit.scenario.islands[0].nodes[subject], reason)
 
@@ -87,7 +92,7 @@ class World:
     def close(self) -> None:
         """A node and its host refer to each other, so neither would be freed by itself."""
         for host in self.hosts:
-            host.node = None
+            host.end_node()
 
     def open_window(self, rounds: i64) -> None:
         """Drop the rows so far, and make room for those of the next rounds."""
@@ -148,7 +153,7 @@ class World:
         host = self.hosts[step.place]
         host.paused = step.action == "pause"
         if step.action == "kill":
-            host.node = None
+            host.end_node()
             host.inbox = []
         elif step.action == "start":
             for disk, seed in step.disks:

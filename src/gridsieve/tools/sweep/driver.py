@@ -45,9 +45,12 @@ class Sweep:
 
     @property
     def exit_code(self) -> int:
-        """1 if any run broke a promise, else 3 if any was inconclusive, else 0."""
-        found = self.table["status"].to_pylist()
-        return 1 if "broken" in found else 3 if "inconclusive" in found else 0
+        """1 if any run broke a promise, else 3 if any was inconclusive, else 0.
+
+        A gate decides in the promises' place.
+        """
+        found = self.table["gate" if "gate" in self.table.column_names else "status"].to_pylist()
+        return 1 if {"broken", "failed"} & set(found) else 3 if "inconclusive" in found else 0
 
 
 def run(

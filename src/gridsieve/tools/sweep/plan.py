@@ -18,7 +18,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
-from gridsieve.tools.sweep.trial import Job, build, plug_in_files
+from gridsieve.tools.sweep.trial import Job, build, plug_in_files, program_digests
 
 FORMAT = 2
 MOST_VARIANTS = 1_000
@@ -63,9 +63,13 @@ class Plan:
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
         self._inputs = _Inputs(source, [self._overrides, self.vary])
         self._plug_ins: dict[str, bytes] = {}
+        self._programs: dict[str, str] = {}
         notes: list[str] = []
         for variant in self.variants:
             scenario = self._first_that_runs(variant, seeds, notes.append)
+            for file, digest in program_digests(scenario).items():
+                self._programs[file] = digest
+                self._inputs.add(Path(file), digest)
             for file in plug_in_files(scenario):
                 self._plug_ins.setdefault(file, read_bytes(Path(file)))
         for note in dict.fromkeys(notes):
@@ -105,7 +109,9 @@ class Plan:
         finally:
             self._inputs.check()
         sources = {file: self._plug_ins[file] for file in plug_in_files(scenario)}
-        return Job(scenario, sources, self.identity.version)
+        words = {word for program in scenario.programs for word in program.command}
+        programs = {file: self._programs[file] for file in words & self._programs.keys()}
+        return Job(scenario, sources, self.identity.version, programs)
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""
@@ -169,6 +175,11 @@ class _Inputs:
                     self._files[path] = _version(path)
                     digest.update(read_bytes(path))
         self.sha256 = digest.hexdigest()
+
+    def add(self, path: Path, digest: str) -> None:
+        """A file that only the resolved scenario names, such as a program on the PATH."""
+        self._files.setdefault(path, _version(path))
+        self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
 
     def check(self) -> None:
         for path, version in self._files.items():

@@ -45,6 +45,8 @@ def runs(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     columns = _keys(plan, [cell.variant for cell in cells])
     columns["seed"] = pa.array([cell.seed for cell in cells], pa.int64())
     columns["status"] = [row.status for row in rows]
+    if any(row.gate for row in rows):
+        columns["gate"] = [row.gate or "inconclusive" for row in rows]
     for promise in PROMISES:
         columns[promise] = [row.promises.get(promise, "inconclusive") for row in rows]
         judged = [row.judged.get(promise) for row in rows]

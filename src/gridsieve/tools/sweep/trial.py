@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+import os
 import tempfile
 from functools import cache
 from pathlib import Path
@@ -24,12 +25,14 @@ class Job(NamedTuple):
     scenario: Scenario
     plug_ins: dict[str, bytes]  # each file's content, by its path where the sweep was started
     version: str
+    programs: dict[str, str]  # their `program_digests` where the sweep was started
 
 
 class Outcome(Struct, kw_only=True):
     """A row of the table. The figures are None where the run gave nothing to measure."""
 
     status: str = "inconclusive"
+    gate: str | None = None  # its status, if the scenario has an `[expect]`
     promises: dict[str, str] = {}
     judged: dict[str, float] = {}
     liars: int | None = None
@@ -78,6 +81,7 @@ class Outcome(Struct, kw_only=True):
         delay = float(median(delays)) if delays else None
         return cls(
             status=verdict.status,
+            gate=verdict.gate.status if verdict.gate else None,
             promises=dict(verdict.promises),
             judged=verdict.judged,
             liars=len(verdict.liars),
@@ -120,6 +124,13 @@ def plug_in_files(scenario: Scenario) -> list[str]:
     return sorted({spec.rpartition(":")[0] for spec in plugins.specs(scenario)})
 
 
+def program_digests(scenario: Scenario) -> dict[str, str]:
+    """Of each file that a program's command names. These do not travel with a job."""
+    words = {word for program in scenario.programs for word in program.command}
+    files = (Path(word) for word in sorted(words) if os.path.isabs(word) and os.path.isfile(word))
+    return {str(file): hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
+
+
 def attempt(job: Job, scratch: Path) -> Outcome:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     from gridsieve.tools.sweep.labelling import measure
@@ -133,7 +144,10 @@ def attempt(job: Job, scratch: Path) -> Outcome:
         if run.verdict.inconclusive:
             words = "; ".join(run.verdict.inconclusive)
             return Outcome(
-                status=run.verdict.status, promises=dict(run.verdict.promises), error=words
+                status=run.verdict.status,
+                gate=run.verdict.gate.status if run.verdict.gate else None,
+                promises=dict(run.verdict.promises),
+                error=words,
             )
         return Outcome.of(run.verdict, job.scenario, measure(run))
 
@@ -142,6 +156,8 @@ def attempt_elsewhere(job: Job, scratch: Path) -> Outcome:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")
+    for file, _ in job.programs.items() - program_digests(job.scenario).items():
+        raise InputError(f"a worker lacks the program {file}, or has another build of it")
     copies = {}
     for file, content in job.plug_ins.items():
         path = scratch / "plug-ins" / hashlib.sha256(content).hexdigest() / Path(file).name

@@ -1,0 +1,148 @@
+"""What a CI job needs of a command that gives a verdict: ``--junit`` and ``--timeout``."""
+
+import functools
+import re
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+from xml.etree import ElementTree
+
+import click
+
+from gridsieve.cli import shell, terminal
+from gridsieve.cli.shell import Answer
+from gridsieve.errors import InputError
+
+if TYPE_CHECKING:
+    from gridsieve.judge.verdict import Verdict
+
+_LONGEST_S = 1e8
+_NOT_IN_XML = re.compile("[^\t\n\x20-\ud7ff\ue000-\ufffd\U00010000-\U0010ffff]")
+_TAGS = {"broken": "failure", "inconclusive": "skipped", "not_exercised": "skipped"}
+
+timeout_option = click.option(
+    "--timeout",
+    type=float,
+    metavar="S",
+    help="Stop the run after S seconds, as Ctrl-C does, and judge it as far as it went.",
+)
+
+
+class Case(NamedTuple):
+    name: str
+    tag: str = ""  # failure, error or skipped; none if it passed
+    message: str = ""
+
+
+@contextmanager
+def deadline(seconds: float | None) -> Iterator[None]:
+    if seconds is None:
+        yield
+        return
+    if not 0 < seconds < _LONGEST_S:
+        raise InputError(f"--timeout must be a positive number of seconds, not {seconds:g}")
+    expired = False
+
+    def expire(*_: object) -> None:
+        nonlocal expired
+        expired = True
+        signal.raise_signal(signal.SIGTERM)
+
+    signal.signal(signal.SIGALRM, expire)
+    signal.setitimer(signal.ITIMER_REAL, seconds)
+    try:
+        yield
+    except KeyboardInterrupt as error:
+        if expired:
+            error.add_note(f"The --timeout of {seconds:g} s ran out.")
+        raise
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def junit(body: Callable[..., Answer]) -> Callable[..., Answer]:
+    """Add ``--junit``. The file has a failure or an error whenever the exit status is not 0."""
+
+    @click.option(
+        "--junit",
+        type=shell.PATH,
+        metavar="FILE",
+        help="Write each promise or expectation as a test case, in JUnit's XML.",
+    )
+    @functools.wraps(body)
+    def reporting(junit: Path | None, **options: Any) -> Answer:
+        if junit is None:
+            return body(**options)
+        began = time.monotonic()
+        try:
+            answer = body(**options)
+        except BaseException as error:
+            try:
+                _write(junit, "gridsieve", [_error(shell.diagnose(error)[0])], began)
+            except OSError as second:
+                terminal.complain(shell.diagnose(second)[0])
+            raise
+        _write(junit, *_cases(answer), began)
+        return answer
+
+    return reporting
+
+
+def _error(message: str) -> Case:
+    return Case("the run gives a verdict", "error", message)
+
+
+def _cases(answer: Answer) -> tuple[str, list[Case]]:
+    import msgspec
+
+    from gridsieve.judge.verdict import Verdict
+
+    data = msgspec.to_builtins(answer.data)
+    if "promises" not in data:  # a host other than the first
+        return "gridsieve", []
+    verdict = msgspec.convert(data, Verdict)
+    reasons = [data["error"]] if "error" in data else verdict.inconclusive
+    whole = _error("\n".join(reasons)) if reasons else Case("the run gives a verdict")
+    return verdict.name, [whole, *_expected(verdict)]
+
+
+def _expected(verdict: "Verdict") -> Iterator[Case]:
+    why = {
+        promise: f": {first.node or first.island} in round {first.round}: {first.words}"
+        for promise, finding in verdict.findings.items()
+        for first in finding.violations[:1]
+    }
+    if not verdict.gate:
+        for promise, status in verdict.promises.items():
+            yield Case(promise, _TAGS.get(status, ""), status + why.get(promise, ""))
+        return
+    for one in verdict.gate.expectations:
+        unsettled = verdict.inconclusive and one.found != "broken"
+        tag = "" if one.met else "skipped" if unsettled else "failure"
+        yield Case(one.wanted, tag, one.found + why.get(one.wanted.partition(" ")[0], ""))
+
+
+def _write(path: Path, name: str, cases: list[Case], began: float) -> None:
+    tags = [case.tag for case in cases]
+    root = ElementTree.Element("testsuites")
+    suite = ElementTree.SubElement(
+        root,
+        "testsuite",
+        name=name,
+        tests=str(len(cases)),
+        failures=str(tags.count("failure")),
+        errors=str(tags.count("error")),
+        skipped=str(tags.count("skipped")),
+        time=f"{time.monotonic() - began:.3f}",
+    )
+    for case in cases:
+        element = ElementTree.SubElement(suite, "testcase", classname=name, name=case.name)
+        if case.tag:
+            ElementTree.SubElement(element, case.tag, message=case.message).text = case.message
+    ElementTree.indent(root)
+    text = _NOT_IN_XML.sub("\ufffd", ElementTree.tostring(root, "unicode"))
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(f'<?xml version="1.0" encoding="utf-8"?>\n{text}\n', encoding="utf-8")

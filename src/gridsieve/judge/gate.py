@@ -1,0 +1,87 @@
+"""A verdict held against its scenario's ``[expect]``."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+from msgspec import inspect
+
+from gridsieve.judge.verdict import PROMISES, Expectation, Gate, Verdict
+from gridsieve.scenario.model import Expect
+from gridsieve.scenario.place import Place
+
+_FIGURES = inspect.IntType | inspect.FloatType | inspect.BoolType | inspect.ListType
+
+
+def check(expect: Expect) -> None:
+    """Refuse a promise or a figure that no verdict has."""
+    place = Place("", "expect")
+    for key, promises in (("held", expect.held), ("broken", expect.broken)):
+        for promise in promises:
+            (place / key).choose("promise", promise, PROMISES)
+    for key, bounds in (("at_least", expect.at_least), ("at_most", expect.at_most)):
+        for name in bounds:
+            _check_figure(name, place / key)
+
+
+def _check_figure(name: str, place: Place) -> None:
+    kind = inspect.type_info(Verdict)
+    for step in name.split("."):
+        if isinstance(kind, inspect.StructType):
+            kinds = {field.encode_name: field.type for field in kind.fields}
+            kind = kinds[place.choose("figure", step, kinds)]
+        elif isinstance(kind, inspect.DictType):
+            kind = kind.value_type
+        elif isinstance(kind, inspect.ListType) and step.isdecimal():
+            kind = kind.item_type
+        else:
+            raise (place / name).error(f"summary.json has no {step!r} there")
+        if isinstance(kind, inspect.UnionType):  # with None
+            kind = kind.types[0]
+    if not isinstance(kind, _FIGURES):
+        raise (place / name).error("in summary.json this is neither a number nor a list")
+
+
+def judge(expect: Expect, verdict: Verdict) -> Gate:
+    """A run that the records cannot settle fails only by a promise that surely broke."""
+    promises = list(_promises(expect, verdict))
+    expectations = [*promises, *_bounds(expect, verdict)]
+    if expect.dropped_events:
+        found = f"{expect.dropped_events} dropped, as the run was made shorter"
+        expectations.append(Expectation("every event is run", found, False))
+    if verdict.inconclusive:
+        failed = any(one.found == "broken" and not one.met for one in promises)
+        return Gate("failed" if failed else "inconclusive", expectations)
+    return Gate("passed" if all(one.met for one in expectations) else "failed", expectations)
+
+
+def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:
+    for promise, found in verdict.promises.items():
+        if promise in expect.held:
+            yield Expectation(f"{promise} is held", found, found == "held")
+        elif promise in expect.broken:
+            yield Expectation(f"{promise} is broken", found, found == "broken")
+        else:
+            met = found in ("held", "not_exercised")
+            yield Expectation(f"{promise} is not broken", found, met)
+
+
+def _bounds(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:
+    summary = msgspec.to_builtins(verdict)
+    for words, bounds, sign in (("at least", expect.at_least, 1), ("at most", expect.at_most, -1)):
+        for name, bound in bounds.items():
+            value = _figure(summary, name)
+            found = "no value" if value is None else f"{value:.9g}"
+            met = value is not None and sign * value >= sign * bound
+            yield Expectation(f"{name} is {words} {bound:.9g}", found, met)
+
+
+def _figure(value: Any, name: str) -> float | None:
+    """A list stands for its length."""
+    for step in name.split("."):
+        if isinstance(value, list):
+            value = {str(at): item for at, item in enumerate(value)}
+        value = value.get(step) if isinstance(value, dict) else None
+    if isinstance(value, list):
+        return len(value)
+    return value if isinstance(value, int | float) else None

@@ -1,0 +1,38 @@
+"""The ``[[program]]`` tables: users' own programs as controllers. Nothing is started here."""
+
+import os
+import shutil
+from collections.abc import Mapping
+from pathlib import Path
+
+from gridsieve.scenario.model import Island, Program
+from gridsieve.scenario.place import Place, shown
+
+
+def locate(program: Program, base: Path, place: Place) -> None:
+    """Make its files' paths absolute, so that it runs from any folder."""
+    for at, word in enumerate(program.command):
+        if "\0" in word:
+            raise (place / "command" / at).error("has a null character")
+        if os.path.isfile(base / word) or (at == 0 and "/" in word):
+            program.command[at] = os.path.abspath(base / word)
+        elif at == 0:
+            if (found := shutil.which(word)) is None:
+                cause = f"{shown(word)} is neither beside the scenario nor on the PATH"
+                raise (place / "command").error(cause)
+            program.command[at] = os.path.abspath(found)
+
+
+def check(programs: list[Program], by_name: Mapping[str, Island], place: Place) -> None:
+    taken: set[str] = set()
+    for number, program in enumerate(programs):
+        here = place / number / "nodes"
+        for node in program.nodes:
+            island = by_name.get(node.partition("/")[0]) or next(iter(by_name.values()))
+            if node not in island.nodes:
+                raise here.unknown("node", node, island.nodes)
+            if island.nodes.index(node) >= len(island.converters):
+                raise here.error(f"{node!r} is a meter, and has no converter to steer")
+            if node in taken:
+                raise here.error(f"{node!r} has a program already")
+            taken.add(node)

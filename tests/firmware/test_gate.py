@@ -1,0 +1,101 @@
+"""A scenario as a gate: ``[expect]``, ``--junit`` and ``--timeout``."""
+
+import json
+import time
+from xml.etree import ElementTree
+
+import pytest
+
+RUN = "run", "small.toml", "--out", "out", "--no-report", "--junit", "ci/junit.xml"
+VIRTUAL = *RUN, "--engine", "virtual"
+
+
+def expecting(shell, text):
+    with open(shell.folder / "small.toml", "a") as file:
+        file.write(f"[expect]\n{text}\n")
+
+
+def cases(shell, tag):
+    root = ElementTree.parse(shell.folder / "ci/junit.xml")
+    found = [case.get("name") for case in root.iter("testcase") if case.find(tag) is not None]
+    counted = root.find("testsuite").get(tag if tag == "skipped" else f"{tag}s")
+    assert int(counted) == len(found)
+    return found
+
+
+@pytest.mark.parametrize(
+    ("text", "more", "failures"),
+    [
+        ('held = ["caught"]\nat_most.isolation_rounds.max = 1\nat_least.liars = 1', [], []),
+        ('held = ["caught"]', ["--rounds", 205], ["caught is held", "every event is run"]),
+        ('held = ["range"]', ["--rounds", 205], ["every event is run"]),
+        ('held = ["hold"]', [], ["hold is held"]),
+        ('broken = ["safe"]', [], ["safe is broken"]),
+        ('at_most = {"harm.share_max" = 0.1}', [], ["harm.share_max is at most 0.1"]),
+        ("at_least.attacks.ramp.isolated = 0", [], ["attacks.ramp.isolated is at least 0"]),
+        ('held = ["stale"]\nbroken = ["safe"]', ["--set", "limits.share=0.3"], []),
+        ('held = ["stale"]', ["--set", "limits.share=0.3"], ["safe is not broken"]),
+    ],
+)
+def test_the_gate_decides_the_status_of_run_and_verify(shell, text, more, failures):
+    expecting(shell, text)
+    said = shell(*VIRTUAL, *more, expect=int(bool(failures))).stdout
+    assert (cases(shell, "failure"), cases(shell, "error")) == (failures, [])
+    assert all(f"expected: {failure}" in said for failure in failures)
+    (shell.folder / "ci/junit.xml").unlink()
+    again = shell("verify", "out", "--junit", "ci/junit.xml", expect=int(bool(failures)))
+    assert "matches the saved" in again.stdout
+    assert cases(shell, "failure") == failures
+
+
+def test_without_expectations_the_promises_decide(shell):
+    assert "gate" not in json.loads(shell(*VIRTUAL, "--rounds", 205, "--json").stdout)
+    assert "caught" in cases(shell, "skipped")
+    shell(*VIRTUAL, "--out", "unsafe", "--set", "limits.share=0.3", expect=1)
+    assert cases(shell, "failure") == ["safe"]
+
+
+def test_damaged_records_neither_pass_nor_fail_a_gate(shell):
+    expecting(shell, "at_most.uncaught = 0")
+    shell(*VIRTUAL)
+    (shell.folder / "out/events.parquet").write_bytes(b"")
+    shell("verify", "out", "--junit", "ci/junit.xml", expect=3)
+    assert (cases(shell, "error"), cases(shell, "failure")) == (["the run gives a verdict"], [])
+
+
+@pytest.mark.parametrize("engine", ["virtual", pytest.param("live", marks=pytest.mark.serial)])
+def test_a_timeout_stops_the_run_and_passes_nothing(shell, engine):
+    expecting(shell, 'held = ["stale"]')
+    began = time.monotonic()
+    said = shell(*RUN, "--engine", engine, "--rounds", 500_000, "--timeout", 3, expect=3).stderr
+    assert time.monotonic() - began < 60
+    assert "--timeout of 3 s ran out" in said
+    assert cases(shell, "error") == ["the run gives a verdict"]
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ('held = ["cought"]', "did you mean 'caught'?"),
+        ('hold = ["safe"]', "did you mean 'held'?"),
+        ('held = "safe"', "expect.held: expected a list"),
+        ('held = ["safe"]\nbroken = ["safe"]', "also expected to hold"),
+        ("at_most.isolation_round.max = 3", "did you mean 'isolation_rounds'?"),
+        ("at_most.harm = 3", "neither a number nor a list"),
+        ('at_most.uncaught = "none"', "expected a number"),
+        ("at_most.uncaught = nan", "expect.at_most.uncaught"),
+        ("", "expects nothing"),
+    ],
+)
+def test_a_wrong_expectation_is_refused_before_the_run(shell, text, words):
+    expecting(shell, text)
+    assert words in shell(*VIRTUAL, expect=2).stderr
+    assert cases(shell, "error") and not (shell.folder / "out").exists()
+
+
+def test_a_sweep_holds_each_run_against_the_gate(shell):
+    expecting(shell, 'held = ["caught"]')
+    words = "sweep", "small.toml", "--seeds", 1, "--no-figures", "--out"
+    shell(*words, "whole")
+    said = shell(*words, "both", "--vary", "rounds=205,420", expect=1).stdout
+    assert "1 of 2 runs failed the gate" in said

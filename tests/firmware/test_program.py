@@ -1,0 +1,231 @@
+"""A user's program as a node's controller."""
+
+import json
+import platform
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from firmware_rigs import build, eventually, working_in
+
+import gridsieve
+from gridsieve.errors import InputError
+
+ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
+FUSED = ["-ffp-contract=fast"] + ["-mfma"] * (
+    platform.machine() == "x86_64" and " fma " in Path("/proc/cpuinfo").read_text()
+)
+# Answers with the setpoint that it was given, and does something else from round 40 on.
+SCRIPT = """#!/bin/sh
+echo started >> starts
+read greeting; echo ready
+while read round steering setpoint rest; do
+  if [ $round -ge 40 ]; then {}; fi
+  echo $round $setpoint
+done
+"""
+
+
+def attach(shell, deed, more=""):
+    script = shell.folder / "fw.sh"
+    script.write_text(SCRIPT.format(deed))
+    script.chmod(0o755)
+    with open(shell.folder / "small.toml", "a") as file:
+        file.write(f'[[program]]\nnodes = ["isle/0"]\ncommand = ["fw.sh"]\n{more}\n')
+
+
+def run(shell, file, engine, *more, expect=0):
+    words = "run", file, "--engine", engine, "--out", engine, "--no-report", "--json"
+    return json.loads(shell(*words, *more, expect=expect).stdout)
+
+
+def doubts(folder):
+    rows = gridsieve.open_run(folder).table("verdicts").to_pylist()
+    return {
+        (row["observer"], row["subject"], row["verdict"])
+        for row in rows
+        if (row["subject"], row["verdict"]) != ("isle/2", "suspect")  # on the way to hijacked
+        if row["verdict"] not in ("trusted", "stale")
+    }
+
+
+@pytest.mark.serial
+def test_the_c_example_gives_the_same_verdicts_live_and_virtual(shell):
+    build(shell.folder, flags=FUSED)
+    live, virtual = (run(shell, "gate.toml", engine) for engine in ("live", "virtual"))
+    assert live["gate"]["status"] == virtual["gate"]["status"] == "passed"
+    assert live["promises"] == virtual["promises"]
+    found = doubts(shell.folder / "live")
+    assert found == doubts(shell.folder / "virtual")
+    assert {(subject, verdict) for _, subject, verdict in found} == {("isle/2", "hijacked")}
+    assert working_in(shell.folder) == []
+
+
+def test_a_planted_bug_fails_the_gate(shell):
+    build(shell.folder, "double move = 0.5", "double move = -0.5")
+    summary = run(shell, "gate.toml", "virtual", "--junit", "gate.xml", expect=1)
+    unmet = [one["wanted"] for one in summary["gate"]["expectations"] if not one["met"]]
+    assert "agreement is held" in unmet
+    assert summary["false_isolations"] == 0
+    assert "<failure" in (shell.folder / "gate.xml").read_text()
+
+
+def test_every_node_may_have_one_and_the_records_repeat(tmp_path):
+    build(tmp_path, flags=FUSED)
+    nodes = [f"isle/{index}" for index in range(6)]
+    scenario = gridsieve.load(tmp_path / "gate.toml", overrides={"program.0.nodes": nodes})
+    first, second = (gridsieve.run(scenario, engine="virtual") for _ in range(2))
+    assert first.verdict.gate.status == "passed"
+    assert first.table("plant").equals(second.table("plant"))
+
+
+def test_it_is_told_its_sensors_and_only_screened_neighbors(shell):
+    attach(shell, "echo $round $steering $setpoint $rest >> told")  # it never shares the load
+    run(
+        shell,
+        "small.toml",
+        "virtual",
+        "--set",
+        'program.0.nodes=["isle/1"]',
+        "--rounds",
+        220,
+        expect=1,
+    )
+    result = gridsieve.open_run(shell.folder / "virtual")
+    plant = result.frame("plant").query("node == 'isle/1'").set_index("round")
+    neighbors = set(result.scenario.islands[0].neighbors()[1])
+    assert 2 in neighbors
+    for line in (shell.folder / "told").read_text().splitlines()[160::15]:
+        round, steering, setpoint, voltage, share, *rest = map(float, line.split())
+        row = plant.loc[round]
+        assert (steering, setpoint) == (1, row.setpoint)
+        assert (voltage, share) == (row.sensed_voltage, row.sensed_share)
+        count, *quotes = rest[7 + int(rest[6]) :]
+        assert len(quotes) == 4 * count
+        assert set(quotes[::4]) == neighbors - ({2} if round > 210 else set())
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize(
+    ("deed", "words"),
+    [
+        ("exit 0", "exited with status 0"),
+        ("kill -s SEGV $$", "crashed: Segmentation fault"),
+        ("sleep 600", "gave no answer in 1 s"),
+        ("echo fw: tick", "answered 'fw: tick"),
+    ],
+)
+def test_a_failure_names_the_node_and_is_inconclusive(shell, engine, deed, words):
+    attach(shell, deed, "timeout_s = 1")
+    error = run(shell, "small.toml", engine, expect=3)["error"]
+    assert "isle/0: in round 4" in error
+    assert f"fw.sh {words}" in error
+    eventually(lambda: not working_in(shell.folder), 5)
+
+
+@pytest.mark.parametrize(
+    ("deed", "words"),
+    [
+        ("setpoint=nan", "answered '40 nan'"),
+        ("round=39", "answered '39 "),
+        ("yes | tr -d '\\n'", "answered 'yyy"),
+        ("exec >&-; sleep 600", "closed its output"),
+    ],
+)
+def test_a_wrong_answer_is_never_taken(shell, deed, words):
+    attach(shell, deed)
+    assert words in run(shell, "small.toml", "virtual", expect=3)["error"]
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_program_that_fails_at_its_start_is_named(shell, engine):
+    attach(shell, ":")
+    command = f"program.0.command={json.dumps([sys.executable, '-c', 'exit(4)'])}"
+    error = run(shell, "small.toml", engine, "--set", command, expect=3)["error"]
+    assert "isle/0: at its start" in error
+    assert "status 4" in error
+
+
+def test_a_wild_setpoint_is_clipped_and_isolates_nobody(shell):
+    attach(shell, "setpoint=1e300")
+    summary = run(shell, "small.toml", "virtual", expect=1)
+    assert (summary["promises"]["safe"], summary["false_isolations"]) == ("broken", 0)
+    assert gridsieve.open_run(shell.folder / "virtual").frame("plant").setpoint.max() < 1.2
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nothing_outlives_a_killed_run(shell, engine):
+    attach(shell, "touch hung; sleep 600", "timeout_s = 600")
+    with shell.start("run", "small.toml", "--engine", engine, "--out", "out") as process:
+        eventually((shell.folder / "hung").exists)
+        process.send_signal(signal.SIGKILL)
+    eventually(lambda: not working_in(shell.folder), 10)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_it_crashes_pauses_and_restarts_with_its_node(shell, engine):
+    build(shell.folder)
+    (shell.folder / "fw.sh").write_text("echo $$ >> starts; exec ./controller")
+    events = [
+        {"at": 100, "until": 130, "do": "crash", "nodes": ["isle/0"]},
+        {"at": 200, "until": 330, "do": "pause", "nodes": ["isle/0"]},
+    ]
+    changes = {
+        "event": events,
+        "expect": None,
+        "program.0.command": ["sh", "fw.sh"],
+        "program.0.timeout_s": 1,
+    }
+    scenario = gridsieve.load(shell.folder / "gate.toml", rounds=560, overrides=changes)
+    gridsieve.save(scenario, shell.folder / "faults.toml")
+    assert run(shell, "faults.toml", engine)["promises"]["agreement"] == "held"
+    assert len((shell.folder / "starts").read_text().split()) == 2
+    eventually(lambda: not working_in(shell.folder), 5)
+
+
+def test_no_command_that_only_reads_starts_it(shell):
+    attach(shell, ":")
+    run(shell, "small.toml", "virtual", "--rounds", 150)
+    (shell.folder / "starts").unlink()
+    shell("check", "small.toml")
+    shell("expand", "small.toml", "--out", "whole.toml")
+    for words in (["verify"], ["report"], ["gather"], ["explain", "isle/2"]):
+        shell(words[0], "virtual", *words[1:])
+    assert not (shell.folder / "starts").exists()
+
+
+def test_an_injected_event_cannot_name_one():
+    scenario = gridsieve.load("overload")
+    node = scenario.islands[0].nodes[0]
+    for text in ('do = "program"', 'do = "pause"'):
+        with pytest.raises(InputError, match=r"unknown|command"):
+            event = f'{{{text}, nodes = ["{node}"], command = ["sh"]}}'
+            gridsieve.scenario.read_event(event, scenario, 5)
+
+
+def test_a_sweep_notices_that_it_was_rebuilt(shell):
+    words = "sweep", "gate.toml", "--seeds", 1, "--out", "sweep", "--no-figures"
+    build(shell.folder)
+    shell(*words)
+    assert json.loads(shell(*words, "--json").stdout)["reused"] == 1
+    build(shell.folder, "double move = 0.5", "double move = 0.4")
+    shell(*words, expect=2)
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ('nodes=["isle/9"]', "unknown node 'isle/9'"),
+        ('nodes=["isle/0","isle/0"]', "has a program already"),
+        ('command=["./missing"]', "is it built?"),
+        ('command=["no-such-program"]', "nor on the PATH"),
+        ('command=["small.toml"]', "is not executable"),
+        ("command=fw.sh", "expected a list"),
+    ],
+)
+def test_a_wrong_table_is_refused(shell, change, words):
+    attach(shell, ":")
+    error = run(shell, "small.toml", "virtual", "--set", f"program.0.{change}", expect=2)["error"]
+    assert words in error
+    assert not (shell.folder / "virtual").exists()
