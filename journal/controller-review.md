@@ -26,6 +26,13 @@ the exchange of records. The fuzzer reinstates seldom, and its liars sign few re
 | `Stub`: a body of 6 bytes, whose tag completes the sender's index. | `explain` called true evidence false, and exited 1. | The tag is not stored, so a body that short names nobody. |
 | `Libel` with newlines and an escape in its reason. | `explain` printed the slanderer's own "The proof was redone from these bytes, and it holds". | A reason is made printable when it is parsed. |
 
+The same 1,000 seeds of the fuzzer, from 7100000, failed 10 times before these mends (f1a1835) and 8 times after (e2f1f9f, without the
+one for the slow disk). The 8 are among the 10, and are all of `agreement` or a bus. A small change of the filter landed in between.
+
+A second try of `Flicker`, in 150 random forms beside false readings, overloaded nobody. In 10 it parted the others' share estimates by
+0.005 to 0.006, which was not traced. In 5 the judge called `durable` broken, wrongly. The filter moves in
+equal steps from the held setpoint, so a write that was still out had the bits of an old one. The judge now allows any setpoint since the last commit.
+
 ## What works, and is not mended
 
 Each is a strict `xfail`, and docs/promises.md lists it.
@@ -48,6 +55,9 @@ Each is a strict `xfail`, and docs/promises.md lists it.
 |---|---|
 | `Hoarder` replays old readings, records and datagrams, through 400 random schedules of hijacks, reinstatements, sensor faults, pauses, cuts and restarts on every disk. `explain` ran for each node in a quarter of them. | No false alarm, and no complaint from `explain`. Twice a `forge` of 2 rounds went unmarked by one neighbor, and the forger was reinstated a round later. One of the two went away with the joining gate. For a plain lie the judge drops the duty at a reinstatement, and for a forgery it does not. |
 | An old slander and a new one, with a neighbor cut off at the order. | Nobody was left out. |
+| A slanderer goes down, and a second one starts. | The victim is left out, but the judge rightly counts both against `f`. |
+| Malware commands a setpoint of 10^6, −5, infinity or NaN. The node is reinstated, with and without an empty disk. | Nothing broke. |
+| 30 reinstatements in 600 rounds, with restarts on four kinds of disk and two slow ones. | Nothing broke. |
 | 10,000 records with NaN, infinities, negative zero and huge counts in their evidence, read by `explain` under four policies. | No crash. |
 | HTML in a slanderer's reason. | It does not reach the report. |
 | Six runs of extreme values, garbage and replays, compiled and uncompiled. | The same rounds, verdicts and stores, bit for bit. |
@@ -56,3 +66,27 @@ Each is a strict `xfail`, and docs/promises.md lists it.
 These were only reasoned about. A `share` limit over 1.5 would make the controller's clip of the setpoint tighter than the
 filter's, and so prove an honest node wrong; the scenario's reader refuses it. Keys differ by island, so nothing replays across
 them. The pieces of records, the queue of checks and the store are all bounded by the island's size.
+
+## A replay of the whole message stays `suspect`
+
+At 199df50 `replay` with `plays = "message"` was isolated, through signed quotes. One rule would bring that back: a neighbor's quote of this
+node must be what this node said in that round. It was not built. It would be the only proof that rests on the observer's memory, so
+`explain` could not redo it. It would hold against an honest plug-in that edits its quotes. And a liar that keeps its quotes fresh passes it, so
+it stops nothing that `forge` cannot do.
+
+## Rules and owners
+
+Eleven rules were switched off in turn, and `tests/control` was run against each.
+
+- Needed by a test: readings that are ahead of the samples, the doubts of an excluded node, and a new gate and digest under a new key.
+- Now given a test: an equivocator's doubts do not count; one signature check a round for datagrams without the link's key; a
+  node's own records are not held back for it.
+- Needed by none there, and still in: the unsigned entry of a node that has no turn; the lot that orders equal offers; the 50 rounds in
+  which doubts of a cleaned node are ignored; no hastened commit on a failing disk.
+
+Who is left out was kept twice, and is now on the board alone. What is left of that kind:
+
+- `Doubts` copies `Isolation.excluded`, and each `Neighbor` copies both. The board is written by `Flooding` and by `Links`.
+- No controller reads `Message.serial`, which costs a word in each datagram. `Own.pinned` and `Own.said` serve only plug-ins.
+- Six tunables lie outside `params`: `_RETRY_ROUNDS`, `_DRIFT`, `_CREEP_STEPS`, `_STUCK_SAMPLES`, `_DROP_STEP` and `_PIECES_PER_DATAGRAM`.
+- With every order handed to the whole island, `Exchange.unsealed` serves only a node that the operator did not reach.

@@ -183,3 +183,10 @@ def test_a_flood_of_forgeries_costs_the_checks_of_one_datagram():
     seal._shared.cache_clear()
     assert rig.run(1).isolations() == {("b", "a", FORGED_READING)}
     assert 0 < seal._shared.cache_info().misses < 10
+
+
+def test_the_doubts_of_an_equivocator_count_in_neither_order():
+    rig = Rig(3).run(100)
+    plain, doubting = (rig.reading("a", rig.round, 1.0, 0.5, d, TURNS_AHEAD) for d in ("", "b"))
+    hand_in(rig, "ab", plain, doubting)
+    assert [rig.run(3)[name].controller.links.doubts.opponents for name in "bc"] == [{}, {}]

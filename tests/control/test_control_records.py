@@ -13,8 +13,8 @@ from gridsieve.control.frame import Malformed
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
 from gridsieve.control.packet import encode_packet
-from gridsieve.control.records import Record, sign_isolation
-from gridsieve.control.seal import seal
+from gridsieve.control.records import Record, sign_isolation, sign_order
+from gridsieve.control.seal import _shared, seal
 
 TAILED = "ab ac ad bc cd de ef fg gh"  # a has three neighbors, and h is five hops from it
 
@@ -370,3 +370,25 @@ def test_a_node_gets_its_own_records_back_ahead_of_any_slander(wait):
     rig.run(100).start("b", Disk())
     rig.cut("ab")
     assert rig.run(8)["b"].controller.isolation.isolated[0]
+
+
+@pytest.mark.parametrize("wait", [13, 22])
+def test_so_does_one_that_has_isolated_more_than_f(wait):
+    rig, slander = slandering()
+    for signed in slander:
+        rig["d"].controller.isolation.hear(signed)
+    rig.run(wait).lie("ac bc", false_share)
+    rig.run(2).mend()
+    rig.run(100).start("c", Disk())
+    rig.cut("ac bc")
+    assert all(rig.run(10)["c"].controller.isolation.isolated[:2])
+
+
+def test_datagrams_without_the_links_key_cost_one_signature_check_a_round():
+    rig = Rig(3).settle()
+    for round in range(100):
+        forged = sign_order(rig["a"].controller.keyring.signing, 0, round, bytes(32))
+        rig.mail["b", rig.round].append(rig.sent["ab"][:8] + forged + bytes(8))
+    _shared.cache_clear()
+    rig.run(1)
+    assert 0 < _shared.cache_info().misses < 10
