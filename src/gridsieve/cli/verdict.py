@@ -33,7 +33,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
             promise,
             terminal.status(finding.status),
             words.fraction(verdict.judged.get(promise, 0.0)),
-            _margin(finding.margin),
+            "" if finding.status == "not_exercised" else _margin(finding.margin),
         )
         for promise, finding in verdict.findings.items()
     ]
@@ -77,12 +77,12 @@ def _margin(margin: Margin | None) -> str:
     if margin is None:
         return ""
     clause = margin.clause.replace("_", " ")
-    return f"{clause}: {margin.worst:.4g} of {margin.limit:g} {margin.unit}"
+    return f"{clause}: {margin.worst:.4g} (limit {margin.limit:g} {margin.unit})"
 
 
 def _figures(verdict: Verdict) -> Iterator[str]:
     yield (
-        f"Liars: {len(verdict.liars)}, of which {verdict.uncaught} uncaught. "
+        f"Liars: {len(verdict.liars)}, of which {verdict.uncaught} not isolated. "
         f"False isolations: {verdict.false_isolations}. False alarms: {verdict.false_alarms}."
     )
     took = verdict.isolation_rounds
@@ -98,8 +98,8 @@ def _figures(verdict: Verdict) -> Iterator[str]:
         yield f"Share of honest converters: up to {harm.share_max:.3f} ({harm.share_max_node})."
     worst = verdict.excursion
     yield (
-        f"Furthest outside the honest range: {worst.window_200:.2g} over 200 rounds, "
-        f"{worst.window_50:.2g} over 50."
+        f"Estimates lay at most {worst.window_200:.2g} pu outside the healthy readings of the last "
+        f"200 rounds, and {worst.window_50:.2g} outside those of the last 50."
     )
     if verdict.engine == "live":
         late = verdict.late_ms
@@ -166,7 +166,7 @@ def _break(promise: str, finding: Finding, folder: Path) -> Iterator[RenderableT
     """The first failure. If that came before any attack, also the first one under attack."""
     first = finding.violations[0]
     attacked = next((one for one in finding.violations if one.attacked), None)
-    others = f" (first of {finding.violation_count:,})" if finding.violation_count > 1 else ""
+    others = f" (first of {finding.violation_count:,} times)" if finding.violation_count > 1 else ""
     when = "" if first.attacked else ", before any attack or sensor fault"
     yield text(f"{promise} broke at {_where(first)}{when}{others}", terminal.STYLES["broken"])
     yield f"  {first.words}"

@@ -30,7 +30,7 @@ class Consensus(Policy):
 
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
-        self.keeps_messages = type(self) not in (Average, Trim, Threshold)
+        self.keeps_messages = type(self) not in (Average, Trim)
         tuned = self.tuned() | options
         # How much of its own reading a node mixes into each estimate, each round.
         self.in_the_mean = site.index < site.grid.converters  # a meter's voltage is not

@@ -38,15 +38,15 @@ def incident(found: Incident) -> str:
     )
     if found.cause:
         return f"{words}. Cause: {found.cause}, {CAUSES[found.cause]}"
-    return f"{words}. No cause: the controllers could have prevented it" if found.breaks else words
+    return f"{words}. The controllers could have prevented it" if found.breaks else words
 
 
 def liar(found: Liar) -> str:
     """What became of it."""
-    everybody = f"all {found.neighbors} of its honest neighbors in reach"
+    everybody = f"all {found.neighbors} of its connected honest neighbors"
     if found.neighbors <= 2:
-        few = "its one honest neighbor" if found.neighbors == 1 else "both of its honest neighbors"
-        everybody = f"{few} in reach"
+        one = "its one connected honest neighbor"
+        everybody = one if found.neighbors == 1 else "both of its connected honest neighbors"
     match found.fate:
         case "isolated":
             return f"isolated by {everybody} within {_rounds(found.rounds_to_isolation)}"
@@ -54,11 +54,11 @@ def liar(found: Liar) -> str:
             isolated = f", and isolated by {found.isolated_by}" * bool(found.isolated_by)
             return f"left out by {everybody} within {_rounds(found.rounds_to_left_out)}{isolated}"
         case "noticed":
-            some = f"{found.left_out_by} of its {found.neighbors} honest neighbors in reach"
+            some = f"{found.left_out_by} of its {found.neighbors} connected honest neighbors"
             return f"left out by {some}, and isolated by {found.isolated_by}"
         case "unnoticed":
-            return "never noticed" + ("" if found.must_catch else ", which no promise demands")
-    return "no honest neighbor was in reach"
+            return "never noticed" + ("" if found.must_catch else " (allowed for this attack)")
+    return "no honest neighbor was connected to it"
 
 
 def _rounds(count: int | None) -> str:

@@ -18,8 +18,8 @@ from gridsieve.tools.explain.grounds import grounds
 
 _LIMITS = (
     "What this shows: each record bears its observer's signature, so its bytes are as the observer "
-    "stored them. That they came from the accused is the observer's word: it checked the link's "
-    "MAC, but it holds that key too, so a MAC convinces no third party."
+    "stored them. That they came from the accused is the observer's word: both ends share the "
+    "link's key, so only the observer can be sure who sent them."
 )
 _LOAD_STEPS = 5  # more are only counted
 _DOUBTS = 4  # reasons to give the grounds for

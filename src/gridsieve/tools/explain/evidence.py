@@ -8,8 +8,8 @@ Outcome = Literal["proven", "refuted", "no_proof", "observers_word", "needs_plug
 Estimates = tuple[float, float]  # voltage, share
 
 OUTCOMES: dict[Outcome, str] = {
-    "proven": "The proof was redone from these bytes, and it holds.",
-    "refuted": "The proof was redone from these bytes, and it FAILS.",
+    "proven": "The proof was redone from the stored message, and it holds.",
+    "refuted": "The proof was redone from the stored message, and it FAILS.",
     "no_proof": "This is the policy's judgment and no proof, so there is nothing to redo.",
     "observers_word": "The run folder does not hold what it would take to check that.",
     "needs_plugin": "Redoing the update would run the plug-in policy, so it was not redone.",

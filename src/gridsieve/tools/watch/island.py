@@ -109,12 +109,16 @@ class Island:
         self._down |= silent
         while self._unchecked:
             self._check(self._unchecked.pop(0))
+        now = self._hijacked, self._down
         for at, observer, subject, _, verdict, reason, _ in notes:
             if verdict in VERDICTS:
+                self._hijacked, self._down = self._follow_events(round + 1, at + 1)  # as they were
+                self._down |= {node for node in silent if self._last_rows[node] <= at}
                 self._doubts[observer, subject] = verdict, at, reason
                 if verdict == "trusted":
                     del self._doubts[observer, subject]
                 self._review(subject, at, reason)
+        self._hijacked, self._down = now
         for observer in counted_before ^ (self._hijacked | self._down):
             for subject in self._neighbors[observer]:
                 self._review(subject, round)
