@@ -153,10 +153,12 @@ def run(
     workers: int | None = None,
     report: bool | None = None,
     progress: Progress | None = None,
+    drive_rig: bool = False,
 ) -> Run:
     """Run a scenario into the new folder ``out``, and judge it.
 
     Without ``out``, the folder lasts until Python exits, and gets no report unless asked.
+    ``drive_rig`` allows it to write setpoints to the device that the scenario's ``[rig]`` names.
     """
     folder = notebook.folder(out)
     record(
@@ -166,6 +168,7 @@ def run(
         slowdown=slowdown,
         workers=workers,
         progress=progress,
+        drive_rig=drive_rig,
     )
     result = open_run(folder, workers=workers)
     result.save()
@@ -198,6 +201,7 @@ def record(
     progress: Progress | None = None,
     source: str | None = None,
     sync: bool = True,
+    drive_rig: bool = False,
 ) -> None:
     """Fill the folder with records, and judge nothing. Errors call the scenario `source`.
 
@@ -210,6 +214,7 @@ def record(
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
     precheck(scenario, source or scenario.name, plug_ins=True)
+    _check_rig(scenario, drive_rig, engine == "live" and hosts is None)
     with _claim(scenario, out, engine, hosts, sync):
         if engine == "virtual":
             from gridsieve.engine import virtual
@@ -254,6 +259,27 @@ def load_plug_ins(scenario: Scenario) -> None:
     plugins.try_out(scenario)
     plugins.policy(scenario)
     attacks.check(scenario)
+
+
+def _check_rig(scenario: Scenario, allowed: bool, live_here: bool) -> None:
+    """No scenario reaches a device by itself."""
+    if (rig := scenario.rig) is None:
+        if allowed:
+            raise InputError("--drive-rig: the scenario has no [rig]")
+        return
+    simulate = "To simulate the plant instead, give --set rig=unset"
+    if not live_here:
+        raise InputError(f"a [rig] needs a live run on one machine. {simulate}")
+    if not allowed:
+        raise InputError(
+            f"this scenario writes setpoints to the device at {rig.host}:{rig.port}. "
+            f"To allow that, give --drive-rig. {simulate}"
+        )
+    if find_spec("pymodbus") is None:
+        raise InputError("a rig needs pymodbus. Install gridsieve[rig]")
+    from gridsieve.firmware import loan
+
+    loan.survey(scenario, rig)
 
 
 def _check_room(scenario: Scenario, out: Path) -> None:

@@ -25,16 +25,19 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
                 feeders[node].append(Feeder(nodes_at[far], resistance))
     sensors, converters, limits = scenario.sensors, scenario.converters, scenario.limits
     programmed = {node for program in scenario.programs for node in program.nodes}
+    settling_ms = scenario.round_ms * (scenario.rig.SETTLING if scenario.rig else 1.0)
     grid = Grid(
         f=scenario.control.f,
         volts=float(island.volts),
         round_ms=float(scenario.round_ms),
         droop=float(island.droop),
         droop_error=float(converters.droop_error),
-        lag=exp(-scenario.round_ms / converters.lag_ms) if converters.lag_ms else 0.0,
+        lag=exp(-settling_ms / converters.lag_ms) if converters.lag_ms else 0.0,
         low_voltage=float(limits.voltage[0]),
         high_voltage=float(limits.voltage[1]),
         share_limit=float(limits.share),
+        low_setpoint=float(scenario.setpoint_limits[0]),
+        high_setpoint=float(scenario.setpoint_limits[1]),
         accuracy=Accuracy(
             sensors.voltage_noise,
             sensors.current_noise,

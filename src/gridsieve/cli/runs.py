@@ -50,6 +50,11 @@ report_option = click.option(
 )
 @shell.workers_option
 @report_option
+@click.option(
+    "--drive-rig",
+    is_flag=True,
+    help="Allow writing setpoints to the device in the scenario's [rig].",
+)
 @gating.timeout_option
 @gating.junit
 @hosts.options
@@ -64,6 +69,7 @@ def run(
     watch_port: int,
     workers: int | None,
     report: bool,
+    drive_rig: bool,
     timeout: float | None,
     **host_options: Any,
 ) -> Answer:
@@ -87,6 +93,7 @@ def run(
                 workers=workers,
                 progress=bar,
                 source=source,
+                drive_rig=drive_rig,
             )
     except (KeyboardInterrupt, SimulatorError, OSError) as error:
         if not (out / manifest.FILE_NAME).exists() or (out / "summary.json").exists():

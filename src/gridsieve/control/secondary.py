@@ -80,4 +80,4 @@ def setpoint_bounds(grid: Grid, share: float) -> tuple[float, float]:
     """What carries this share, either way, at twice the distance of the voltage limits."""
     lowest = 2.0 * grid.low_voltage - 1.0 - grid.droop * share
     highest = 2.0 * grid.high_voltage - 1.0 + grid.droop * share
-    return max(lowest, 0.0), min(highest, 2.0)
+    return max(lowest, grid.low_setpoint), min(highest, grid.high_setpoint)

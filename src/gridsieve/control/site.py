@@ -94,6 +94,8 @@ class Grid:
         low_voltage: float,
         high_voltage: float,
         share_limit: float,
+        low_setpoint: float,
+        high_setpoint: float,
         accuracy: Accuracy,
         names: list[str],
         ratings: list[float],
@@ -115,6 +117,8 @@ class Grid:
         self.low_voltage = low_voltage
         self.high_voltage = high_voltage
         self.share_limit = share_limit
+        self.low_setpoint = low_setpoint  # a converter takes none beyond these
+        self.high_setpoint = high_setpoint
         self.accuracy = accuracy
         self.names = names
         self.ratings = ratings  # kW; for a meter, what its line currents are per unit of

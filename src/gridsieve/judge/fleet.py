@@ -37,6 +37,10 @@ _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
 _REASONS = 20
 _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _MOST_MISSED = 0.01  # in a run that is called real time
+_RIG = (
+    "The plant was a rig, so this run is judged on sensed values: what its sensors read stands"
+    " for the truth."
+)
 _FORMAT_1 = (
     "This folder is of format 1. It is judged on what it has: no digests show that its files are"
     " whole, and it has no rows for buses without a converter."
@@ -100,7 +104,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     islands = [outcome.verdict for outcome in outcomes]
     liars = [liar for outcome in outcomes for liar in outcome.liars]
     incidents = [incident for outcome in outcomes for incident in outcome.incidents]
-    notes = [_FORMAT_1] * (run.format == 1)
+    notes = [_FORMAT_1] * (run.format == 1) + [_RIG] * bool(scenario.rig)
     if stopped and cases:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
     missed = turnout.missed_fraction

@@ -154,6 +154,12 @@ class Plant:
         self._line_sensors.read(round, self._tap_current)
         self._round = round
 
+    def report_limits(self, index: i64, at_floor: bool, at_ceiling: bool) -> None:
+        """For a plant that is never stepped, as its buffers are filled from a rig."""
+        circuit = self._circuit
+        circuit.limited[index] = 1 if at_ceiling else -1 if at_floor else 0
+        circuit.floor[index] = circuit.ceiling[index] - (0.0 if at_floor and at_ceiling else 1.0)
+
     def at_floor(self, index: i64) -> bool:
         """Whether the converter is at its lower limit. A tripped one, or a meter, is at both."""
         if index >= self._converters:

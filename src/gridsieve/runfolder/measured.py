@@ -176,12 +176,19 @@ class _Run:
         for island in self._scenario.islands if self.hosts else []:
             plant = self._plant_of[island.name]
             unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
-            unlogged &= _widened(~self.hosts[plant].logged, TIMELY_ROUNDS, TIMELY_ROUNDS)
+            absent = ~self.hosts[plant].logged | self._without_rig(plant)
+            unlogged &= _widened(absent, TIMELY_ROUNDS, TIMELY_ROUNDS)
             spans = _spans(unlogged)
             for node in island.nodes:
                 yield from _from_spans(spans, self._rounds, node, None, "no_plant", "rows")
                 if (apart := self._without_plant(island.name, node, plant)) is not None:
                     yield from _faults(apart & ~unlogged, node, None, "no_plant")
+
+    def _without_rig(self, plant: int) -> Mask:
+        """When a rig could not be read. Unlike a simulated plant, it does not catch up."""
+        host = self.hosts[plant]
+        lost = _mask(map(_span, host.seen["no_rig"]), self._rounds)
+        return lost | host.stalled if self._scenario.rig else lost
 
     def _without_plant(self, island: str, node: str, plant: int) -> Mask | None:
         """When its samples were old for a known cause, or its setpoints could not arrive."""
@@ -194,7 +201,7 @@ class _Run:
         ]
         if not old and not unheard:
             return None
-        causes = np.zeros(rounds, bool)
+        causes = self._without_rig(plant)
         for one in (self.hosts[host], self.hosts[plant]):
             causes |= one.stalled | _widened(~one.logged, _UNTOLD_ROUNDS, 0)
         if host != plant:

@@ -95,7 +95,7 @@ def to_dict(scenario: Scenario) -> dict[str, Any]:
         if not data["sensors"][key]:
             del data["sensors"][key]
     data["event"] = [without_defaults(event, Event) for event in data["event"]]
-    for key in ("program", "expect"):
+    for key in ("program", "rig", "expect"):
         if not data[key]:
             del data[key]
     return data | {"series": scenario.series}

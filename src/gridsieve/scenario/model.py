@@ -5,7 +5,7 @@ This is what the engines run and what a run folder's ``scenario.toml`` holds.
 
 from collections.abc import Mapping
 from functools import cache
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, ClassVar, Literal, NamedTuple
 
 from msgspec import Meta, Struct, field, structs
 
@@ -21,6 +21,7 @@ Fraction = Annotated[float, Meta(ge=0, lt=1)]
 Volts = Annotated[float, Meta(ge=0.1, le=1e6)]
 Droop = Annotated[float, Meta(gt=0, le=1)]
 Lie = Annotated[float, Meta(ge=-1e308, le=1e308)]
+Band = tuple[Annotated[float, Meta(gt=0, lt=1)], Annotated[float, Meta(gt=1, le=2)]]  # of voltage
 Round = Annotated[int, Meta(ge=0, le=limits.ROUNDS)]
 Span = Annotated[int, Meta(ge=1, le=limits.ROUNDS)]
 
@@ -67,10 +68,7 @@ class Converters(Struct, kw_only=True, forbid_unknown_fields=True):
 class Limits(Struct, kw_only=True, forbid_unknown_fields=True):
     """What `safe` is judged by, and what controllers protect. All are per unit."""
 
-    voltage: tuple[Annotated[float, Meta(gt=0, lt=1)], Annotated[float, Meta(gt=1, le=2)]] = (
-        0.95,
-        1.05,
-    )
+    voltage: Band = (0.95, 1.05)
     share: Annotated[float, Meta(gt=0, le=1.5)] = 1.0  # either way
 
 
@@ -282,6 +280,48 @@ class Program(Struct, kw_only=True, forbid_unknown_fields=True):
     timeout_s: Annotated[float, Meta(ge=0.01, le=86_400)] = 5.0  # for each answer
 
 
+class Cell(NamedTuple):
+    """Where one word lies in a Modbus server."""
+
+    unit: int
+    table: str
+    address: int
+
+
+class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    bus: str
+    signal: Literal["voltage", "current", "setpoint", "line", "at_floor", "at_ceiling"]
+    to: str | None = None  # for a line: its far end, toward which its current counts
+    address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire, from 0
+    scale: Number = 1.0  # volts or amperes for each count
+    type: Literal["int16", "uint16", "int32", "uint32", "float32"] = "int16"
+    low_word_first: bool = False
+    table: Literal["input", "holding"] | None = None  # left out: holding for a setpoint alone
+    unit: Annotated[int, Meta(ge=0, le=255)] = 1
+
+    @property
+    def cells(self) -> list[Cell]:
+        table = self.table or ("holding" if self.signal == "setpoint" else "input")
+        words = 2 if self.type.endswith("32") else 1
+        return [Cell(self.unit, table, self.address + word) for word in range(words)]
+
+    @property
+    def most_counts(self) -> int:
+        return (1 << 16 * len(self.cells) - self.type.startswith("int")) - 1
+
+
+class Rig(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Real converters behind a Modbus TCP server, in place of the island's simulated plant."""
+
+    SETTLING: ClassVar[float] = 0.5  # rounds, at least, from writing a setpoint to the next reading
+
+    host: Annotated[str, Meta(min_length=1)]
+    port: Annotated[int, Meta(ge=1, le=0xFFFF)] = 502
+    timeout_s: Annotated[float, Meta(ge=0.01, le=10)] = 0.5  # for each request
+    setpoint_limits: Band | None = None  # left out: `limits.voltage`
+    registers: list[Register]
+
+
 class Expect(Struct, kw_only=True, forbid_unknown_fields=True):
     """What a run must show to pass as a gate."""
 
@@ -306,7 +346,13 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     converters: Converters = field(default_factory=Converters)
     limits: Limits = field(default_factory=Limits)
     programs: list[Program] = field(name="program", default_factory=list)
+    rig: Rig | None = None
     expect: Expect | None = None
+
+    @property
+    def setpoint_limits(self) -> tuple[float, float]:
+        """All that a converter is ever given, per unit."""
+        return (self.rig.setpoint_limits or self.limits.voltage) if self.rig else (0.0, 2.0)
 
     def control_of(self, island: Island) -> Control:
         """The ``[control]`` table as it applies to one island."""

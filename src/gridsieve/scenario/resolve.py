@@ -7,7 +7,17 @@ from typing import Any
 import msgspec
 from msgspec import field, structs
 
-from gridsieve.scenario import draw, events, expect, islands, limits, overrides, programs, series
+from gridsieve.scenario import (
+    draw,
+    events,
+    expect,
+    islands,
+    limits,
+    overrides,
+    programs,
+    rigs,
+    series,
+)
 from gridsieve.scenario.model import Event, Island, Profile, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
@@ -93,6 +103,7 @@ def resolve(
         read = profiles.read(document.profile, built, whole, base, place / "profile", notify)
         driven += series.read(read, built, document.rounds, base, place / "profile")
     scenario = Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
+    rigs.check(scenario, place)
     _check_writable(scenario, place)
     return scenario
 
@@ -143,6 +154,8 @@ def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place
         (place / "attack").choose("attack", table["attack"], events.ATTACKS)
     event, wanted = events.read({**table, "at": at}, None, place)
     _check_start(at, scenario.rounds, place)
+    if scenario.rig:
+        rigs.check_event(event, place)
     built = islands.Fleet({island.name: island for island in scenario.islands}, scenario.seed)
     events.check_names(event, built, place)
     listed = [*scenario.events, event]

@@ -95,7 +95,11 @@ def run(
     workers: int | None = None,
 ) -> None:
     """Run on this machine alone, and fill ``out``."""
-    with gathering(out, workers):
+    with gathering(out, workers), ExitStack() as exits:
+        if scenario.rig:
+            from gridsieve.firmware import loan
+
+            exits.enter_context(loan.borrowed(scenario, scenario.rig))
         Launcher(Part(scenario, out, slowdown), Peers(), progress).run()
 
 

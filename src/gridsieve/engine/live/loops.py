@@ -210,6 +210,9 @@ class PlantLoop:
         self._plants = plants
         self._terminals = terminals
         self._links = links
+        # If set, it fills the one plant's buffers, and says whether it could.
+        self.rig: Callable[[int, Callable[[], float]], bool] | None = None
+        self._read_at: i64 = -1 - _OLDEST_COMMAND
         self._places = {int(link.number): place for place, (link, _) in enumerate(links)}
 
     def run(self, logs: list[Ring], obey: Callable[[int], object], first: i64, end: i64) -> int:
@@ -229,14 +232,29 @@ class PlantLoop:
                 obey(obeyed)
             self._lag.note(i64(clock.reached - due))
             self._follow(round)
-            for plant in self._plants:
-                plant.step(round)
-            for number, log in enumerate(logs):
-                log.append(plant_row(round, self._plants[number]))
-            if clock.position() < due + 2.0 or round & 15 == 0:
-                self._give_samples(round)  # while catching up, a few are enough
+            rig = self.rig
+            if rig is None:
+                self._simulate(round, due, logs)
+            else:
+                self._read(round, rig(round, clock.position), logs[0])
             pages.set(self._worker, DONE, float(round + 1))
         return end - first
+
+    def _simulate(self, round: i64, due: float, logs: list[Ring]) -> None:
+        for plant in self._plants:
+            plant.step(round)
+        for number, log in enumerate(logs):
+            log.append(plant_row(round, self._plants[number]))
+        if self._clock.position() < due + 2.0 or round & 15 == 0:
+            self._give_samples(round)  # while catching up, a few are enough
+
+    def _read(self, round: i64, fresh: bool, log: Ring) -> None:
+        """A rig's last readings stand in the records for as long as a gap is no fault."""
+        if fresh:
+            self._read_at = round
+            self._give_samples(round)
+        if round - self._read_at <= _OLDEST_COMMAND:
+            log.append(plant_row(round, self._plants[0]))
 
     def _take_commands(self, datagrams: list[bytes]) -> None:
         for datagram in datagrams:

@@ -153,7 +153,7 @@ class Spool:
 def _runs(source: _Source, data: bytes) -> list[Rows]:
     """Split the rows wherever rounds were skipped. Each starts with its round, plus one."""
     if source.node == PLANT:
-        return [Rows(source.island, PLANT, int(read_f64_le(data, 0)) - 1, data)]
+        return _plant_runs(source, data)
     runs = []
     start: i64 = 0
     for at in range(ROW_SIZE, len(data) + 1, ROW_SIZE):
@@ -162,6 +162,16 @@ def _runs(source: _Source, data: bytes) -> list[Rows]:
             runs.append(Rows(source.island, source.node, first - 1, data[start:at]))
             start = at
     return runs
+
+
+def _plant_runs(source: _Source, data: bytes) -> list[Rows]:
+    """Only a rig skips rounds."""
+    size, first = source.row_bytes, i64(read_f64_le(data, 0))
+    end: i64 = len(data)
+    while i64(read_f64_le(data, end - size)) != first + end // size - 1:
+        end -= size
+    rest = _plant_runs(source, data[end:]) if end < len(data) else []
+    return [Rows(source.island, PLANT, first - 1, data[:end]), *rest]
 
 
 def memory_file(name: str, size: int = 0) -> int:

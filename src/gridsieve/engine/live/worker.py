@@ -15,7 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 from nacl.secret import SecretBox
@@ -52,6 +52,9 @@ from gridsieve.plant.grid import Plant
 from gridsieve.runfolder import raw
 from gridsieve.runfolder.segment import Observation
 from gridsieve.scenario.model import Scenario
+
+if TYPE_CHECKING:
+    from gridsieve.firmware.rig import RigPlant
 
 WARM_UP_ROUNDS = 32
 _COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
@@ -217,11 +220,23 @@ class PlantConfig(NamedTuple):
         if shared.warm_up:
             stand_ins = [Plant(_calm(part), part.islands[0]) for part in self.parts.values()]
             _warm_up(pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], int))
+        rig = self._rig(plants, observer)
+        gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         _wait(birth.gate)
         clock.read()
         obey = partial(self._obey, plants, OrderReader(shared.orders))
-        loop(list(plants.values()), clock.first).run(rings, obey, clock.first, clock.end)
+        real = loop(list(plants.values()), clock.first)
+        real.rig = rig
+        real.run(rings, obey, clock.first, clock.end)
+
+    def _rig(self, plants: dict[int, Plant], observer: Observer) -> "RigPlant | None":
+        part = self.parts.get(0)
+        if part is None or part.rig is None:
+            return None
+        from gridsieve.firmware.rig import RigPlant
+
+        return RigPlant(part, part.rig, plants[0], observer.tell)
 
     def _plant(self, number: int) -> Plant:
         part = self.parts[number]

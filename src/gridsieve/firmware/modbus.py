@@ -1,0 +1,108 @@
+"""A rig's registers over Modbus TCP, as volts and amperes."""
+
+import logging
+import math
+import struct
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Final
+
+from pymodbus import ModbusException
+from pymodbus.client import ModbusTcpClient
+from pymodbus.pdu import ModbusPdu, PDUexception
+
+from gridsieve.scenario.model import Cell, Register, Rig
+
+_MOST_WORDS: Final = 123  # in one request
+_CODES: Final = {"int16": "h", "uint16": "H", "int32": "i", "uint32": "I", "float32": "f"}
+
+Words = dict[Cell, int]
+
+
+class Lost(Exception):
+    """A request had no good answer."""
+
+
+class Device:
+    """It connects when it must. Neighboring registers share a request."""
+
+    def __init__(self, rig: Rig) -> None:
+        logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # each failure is raised
+        self.name = f"the rig at {rig.host}:{rig.port}"
+        self._client = ModbusTcpClient(rig.host, port=rig.port, timeout=rig.timeout_s, retries=0)
+
+    def read(self, wanted: Iterable[list[Cell]]) -> Words:
+        words: Words = {}
+        client = self._client
+        for block in wanted:
+            unit, table, address = block[0]
+            ask = client.read_input_registers if table == "input" else client.read_holding_registers
+            with self._request(block):
+                answer = _accepted(ask(address, count=len(block), device_id=unit))
+                words.update(zip(block, answer.registers, strict=True))
+        return words
+
+    def write(self, wanted: Iterable[list[Cell]], words: Mapping[Cell, int]) -> None:
+        for block in wanted:
+            unit, _, address = block[0]
+            with self._request(block):
+                values = [words[cell] for cell in block]
+                _accepted(self._client.write_registers(address, values, device_id=unit))
+
+    def close(self) -> None:
+        self._client.close()
+
+    @contextmanager
+    def _request(self, block: list[Cell]) -> Iterator[None]:
+        """After a failure the connection is closed, or a late answer could pass for the next."""
+        try:
+            yield
+        except (ModbusException, OSError, ValueError) as error:
+            self.close()
+            unit, table, first = block[0]
+            where = f"unit {unit}, {table} registers {first} to {block[-1].address}"
+            raise Lost(f"{self.name} ({where}): {error}") from None
+
+
+def _accepted(answer: ModbusPdu) -> ModbusPdu:
+    if isinstance(answer, PDUexception):
+        raise ValueError(f"refused with Modbus exception {answer.exception_code}")
+    return answer
+
+
+def blocks(registers: Iterable[Register]) -> list[list[Cell]]:
+    """Runs of consecutive addresses. None splits a value, or takes in an address not asked for."""
+    found: list[list[Cell]] = []
+    for cells in sorted({tuple(register.cells) for register in registers}):
+        before = cells[0]._replace(address=cells[0].address - 1)
+        if found and found[-1][-1] == before and len(found[-1]) + len(cells) <= _MOST_WORDS:
+            found[-1] += cells
+        else:
+            found.append(list(cells))
+    return found
+
+
+class Codec:
+    """Between one register's words and its volts or amperes."""
+
+    def __init__(self, register: Register) -> None:
+        self.cells = register.cells[:: -1 if register.low_word_first else 1]
+        self._scale = register.scale
+        self._whole = register.type != "float32"
+        self._value = struct.Struct(f">{_CODES[register.type]}")
+        self._words = struct.Struct(f">{len(self.cells)}H")
+
+    def decode(self, words: Mapping[Cell, int]) -> float:
+        """What is not a number reads 0, as a dead sensor does."""
+        (counts,) = self._value.unpack(self._words.pack(*[words[cell] for cell in self.cells]))
+        return self._scale * float(counts) if math.isfinite(counts) else 0.0
+
+    def encode(self, value: float, low: float, high: float) -> Words:
+        """The nearest that the register can hold from ``low`` to ``high``."""
+        counts, least, most = value / self._scale, low / self._scale, high / self._scale
+        if self._whole:
+            counts, least, most = round(counts), math.ceil(least), math.floor(most)
+        else:
+            least, most = least * (1 + 2**-23), most * (1 - 2**-23)
+        packed = self._value.pack(min(max(counts, least), most))
+        return dict(zip(self.cells, self._words.unpack(packed), strict=True))

@@ -1,0 +1,106 @@
+"""A rig in a plant's place: each round reads its sensors, and then writes the new setpoints."""
+
+import math
+import time
+from collections.abc import Callable
+
+from gridsieve.control.params import TIMELY_ROUNDS, clip
+from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
+from gridsieve.plant.grid import Plant
+from gridsieve.runfolder.segment import Observation
+from gridsieve.scenario import rigs
+from gridsieve.scenario.model import Rig, Scenario
+from gridsieve.scenario.rigs import Signal
+
+_RETRY_S = 0.1
+_SLOW_ROUNDS = TIMELY_ROUNDS / 2  # an answer that takes longer counts as a lost connection
+
+
+class RigPlant:
+    """Fills a ``Plant``'s buffers, which is never stepped. Its readings stand for the truth."""
+
+    def __init__(
+        self, scenario: Scenario, rig: Rig, plant: Plant, tell: Callable[[Observation], None]
+    ) -> None:
+        self._island = island = scenario.islands[0]
+        self._plant = plant
+        self._tell = tell
+        self._device = Device(rig)
+        self._codecs = {signal: Codec(one) for signal, one in rigs.by_signal(rig).items()}
+        self._reads = blocks(rig.registers)
+        self._writes = blocks(one for one in rig.registers if one.signal == "setpoint")
+        self._buses = island.node_buses
+        self._amperes = [1000 * kw / island.volts for kw in island.base_kw]
+        self._lines = [
+            (signal, amperes)
+            for bus, amperes in zip(self._buses, self._amperes, strict=True)
+            for signal in rigs.lines_at(island, bus)
+        ]
+        self._setpoints = [self._codecs[Signal(bus.name, "setpoint")] for bus in island.converters]
+        self._limits = scenario.setpoint_limits
+        self._asked: dict[int, tuple[float, Words]] = {}  # by converter: what it was last given
+        self._round_s = scenario.round_ms / 1000
+        self._ready_at = 0.0  # for the next request
+        self._trouble: str | None = None
+        for index in range(island.size):
+            plant.setpoints[index] = math.nan  # a converter keeps its own until it is given one
+
+    def __call__(self, round: int, position: Callable[[], float]) -> bool:
+        """Whether the buffers now hold this round's readings. ``position`` is the clock's."""
+        if self._trouble is None or time.monotonic() >= self._ready_at:
+            time.sleep(max(0.0, self._ready_at - time.monotonic()))
+            if (began := position()) > round + 1:
+                return False  # the past cannot be read
+            self._exchange(round)
+            if self._trouble is None and position() - began < _SLOW_ROUNDS:
+                return True
+        self._tell(Observation("no_rig", round, max(round, math.ceil(position())) + 1))
+        return False
+
+    def _exchange(self, round: int) -> None:
+        try:
+            words = self._device.read(self._reads)
+            self._sense(words)
+            self._drive(words)
+        except Lost as error:
+            if self._trouble is None:
+                self._tell(Observation("note", round, detail=f"round {round}: lost {error}"))
+            self._trouble, self._ready_at = str(error), time.monotonic() + _RETRY_S
+        else:
+            # The controllers count on this much time for a converter to follow its setpoint.
+            self._trouble, self._ready_at = None, time.monotonic() + Rig.SETTLING * self._round_s
+
+    def _sense(self, words: Words) -> None:
+        plant, volts = self._plant, self._island.volts
+        values = {signal: codec.decode(words) for signal, codec in self._codecs.items()}
+        for index, bus in enumerate(self._buses):
+            plant.voltage[index] = plant.sensed_voltage[index] = (
+                values[Signal(bus, "voltage")] / volts
+            )
+            if index < len(self._setpoints):
+                share = values[Signal(bus, "current")] / self._amperes[index]
+                plant.share[index] = plant.sensed_share[index] = share
+                flags = (bool(values.get(Signal(bus, name))) for name in ("at_floor", "at_ceiling"))
+                plant.report_limits(index, *flags)
+                # A controller steers only once it sees its own setpoint, digit for digit.
+                followed, written = self._asked.get(index, (math.nan, {}))
+                if not written or not written.items() <= words.items():
+                    followed = values[Signal(bus, "setpoint")] / volts
+            else:  # a meter, whose setpoint goes nowhere
+                followed = 1.0 if math.isnan(plant.setpoints[index]) else plant.setpoints[index]
+            plant.followed[index] = plant.reference[index] = followed
+        for tap, (signal, amperes) in enumerate(self._lines):
+            plant.line_currents[tap] = values[signal] / amperes
+        for index, plain in enumerate(self._island.plain_buses):
+            plant.bus_voltage[index] = values[Signal(plain.name, "voltage")] / volts
+
+    def _drive(self, words: Words) -> None:
+        (low, high), volts = self._limits, self._island.volts
+        wanted = dict(words)
+        for index, codec in enumerate(self._setpoints):
+            if not math.isnan(setpoint := self._plant.setpoints[index]):
+                encoded = codec.encode(setpoint * volts, low * volts, high * volts)
+                self._asked[index] = clip(setpoint, low, high), encoded
+                wanted |= encoded
+        changed = (run for run in self._writes if any(wanted[at] != words[at] for at in run))
+        self._device.write(changed, wanted)

@@ -1,0 +1,113 @@
+"""The ``[rig]`` table: which register holds which of an island's signals. Nothing connects here."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from gridsieve.scenario.model import Event, Island, Register, Rig, Scenario
+from gridsieve.scenario.place import Place
+
+_OPTIONAL = ("at_floor", "at_ceiling")
+_FLOAT_STEP = 2.0**-14  # of a float32 up to 1,024
+
+
+class Signal(NamedTuple):
+    bus: str
+    name: str
+    to: str | None = None
+    twin: int = 0  # counts the lines between the same two buses
+
+    def __str__(self) -> str:
+        return f"{self.name} of bus {self.bus!r}" + (f" to {self.to!r}" if self.to else "")
+
+
+def lines_at(island: Island, bus: str) -> list[Signal]:
+    """In the order of a sample's line currents."""
+    ends = [(line.start, line.end) for line in island.lines]
+    far = [b if a == bus else a for a, b in ends if bus in (a, b)]
+    return [Signal(bus, "line", to, far[:at].count(to)) for at, to in enumerate(far)]
+
+
+def by_signal(rig: Rig) -> dict[Signal, Register]:
+    """In the table's order."""
+    found, seen = {}, Counter[Signal]()
+    for register in rig.registers:
+        signal = Signal(register.bus, register.signal, register.to)
+        found[signal._replace(twin=seen[signal])] = register
+        seen[signal] += 1
+    return found
+
+
+def check(scenario: Scenario, place: Place) -> None:
+    """Refuse a wrong table, and make the data sheet no finer than the registers."""
+    if (rig := scenario.rig) is None:
+        return
+    here = place / "rig"
+    if len(scenario.islands) > 1:
+        raise here.error("a scenario with a rig has one island")
+    if scenario.series:
+        raise here.error("a profile cannot move a rig's loads or limits")
+    for number, event in enumerate(scenario.events):
+        check_event(event, place / "event" / number)
+    _check_signals(rig, scenario.islands[0], here / "registers")
+    _check_registers(
+        rig, scenario.islands[0].volts * scenario.setpoint_limits[1], here / "registers"
+    )
+
+    sensors = scenario.sensors
+    # A setpoint is rounded too, at a limit by up to a whole step, and that shows in the voltage.
+    volts = _step(rig, "voltage") + 2 * _step(rig, "setpoint")
+    sensors.resolution_v = max(sensors.resolution_v, volts)
+    sensors.resolution_a = max(sensors.resolution_a, _step(rig, "current"), _step(rig, "line"))
+
+
+def check_event(event: Event, place: Place) -> None:
+    if event.kind.target == "plant":
+        raise (place / "do").error(f"a {event.do} event needs a simulated plant, and this is a rig")
+
+
+def _check_signals(rig: Rig, island: Island, place: Place) -> None:
+    converters = [bus.name for bus in island.converters]
+    needed = [Signal(bus.name, "voltage") for bus in island.buses]
+    needed += [Signal(bus, name) for bus in converters for name in ("current", "setpoint")]
+    needed += [line for bus in island.node_buses for line in lines_at(island, bus)]
+    allowed = {*needed, *(Signal(bus, name) for bus in converters for name in _OPTIONAL)}
+    given = by_signal(rig)
+    for number, signal in enumerate(given):
+        if signal.name == "line" and signal.to is None:
+            raise (place / number / "to").error("missing; name the bus at the line's far end")
+        if signal not in allowed:
+            cause = (
+                "is given twice" if signal.twin else "is nothing that a node here senses or sets"
+            )
+            raise (place / number).error(f"the {signal} {cause}")
+    for signal in needed:
+        if signal not in given:
+            raise place.error(f"no register holds the {signal}")
+
+
+def _check_registers(rig: Rig, highest_volts: float, place: Place) -> None:
+    users = Counter(cell for register in rig.registers for cell in register.cells)
+    for number, register in enumerate(rig.registers):
+        here = place / number
+        if register.scale == 0:
+            raise (here / "scale").error("cannot be 0")
+        if register.cells[-1].address > 0xFFFF:
+            raise (here / "address").error("its second word would lie past the last address")
+        if register.signal != "setpoint":
+            continue
+        if register.table == "input":
+            raise (here / "table").error("a setpoint is a holding register")
+        if any(users[cell] > 1 for cell in register.cells):
+            raise (here / "address").error("another signal lies there too")
+        if not 0 < highest_volts / register.scale <= register.most_counts:
+            cause = f"at this scale a {register.type} cannot hold {highest_volts:g} V"
+            raise (here / "scale").error(cause)
+
+
+def _step(rig: Rig, name: str) -> float:
+    steps = [
+        abs(register.scale) * (_FLOAT_STEP if register.type == "float32" else 1.0)
+        for register in rig.registers
+        if register.signal == name
+    ]
+    return max(steps, default=0.0)

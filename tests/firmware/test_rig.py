@@ -1,0 +1,212 @@
+"""A rig as an island's plant. The server is libmodbus, which each test starts on loopback."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tomllib
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from firmware_rigs import EXAMPLE, eventually, working_in
+
+import gridsieve
+from gridsieve.errors import InputError
+from gridsieve.firmware.modbus import Codec, blocks
+from gridsieve.scenario.model import Register
+
+FOUND = [385, 386, 384, 387, 383]  # the setpoints with which the server starts
+
+
+class Bench:
+    def __init__(self, program, shell):
+        self._log = program.with_name(f"{shell.folder.name}.log")
+        with self._log.open("w") as log:
+            self.process = subprocess.Popen([program, "0"], stdout=log)
+        with suppress(PermissionError):  # a device has its own processor, which no load starves
+            os.setpriority(os.PRIO_PROCESS, self.process.pid, -10)
+        eventually(self._log.read_text)
+        port = int(self._log.read_text())
+        shutil.copy(EXAMPLE / "rig.toml", shell.folder)
+        self.run = "run", "rig.toml", "--set", f"rig.port={port}", "--out", "out", "--no-report"
+        self.drive = *self.run, "--drive-rig", "--json"
+
+    def writes(self):
+        lines = self._log.read_text().split("\n")[1:-1]
+        return [list(map(float, line.split())) for line in lines]
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    if not Path("/usr/include/modbus/modbus.h").exists():
+        pytest.skip("libmodbus is not installed")
+    program = tmp_path_factory.mktemp("server") / "bench"
+    flags = "-O2", "-Wall", "-Werror", "-lmodbus", "-lm"
+    subprocess.run(["cc", EXAMPLE / "bench.c", "-o", program, *flags], check=True)
+    return program
+
+
+@pytest.fixture
+def bench(server, shell):
+    bench = Bench(server, shell)
+    yield bench
+    bench.process.kill()
+    bench.process.wait()
+
+
+def finish(process, expect):
+    out, err = process.communicate()
+    assert process.returncode == expect, out + err
+    return json.loads(out)
+
+
+@pytest.mark.serial
+def test_the_liar_is_isolated_and_nobody_else_is_doubted(shell, bench):
+    summary = json.loads(shell(*bench.drive).stdout)
+    assert summary["gate"]["status"] == "passed"
+    assert [(one["node"], one["fate"]) for one in summary["liars"]] == [("bench/c", "isolated")]
+    assert "judged on sensed values" in summary["notes"][0]
+    result = gridsieve.open_run(shell.folder / "out")
+    verdicts = result.frame("verdicts").query("verdict not in ('trusted', 'stale')")
+    assert set(verdicts.subject) == {"bench/c"}
+    amperes = result.frame("plant").query("node == 'bench/a'").share * 40_000 / 380
+    assert np.allclose(amperes, amperes.round(), rtol=0, atol=1e-9)
+    *_, steered, last = bench.writes()
+    assert steered != last == FOUND
+    assert working_in(shell.folder) == []
+
+
+@pytest.mark.serial
+def test_no_setpoint_leaves_the_limits_whatever_malware_drives(shell, bench):
+    drive = '{at=50,do="hijack",nodes=["bench/c"],attack="drive",options={setpoint=1.9}}'
+    changes = f"event=[{drive}]", "expect=unset", "rig.setpoint_limits=[0.99,1.0301]"
+    shell(*bench.drive, "--rounds", 150, *(f"--set={change}" for change in changes))
+    writes = np.array(bench.writes())
+    assert 0.99 * 380 <= writes.min() < 1.03 * 380 <= writes.max() <= 1.0301 * 380
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_an_interrupted_run_puts_the_setpoints_back(shell, bench, number):
+    with shell.start(*bench.drive, "--rounds", 100_000) as process:
+        eventually(lambda: len(bench.writes()) > 10)
+        assert bench.writes()[-1] != FOUND
+        process.send_signal(number)
+        process.communicate()
+    assert process.returncode == (3 if number == signal.SIGINT else -number)
+    eventually(lambda: not working_in(shell.folder), 10)
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_a_lost_connection_is_a_no_plant_fault(shell, bench):
+    with shell.start(*bench.drive, "--set", "event.0.at=500") as process:
+        eventually(lambda: len(bench.writes()) > 10)
+        bench.process.send_signal(signal.SIGSTOP)
+        assert any("lost the rig" in line for line in process.stderr)
+        bench.process.send_signal(signal.SIGCONT)
+        summary = finish(process, 0)
+    faults = gridsieve.open_run(shell.folder / "out").frame("faults").query("kind == 'no_plant'")
+    assert faults.node.nunique() == 5
+    assert faults.until.max() < 500
+    assert (summary["false_alarms"], summary["uncaught"]) == (0, 0)
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_a_rig_that_stays_away_is_told_with_its_setpoints(shell, bench):
+    with shell.start(*bench.drive, "--rounds", 250, "--set", "expect=unset") as process:
+        eventually(lambda: len(bench.writes()) > 10)
+        bench.process.send_signal(signal.SIGSTOP)  # it keeps its port, so that nobody else gets it
+        summary = finish(process, 3)
+    assert "Set them by hand: a 385 V, b 386 V, c 384 V, d 387 V, e 383 V" in summary["error"]
+    assert "(no_plant) from round" in summary["lapses"][0]
+    assert summary["inconclusive"] == []
+
+
+@pytest.mark.parametrize(
+    ("more", "words"),
+    [
+        ([], "give --drive-rig"),
+        (["--drive-rig", "--engine", "virtual"], "needs a live run"),
+        (["--drive-rig", "--set", "rig=unset"], "has no [rig]"),
+        (
+            ["--drive-rig", "--set", "rig.registers.0.scale=0.2"],
+            "3850 V for the setpoint of bus 'a'",
+        ),
+        (["--drive-rig", "--set", "rig.registers.5.scale=1"], "for the voltage of bus 'a'"),
+        (["--drive-rig", "--set", "rig.registers.12.address=99"], "Modbus exception 2"),
+    ],
+)
+def test_nothing_is_written_without_the_flag_or_with_a_wrong_table(shell, bench, more, words):
+    assert words in shell(*bench.run, *more, expect=2).stderr
+    assert bench.writes() == []
+    assert not (shell.folder / "out").exists()
+
+
+def test_the_same_file_runs_on_a_simulated_plant(shell, bench):
+    shell(*bench.run, "--engine", "virtual", "--set", "rig=unset")
+    assert bench.writes() == []
+
+
+def load(**overrides):
+    return gridsieve.load(EXAMPLE / "rig.toml", overrides=overrides)
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "words"),
+    [
+        ("rig.registers.12", None, "no register holds the current of bus 'c'"),
+        ("rig.registers.1.bus", "a", "setpoint of bus 'a' is given twice"),
+        ("rig.registers.1.bus", "z", "nothing that a node here senses"),
+        ("rig.registers.1.address", 0, "another signal lies there"),
+        ("rig.registers.1.table", "input", "is a holding register"),
+        ("rig.registers.1.scale", 0.01, "cannot hold 399 V"),
+        ("rig.registers.6.scale", 0, "cannot be 0"),
+        ("rig.registers.15.to", None, "far end"),
+        ("rig.registers.1.adress", 1, "did you mean 'address'"),
+        ("island.0.count", 2, "one island"),
+        ("event", [{"at": 5, "do": "trip", "nodes": ["bench/a"]}], "needs a simulated plant"),
+    ],
+)
+def test_a_wrong_table_is_refused(key, value, words):
+    with pytest.raises(InputError, match=words):
+        load(**{"event": [], key: value})
+
+
+def test_no_injected_event_moves_a_rig():
+    with pytest.raises(InputError, match="needs a simulated plant"):
+        gridsieve.scenario.read_event('{do = "trip", nodes = ["bench/a"]}', load(), 5)
+
+
+def test_the_registers_set_the_resolution_and_survive_a_run_folder():
+    scenario = load()
+    assert (scenario.sensors.resolution_a, scenario.sensors.resolution_v) == (1, 0.06)
+    assert gridsieve.build(tomllib.loads(gridsieve.scenario.dumps(scenario))) == scenario
+
+
+@pytest.mark.parametrize(
+    ("keys", "value", "words"),
+    [
+        ({"type": "int16", "scale": 0.5}, -2, [0xFFFC]),
+        ({"type": "uint16", "scale": 0.01}, 400, [40_000]),
+        ({"type": "int32", "scale": 0.001}, 380, [5, 52_320]),
+        ({"type": "uint32", "scale": 0.001, "low_word_first": True}, 380, [52_320, 5]),
+        ({"type": "float32"}, 380, [0x43BE, 0]),
+    ],
+)
+def test_each_type_has_the_usual_words(keys, value, words):
+    register = Register(bus="a", signal="setpoint", address=7, **keys)
+    codec, stored = Codec(register), dict(zip(register.cells, words, strict=True))
+    assert codec.decode(stored) == pytest.approx(value)
+    assert codec.encode(value, -500, 500) == stored
+    assert 399 < codec.decode(codec.encode(1e9, 0, 399.7779)) <= 399.7779
+
+
+def test_a_request_never_splits_a_value_or_spans_a_gap():
+    addresses = [*range(0, 140, 2), 142]
+    wide = [Register(bus="a", signal="voltage", address=at, type="float32") for at in addresses]
+    assert [(run[0].address, len(run)) for run in blocks(wide)] == [(0, 122), (122, 18), (142, 2)]
