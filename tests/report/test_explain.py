@@ -40,7 +40,7 @@ def test_it_says_who_when_what_was_claimed_and_what_was_right(attacked):
         assert f"synced to disk in round {isolation.synced_round}" in found.text
     assert "claimed share 0.125" in found.text
     assert f"should have been share {truth[LIAR, 60]:.6g}" in found.text
-    assert "convinces no third party" in found.text
+    assert "only the observer can be sure" in found.text
 
 
 def test_a_node_never_isolated_gets_what_its_neighbors_held(attacked):

@@ -49,7 +49,7 @@ def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -
         message.est_share = message.share = _SHARE + part * share
         message.reference = message.voltage + policy.site.grid.droop * message.share
         message.name_fields(judge.fields())
-        liar.adopt(message, own.round, True)
+        liar.note_previous(liar.adopt(message, own.round, True))
         if judge.judge(own, liar) is not None:
             return False
     return True
