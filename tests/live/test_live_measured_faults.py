@@ -54,6 +54,8 @@ def missed(sender, *rounds):
         ([out(100, 160, waited=58)], []),  # starved, as slow code would leave it
         ([out(100, 120)], [(100, 134)]),
         ([out(300, 360)], []),
+        ([out(100, 160, waited=58), Observation("stolen", 100, 160)], [(100, 160)]),
+        ([Observation("stolen", 100, 110), Observation("stolen", 105, 120)], [(100, 134)]),
         (
             [Observation("stopped", 100, node=B), Observation("continued", 159, node=B)],
             [(100, 160)],

@@ -1,7 +1,10 @@
 """How the slowdown is chosen: from the warm-up, and as a machine gets busy."""
 
+import os
+
 import pytest
 
+from gridsieve.engine.live import steal
 from gridsieve.engine.live.pacing import (
     LOOK_ROUNDS,
     Governor,
@@ -88,3 +91,20 @@ def test_it_speeds_up_again_but_only_to_the_first_pace():
 
 def test_a_worker_that_is_always_late_cannot_make_a_run_endless():
     assert max(govern(lambda *_: [3.0])) == 20
+
+
+@pytest.mark.parametrize(
+    ("ticks", "told"),
+    [
+        ([0, 2, 4, 6, 8], []),  # a steady 40% of a core stalls nobody
+        ([0, 3, 6, 6, 6], [(100, 110)]),
+        ([0, 0, 0, 31, 31], [(80, 115), (85, 120)]),  # counted at once, when the core is back
+    ],
+)
+def test_a_core_that_a_hypervisor_keeps_is_witnessed(ticks, told):
+    seen = []
+    watch = steal.StealWatch(seen.append, iter([[7, count] for count in ticks]).__next__)
+    for round in range(100, 125, 5):
+        assert watch.look(round, 0.01) == round + 5
+    assert [(one.round, one.until) for one in seen] == told
+    assert len(steal.stolen_ticks()) >= len(os.sched_getaffinity(0))

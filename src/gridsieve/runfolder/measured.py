@@ -66,6 +66,7 @@ class _Host:
         # Slow code starves the monitor as well, so the time that it waited for a core is taken off.
         out = [(one.round, _span(one)[1] - round(float(one.detail))) for one in absences]
         self._frozen = [(start, until) for start, until in out if until - start > _WITNESSED_ROUNDS]
+        self._frozen += _spans(_mask(map(_span, self.seen["stolen"]), rounds))
         others = [span for name in self._stops.keys() - set(nodes) for span in self._stops[name]]
         self.stalled = _mask([*self._frozen, *others], rounds)  # its plants or its monitor
 

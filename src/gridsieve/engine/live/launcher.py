@@ -22,6 +22,7 @@ from gridsieve.engine.live.operator import Desk
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
 from gridsieve.engine.live.status import CALM_COST, FORKED, LEAST_SLOWDOWN, MEAN_COST, WARM
+from gridsieve.engine.live.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.engine.progress import Injections, Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log
@@ -256,8 +257,11 @@ class Launcher:
         wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
         period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
         group.warm_up(moment + lead_s + period, period)
+        busy_s = self._busy_s(group) if part.networked else 0.0
         self._call_roll(group, WARM)
         start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
+        if busy_s > start_s:  # the network's work is not in the workers' CPU time
+            start_s, calm_s = busy_s, calm_s + busy_s - start_s
         least, crowded = (
             pacing.least_slowdown(start_s, calm_s, count, scenario.round_ms, scenario.rounds)
             for count in (cores, usable)
@@ -267,6 +271,15 @@ class Launcher:
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, moment + lead_s + part.period(slowdown)
+
+    def _busy_s(self, group: ProcessGroup) -> float:
+        """What the whole machine spends in a round of the warm-up, once the first are over."""
+        looks = []
+        for round in (COLD_ROUNDS, WARM_UP_ROUNDS):
+            group.clock.wait(float(round))
+            looks.append((group.clock.position(), limits.busy_s()))
+        (first, before_s), (last, after_s) = looks
+        return (after_s - before_s) / max(last - first, 1.0)
 
     def _agree(self, value: float) -> tuple[float, float]:
         """The greatest of the hosts' values, and when the last one came."""

@@ -64,6 +64,13 @@ def idle_cores() -> float:
     return sum(1 - busy / 100 for core, busy in shares if core in cores)
 
 
+def busy_s() -> float:
+    """The time that this process's cores have so far been busy, or kept by a hypervisor."""
+    cores, every = os.sched_getaffinity(0), enumerate(psutil.cpu_times(percpu=True))
+    own = (times for core, times in every if core in cores)
+    return sum(t.user + t.nice + t.system + t.irq + t.softirq + t.steal for t in own)
+
+
 def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
     soft, hard = resource.getrlimit(which)
     if hard != resource.RLIM_INFINITY and hard < needed:

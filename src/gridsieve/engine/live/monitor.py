@@ -31,6 +31,7 @@ from gridsieve.engine.live.status import (
     PAGE,
     StatusPages,
 )
+from gridsieve.engine.live.steal import StealWatch
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.runfolder.segment import Observation
 
@@ -77,6 +78,8 @@ class Monitor:
         self._ticks: i64 = TICKS if ends else 1
         self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
         self._waited_s = self._waits_s()
+        self._steal = StealWatch(observer.tell)
+        self._steal_due: i64 = 0
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
         self.pacing = False
@@ -102,6 +105,8 @@ class Monitor:
                 self._pace(round, self._pages.take(BEHIND))
             count += 1
             round = self._next(round + 1)
+            if self.pacing and (round >= self._steal_due or round >= clock.end):
+                self._steal_due = self._steal.look(round, clock.period)
             if beats is not None and round >= clock.end:
                 beats.review(clock.end - 1, True)
             self._pages.set(self._worker, DONE, float(round))

@@ -57,7 +57,7 @@ if TYPE_CHECKING:
     from gridsieve.firmware.rig import RigPlant
 
 WARM_UP_ROUNDS = 32
-_COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
+COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
 
 Address = tuple[str, int]
 
@@ -160,7 +160,7 @@ class ControllerConfig(NamedTuple):
     def _limber_up(self, kit: Kit) -> None:
         """Take the page faults of a start, with a controller that hears and sends nothing."""
         node, _ = self._stand_in(kit)
-        for round in range(_COLD_ROUNDS):
+        for round in range(COLD_ROUNDS):
             node.step(round, Sample(round, 1.0, 0.0, 1.0, 1.0, [0.0] * self.lines), [])
             node.finish(round, 0.0)
         self._map_tables()
@@ -327,7 +327,7 @@ def _warm_up(
         before = time.process_time()
         if play(round, round + 1):
             costs[round] = time.process_time() - before
-    warm = [cost for round, cost in costs.items() if round >= _COLD_ROUNDS]
+    warm = [cost for round, cost in costs.items() if round >= COLD_ROUNDS]
     known = sorted(warm or costs.values()) or [0.0]
     pages.set(worker, MEAN_COST, sum(known) / len(known))
     pages.set(worker, CALM_COST, known[len(known) // 4])
