@@ -107,6 +107,7 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
     a, b = raw.Notes(first.append), raw.Notes(second.append)
     b.lie(6, 1, 0, "sent", 0)
     b.claim(6, 1, 0, 0, b"too short")
+    b.verdict(7, 1, 0, "trusted", "replaced within its round", -1)
     b.verdict(7, 1, 0, "stale", "silent", -1)
     b.lie(21, 1, 0, "sent", 0)
     b.lie(22, 1, 0, "delivered", 0)

@@ -324,13 +324,13 @@ def _when_and_who(note: list[Any]) -> list[Any]:
 
 
 def _standing(notes: list[list[Any]]) -> list[list[Any]]:
-    """The verdicts, less a ``suspect`` that its own round replaced: sorting then loses nothing."""
+    """The isolations, and other verdicts that outlast their round: sorting then loses nothing."""
     kept = []
     verdicts = (note for note in notes if note[3] == "verdict" and note[4] not in _COUNTING)
     for _, group in groupby(verdicts, _when_and_who):
         batch = list(group)
         last = {note[2]: note for note in batch}
-        kept += [note for note in batch if note[4] != "suspect" or last[note[2]] is note]
+        kept += [note for note in batch if note[4] == "hijacked" or last[note[2]] is note]
     return kept
 
 
