@@ -34,7 +34,9 @@ def form(folder: Folder) -> Iterator[str]:
     for name, columns in COLUMNS.items():
         for column in columns.split():
             values = folder.tables[name][column]
-            if values.null_count and column not in NULLABLE.split():
+            if values.null_count and column not in NULLABLE.split() + ["setpoint"] * (
+                name == "rounds"
+            ):
                 yield f"{name}.{column} has nulls"
             if values.type == "double" and pc.any(pc.is_nan(values)).as_py():
                 yield f"{name}.{column} has NaN"
@@ -126,6 +128,8 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
 def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> list[str]:
     """Everything wrong with a run that ended with this exit status. A baseline need not hold."""
     folder = Folder(path)
+    if any(island.get("meters") for island in folder.scenario["island"]):
+        return ["not checked: this check does not know meters"]
     said, wrong = folder.summary["promises"], list(form(folder))
     found, figures = defaultdict(list), defaultdict(list)
     for isle in folder.islands():

@@ -133,7 +133,12 @@ class Island:
             row | {"spec": self.scenario["event"][row["event"]]}
             for row in self._rows("events", "node")
         ]
-        self.faults = self._rows("faults", "node", "peer")
+        self.faults = [  # a gap or a delay of up to 10 rounds is no fault
+            row
+            for row in self._rows("faults", "node", "peer")
+            if row["kind"] not in ("skipped", "slow_sync")
+            or (row["until"] or self.rounds) - row["round"] > 10
+        ]
         self.verdicts = self._rows("verdicts", "observer", "subject")
         self.left_out = self._rows("left_out", "observer", "subject")
         self.lies = self._rows("lies", "node", "to")

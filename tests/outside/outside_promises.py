@@ -50,6 +50,16 @@ def moved(values: np.ndarray) -> np.ndarray:
     return abs(values - pd.DataFrame(values).ffill().shift().to_numpy()) > 0
 
 
+def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
+    """A node that keeps still moves no setpoint. Its converter may yet take up the last one."""
+    setpoint, followed = isle.column["setpoint"], isle.column["followed"]
+    changed = abs(np.diff(setpoint, axis=0, prepend=np.nan)) > 0
+    yield from first(isle, ~lately(~still, 1) & changed, f"{what} setpoint moves")
+    settled = ~lately(~still, 3 if isle.folder.virtual else 10)
+    late = (followed == setpoint) & (not isle.folder.virtual)
+    yield from first(isle, settled & moved(followed) & ~late, f"{what} converter moves")
+
+
 def in_range(isle: Island) -> Iterator[str]:
     unknown = ~isle.assumed | np.isnan(isle.voltage).any(axis=1)
     judged = isle.honest & ~lately(~isle.sound, 60) & ~lately(unknown, SETTLE)[:, None]
@@ -125,9 +135,7 @@ def hold(isle: Island) -> Iterator[str]:
     judged = isle.honest & isle.ran
     yield from first(isle, judged & alone & (isle.status == OK), "alone but ok")
     holding = judged & (alone | (isle.status == DEGRADED))
-    yield from first(isle, ~lately(~holding, 1) & moved(setpoint), "setpoint moves")
-    settled = ~lately(~holding | ~isle.running, 3 if isle.folder.virtual else 15)
-    yield from first(isle, settled & moved(isle.column["followed"]), "converter moves")
+    yield from stirs(isle, holding, "a holding")
     unsaved = (setpoint != committed) & (isle.status != JOINING) & ~lately(~isle.prompt, 20)
     yield from first(isle, holding & unsaved, "setpoint is not the committed one")
 
@@ -174,10 +182,7 @@ def durable(isle: Island) -> Iterator[str]:
     fresh[:100] = True
     fresh |= ~lately(moved(setpoint), 100) & lately(~isle.prompt, 100)
     yield from first(isle, isle.honest & isle.ran & ~fresh, "100 rounds without a commit")
-    joining = isle.honest & (isle.status == JOINING)
-    yield from first(isle, ~lately(~joining, 1) & moved(setpoint), "a joining setpoint moves")
-    settled = ~lately(~joining & isle.alive, 3 if isle.folder.virtual else 15) & joining
-    yield from first(isle, settled & moved(isle.column["followed"]), "a joining converter moves")
+    yield from stirs(isle, isle.honest & (isle.status == JOINING), "a joining")
     for i in range(len(isle.nodes)):
         yield from lives(isle, i)
 

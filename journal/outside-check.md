@@ -1,0 +1,55 @@
+# The outside check, for format 2
+
+The controller, the judge, the records and the live engine were rebuilt together, so a mistake that
+they shared would pass all of their tests. `tests/outside` was rewritten from the promises before the
+new judge was read. It imports nothing of the package.
+
+## What is promised, and what is checked
+
+| promise | read from | checked |
+|---|---|---|
+| The run is its scenario | plant, events | Currents add up under profiles, limits, trips and open lines. Sensors keep to their data sheet or their fault. Nobody hears over a cut. |
+| `range`, `agreement` | rounds, plant, buses | Every clause and exception, with a load flow of its own for `weak_lines`. |
+| `hold`, `stale` | rounds, verdicts | Deadlines, still setpoints and converters, no honest node isolated or blamed. |
+| `durable` | the same, and the stores' bytes | Each row against the next, across any number of crashes. Signatures and evidence on disk. |
+| `caught` | verdicts, lies, left_out | Plain lies, forgeries, sensors, the island-wide clause, no isolation for readings. |
+| `safe` | plant, buses | The verdict, each incident, and that none lacks a cause. |
+| The summary is true | all | Exit status, digests, and most figures between a least and a most. |
+| A live node is a process | the system | One socket each. Signals. What the terminal showed is on disk after SIGKILL. |
+
+The judge demands more in three places: of a neighbor that connects after the first lie, of a
+forgery shorter than 50 rounds, and of the time that a reinstatement takes. There the check reports
+a disagreement, as in 10 of 180 runs of the baselines. Two of those also differ in a count of false
+isolations or alarms beside a reinstatement, which was not traced.
+
+## Random scenarios in place of 1,324 written ones
+
+The old check kept most of its scenarios behind an environment variable, where nobody ran them.
+Now about 70 written and 24 random ones always run, and a campaign draws more.
+
+The old list was run once more first, at `e925b13`, on two islands each; ten that name a third did not
+run. That was worth more than expected. 620 random runs found one miss of the controller, with a full
+disk. The old list found six kinds, five of which held at `199df50`. All needed an extreme that the
+generator does not draw: `f = 3`, a droop of 0.01, ten times the noise, one converter of fifty times the
+rating. They are now written scenarios.
+
+## What it found in the rest
+
+| finding | change |
+|---|---|
+| Estimates in `sensor_fault` were NaN, not null. | Null. |
+| A `drive` under another hijack had no `first_lie`, and the run was inconclusive. | It is the event's round. |
+| The judge wanted a forger left out after its reinstatement. | The duty ends there. |
+| A silent node that liars had named stayed `suspect`. | Mended in the controller. |
+| Two verdicts on one neighbor in one round. | The last is kept, and any isolation. |
+| A live Tarnvale was `held` with a gap of 12 rounds at its start. The judge allowed 30 after any start. | It allows 10. |
+
+That gap came at a load of 60 on 32 cores, at a first slowdown of 1.6. Such a run now starts at 5 or
+more: three starts at loads of 37 to 50 missed no round. That is slower for about 1,000 rounds, and
+too few runs to give a rate.
+
+## Wrong guesses
+
+The check itself raised five false alarms. It expected a liar to be isolated after its reinstatement,
+and a reinstated node to keep what its malware had signed. It counted hijacks as liars, took a slow
+sync of 6 rounds for a fault, and took a command that arrived after a partition for a move.
