@@ -48,6 +48,9 @@ Each is a strict `xfail`, and docs/promises.md lists it.
   since a liar's own links can make the span short. Dropping it when readings come late would hand each liar a switch.
 - **`Flicker` on a disk of 45 rounds.** Every commit lands during a hold, where promise 3 forbids adopting it. Disks of 1 to 20
   rounds held. Only a timer on leaving the hold would mend it.
+- **A liar that is left out and falls silent** is `stale` at its spared neighbor, where promise 6 says `suspect`. Promise 4 wants `stale` for
+  a silent honest node that over `f` liars have accused, and the two look the same. Two fuzzed seeds, 7100021 and 7100025, met this in the
+  round in which a cut ended. There the judge was wrong, and it now waits 10 rounds for a message to arrive.
 
 ## What did not work
 

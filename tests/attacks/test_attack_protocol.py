@@ -107,6 +107,15 @@ def test_a_write_that_is_out_may_hold_the_same_setpoint_as_an_old_one():
     assert attempt(island("wLabc", "wL La ab bc ca", events, 900)).promises["durable"] != "broken"
 
 
+def test_a_liar_that_is_left_out_may_be_stale_until_its_link_carries_again():
+    events = [
+        hijack("a", 100, "spoof", spare=1) | {"share": 0.01},
+        {"at": 200, "until": 300, "do": "link", "nodes": "a", "loss": 1.0},
+    ]
+    trial = attempt(island("abcde", "ab ac ad bc cd de", events, 400))
+    assert (trial.failures, trial.promises["caught"]) == ([], "held")
+
+
 def test_a_setpoint_that_starts_to_move_as_a_slow_sync_ends_is_committed_in_time():
     events = [
         {"at": 100, "until": 400, "do": "disk", "nodes": "a", "fault": "full"},
@@ -171,3 +180,12 @@ def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk
         {"at": 400, "do": "load", "nodes": "w", "scale": 6.5},
     ]
     unbroken(island("wLabc", "wL La ab bc ca", events, 700))
+
+
+@miss("promise 4 wants a silent neighbor stale, and promise 6 wants this one suspect")
+def test_a_liar_that_is_left_out_and_falls_silent_stays_caught():
+    events = [
+        hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01},
+        hijack("a", 150, "byzantine", first={"talk": False}),
+    ]
+    assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []

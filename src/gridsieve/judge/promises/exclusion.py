@@ -13,6 +13,7 @@ from gridsieve.judge.terms import (
     LEFT_OUT,
     PHYSICS,
     SUSPECT,
+    TIMELY,
     TRUSTED,
     Array,
 )
@@ -46,7 +47,8 @@ class Exclusion:
         if self._takes_readings:
             trusts[new] = held == TRUSTED
         own = chunk.held[:, self._edges]
-        heard = setting.timeline.connects[:, self._edges][chunk.stretch]
+        # Until a message has had the time to arrive, a neighbor is rightly stale.
+        heard = windows.streak(setting.timeline.connects[:, self._edges][chunk.stretch]) > TIMELY
         trusts[:, self._neighbors] |= (own == TRUSTED) | (heard & (own & LEFT_OUT == 0))
         isolated = (own == HIJACKED) & chunk.healthy[:, self._neighbors]
         enough = isolated.sum(axis=1) > setting.case.settings.control.f
