@@ -53,3 +53,14 @@ def test_a_broken_sensor_is_still_named(sensor, size):
 
 def test_a_scenario_without_steps_does_not_mention_them():
     assert "resolution" not in scenarios.dumps(gridsieve.load("overload"))
+
+
+def test_agreement_widens_by_one_step_and_no_more():
+    result = run()
+    (island,) = result.scenario.islands
+    share_step, voltage_step = island.volts / 1000 / min(island.base_kw), 0.1 / island.volts
+    limits = {one.clause: one.limit for one in result.verdict.findings["agreement"].margins}
+    assert limits["share estimates apart"] == pytest.approx(0.005 + share_step)
+    assert limits["voltage estimates apart"] == pytest.approx(0.005 + voltage_step)
+    assert limits["true shares apart"] == pytest.approx(0.02 + share_step)
+    assert limits["mean voltage off"] == pytest.approx(0.01 + voltage_step / 2)

@@ -48,7 +48,13 @@ class Agreement(Check):
         self.stopwatch = Stopwatch(setting)
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
         sensors = setting.case.settings.sensors
-        _, share_step = sensors.steps(setting.case.island)
+        # A reading that flickers between two steps is news, which reaches the nodes one by one.
+        voltage_step, share_step = sensors.steps(setting.case.island)
+        self._limits = {
+            "voltage": ESTIMATE_LIMIT + voltage_step,
+            "share": ESTIMATE_LIMIT + share_step,
+        }
+        self._mean_limit = MEAN_VOLTAGE_LIMIT + voltage_step / 2
         self._share_limit = 2 * sensors.current_error + SHARE_BASE_LIMIT + share_step
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
@@ -76,7 +82,9 @@ class Agreement(Check):
 
         exceptions = self._cannot_follow(chunk) if what == "share" else ()
         clause = f"{what} estimates apart"
-        return self._gauge(chunk, "estimates", clause, above, ESTIMATE_LIMIT, describe, exceptions)
+        return self._gauge(
+            chunk, "estimates", clause, above, self._limits[what], describe, exceptions
+        )
 
     def _cannot_follow(self, chunk: Chunk) -> Exceptions:
         limits, timeline = self.setting.case.settings.limits, self.timeline
@@ -86,12 +94,12 @@ class Agreement(Check):
         stuck = windows.lately(pressed, QUIET)
         stuck &= 2 * together(timeline.piece[chunk.stretch], ~stuck) <= self.graph.size
         rest = above_lowest(chunk, np.where(stuck, np.nan, chunk.est_share))
-        yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
+        yield "stuck", ~(rest > _widened(chunk, self._limits["share"])[:, None])
 
     def _mean_voltage(self, chunk: Chunk, whole: Array) -> Array:
         is_converter = self.setting.grid.is_converter
         mean = np.where(whole, chunk.voltage[:, : is_converter.sum()].mean(axis=1), np.nan)
-        off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), MEAN_VOLTAGE_LIMIT)
+        off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), self._mean_limit)
         if not chunk.healthy.all():
             closed = chunk.loads.conditions.line_closed
             limit += _PER_UNWITNESSED * self.setting.grid.unwitnessed(chunk.healthy, closed)
