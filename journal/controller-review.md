@@ -51,6 +51,7 @@ Each is a strict `xfail`, and docs/promises.md lists it.
 - **A liar that is left out and falls silent** is `stale` at its spared neighbor, where promise 6 says `suspect`. Promise 4 wants `stale` for
   a silent honest node that over `f` liars have accused, and the two look the same. Two fuzzed seeds, 7100021 and 7100025, met this in the
   round in which a cut ended. There the judge was wrong, and it now waits 10 rounds for a message to arrive.
+- **Two nodes behind `Heir`** keep their range now, but their share estimates part by 0.008. That is the known limit of small pieces.
 
 ## What did not work
 

@@ -137,7 +137,7 @@ def test_replayed_readings_records_and_datagrams_harm_nobody_across_restarts():
     unbroken(island("abcdef", "ab bc cd de ef fa bf", events, 450))
 
 
-# Known misses. docs/promises.md says why no rule mends them.
+# Known misses. The journal says why each is not mended.
 
 
 def miss(reason):
@@ -189,3 +189,14 @@ def test_a_liar_that_is_left_out_and_falls_silent_stays_caught():
         hijack("a", 150, "byzantine", first={"talk": False}),
     ]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
+
+
+@miss("a piece of two follows its liar, and its share estimates part")
+def test_two_nodes_behind_a_liar_that_withholds_an_order_agree():
+    events = [
+        hijack("L", 100, "Heir"),
+        hijack("a", 100, "Leak", until=150),
+        reinstate("a", 150),
+        hijack("b", 400, "Leak"),
+    ]
+    unbroken(island("vwLab", "vw wL La Lb", events, 600))
