@@ -98,6 +98,11 @@ def test_random_signatures_pass_and_corrupted_ones_fail(seed):
         assert not accepted(flipped(key, draw.randrange(256)), signed)
 
 
+def test_the_native_hash_pads_a_payload_of_any_length():
+    key, signing = crypto_sign_seed_keypair(bytes(32))
+    assert all(accepted(key, sign(signing, bytes([0x80]) * length)) for length in range(400))
+
+
 def test_every_bit_and_every_byte_counts():
     key, signing = crypto_sign_seed_keypair(bytes(32))
     signed = sign(signing, b"a reading")

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -20,10 +21,11 @@ from librt.vecs import vec
 from live_rigs import NAMES, scenario
 
 from gridsieve import scenario as scenarios
-from gridsieve._native import udp
+from gridsieve._native import memory, udp
 from gridsieve.control import seal
+from gridsieve.control.frame import Frame
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.live import limits, spool, wires
+from gridsieve.engine.live import drill, limits, spool, wires
 from gridsieve.engine.live.affinity import AWAY_ROUNDS, Affinity
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.keyring import Keyring
@@ -31,9 +33,13 @@ from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout,
 from gridsieve.engine.live.loops import Terminal
 from gridsieve.engine.live.observer import Observer, SyncTimer
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.node import outfit
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import Writer
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.plant import Plant
-from gridsieve.runfolder.raw import ROW_SIZE
+from gridsieve.runfolder.raw import ROW_SIZE, Notes, RoundLog
 
 SIZES = st.lists(st.integers(1, 100), min_size=1, max_size=30)
 
@@ -368,3 +374,57 @@ def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
             passed = [seal.verify_signature(key, signed) for key in (*keys.public, keys.operator)]
             assert passed == [place == config.kit.place for place in range(7)]
     assert seal._own_table.cache_info().misses == made
+
+
+def test_the_drill_runs_a_whole_isolation():
+    kit = outfit.kits(scenarios.loads(scenario(drill.ROUNDS)), b"secret")[0]
+    lines, isolated = len(kit.site.grid.feeders[0]), []
+    records = RoundLog(drill.ROUNDS), Notes(len)
+    node = Node(
+        kit, 1, Writer(kit, Drive.simulated()), *records, lambda *told: isolated.append(told)
+    )
+    drill.drill(node, kit, lines)
+    assert [subject for _, subject, _ in isolated] == kit.neighbors[:1]
+
+
+def test_a_port_takes_and_sends_frames_in_place():
+    own = socket.socket(type=socket.SOCK_DGRAM)
+    own.bind(("127.0.0.1", 0))
+    addresses = [own.getsockname()] * 20
+    port, frames, inbox = udp.Port(own.detach(), addresses), [], Frame(65507)
+    bodies = [os.urandom(size) for size in (0, 1, 767, 768, 769, 0, 65507, *range(1, 14))]
+    for body in bodies:
+        frames.append(Frame())
+        frames[-1].load(body)
+    port.send([(0, b"first")], [frame.buffer for frame in frames])
+    taken = []
+    while port.take(inbox.buffer):
+        taken.append(inbox.dump())
+    assert taken == [b"first", *filter(None, bodies)]
+    port.send([(0, bytes(9))])
+    with pytest.raises(ValueError, match="no room"):
+        port.take(Frame(8).buffer)
+    assert port.receive() == [bytes(9)]
+
+
+def test_native_copies_refuse_what_they_would_write_beyond():
+    eight, nine, released = (memoryview(bytearray(size)) for size in (8, 9, 8))
+    released.release()
+    for function, *arguments in (
+        (memory.copy, eight, nine),
+        (memory.copy, released, eight),
+        (memory.copy, memoryview(bytearray(16))[::2], eight),
+        (memory.append, nine, eight, bytes(10)),
+        (memory.append, eight, nine, b""),
+        (memory.append, eight[:0], eight, b""),
+        (memory.sleep_until, nine),
+    ):
+        with pytest.raises(TypeError):
+            function(*arguments)
+
+
+def test_a_sleep_lasts_until_its_time_and_tells_when_it_ended():
+    due = time.monotonic() + 0.2
+    seconds = vec[float]([due])
+    memory.sleep_until(memoryview(seconds))
+    assert due <= seconds[0] <= time.monotonic()

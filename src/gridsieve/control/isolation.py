@@ -13,7 +13,7 @@ from mypy_extensions import i64
 from gridsieve.control.commits import Commits
 from gridsieve.control.frame import Malformed
 from gridsieve.control.keys import Keyring
-from gridsieve.control.records import ORDER_BYTES, Record, sign_isolation, topic_of
+from gridsieve.control.records import ORDER_BYTES, Record, sign_isolation, topic_in, topic_of
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Site
 
@@ -60,6 +60,9 @@ class Isolation:
 
     def hear(self, signed: bytes) -> bool:
         """Take a record from anybody. True if it is news. No bad record is held against a relay."""
+        held = self.records.get(topic_in(signed))
+        if held is not None and (signed == held.bare or signed == held.signed):
+            return False  # most are copies, which need no parsing
         try:
             record = Record(signed)
         except Malformed:

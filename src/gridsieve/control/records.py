@@ -34,6 +34,13 @@ def topic_of(accuser: i64, subject: i64) -> int:
     return accuser << 8 | subject
 
 
+def topic_in(signed: bytes) -> int:
+    """The topic that these bytes have, if they are a record."""
+    if len(signed) < SIGNATURE_BYTES + 3:
+        return -1
+    return topic_of(signed[SIGNATURE_BYTES + 1], signed[SIGNATURE_BYTES + 2])
+
+
 @final
 class Record:
     """Parsed from its stored form. Parsing does not check the signature.

@@ -23,9 +23,9 @@ from nacl.secret import SecretBox
 from gridsieve._native import heap
 from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
-from gridsieve.control.sample import Sample
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.engine.live.clock import SharedClock
+from gridsieve.engine.live.drill import drill
 from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.loops import ControllerLoop, PlantLoop, Terminal
 from gridsieve.engine.live.monitor import LinkEnd, Monitor
@@ -130,7 +130,7 @@ class ControllerConfig(NamedTuple):
         )
         if warm_up:
             _warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), int))
-            self._map_tables()
+            self._limber_up(kit)
 
         def announce(round: int, subject: int, reason: str) -> None:
             detail = f"{kit.scenario.islands[0].nodes[subject]}\n{reason}"
@@ -158,11 +158,8 @@ class ControllerConfig(NamedTuple):
                 node.apply(number, event, signed if event.kind.target == "operator" else [])
 
     def _limber_up(self, kit: Kit) -> None:
-        """Take the page faults of a start, with a controller that hears and sends nothing."""
-        node, _ = self._stand_in(kit)
-        for round in range(COLD_ROUNDS):
-            node.step(round, Sample(round, 1.0, 0.0, 1.0, 1.0, [0.0] * self.lines), [])
-            node.finish(round, 0.0)
+        """Take the page faults of a start and of an isolation, with nothing sent or stored."""
+        drill(self._stand_in(kit)[0], kit, self.lines)
         self._map_tables()
 
     def _map_tables(self) -> None:
