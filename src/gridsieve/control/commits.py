@@ -51,7 +51,11 @@ class Commits:
 
     def settled(self) -> bool:
         """Whether the disk has answered in this life, and holds every record."""
-        return self.confirmed_at >= 0 and not self._queue and not self._out_records
+        return self.confirmed_at >= 0 and not self.has_records()
+
+    def has_records(self) -> bool:
+        """Whether any is in the commit that is out, or waits for the next."""
+        return len(self._queue) + len(self._out_records) > 0
 
     def take(self, round: i64, setpoint: float) -> Commit | None:
         """What must go to the disk now."""

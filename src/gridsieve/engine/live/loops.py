@@ -135,8 +135,8 @@ class ControllerLoop:
             self._affinity.note(float(skipped) + late / period, round < clock.roaming)
             if writer.disk_call or timer.call:
                 timer.see(round, writer.disk_call)
-            if node.isolating:
-                node.confirm(round, max(0.0, due + period - clock.now()))
+            while node.is_isolating() and node.confirm(round, max(0.0, due + period - clock.now())):
+                pass  # an isolation may have waited behind that write
             round += 1
             count += 1
         return count

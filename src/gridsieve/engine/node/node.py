@@ -54,7 +54,6 @@ class Node:
         build: Callable[..., Controller] | None = None,
     ) -> None:
         self.setpoint = math.nan  # for the converter, after ``step``; NaN commands nothing
-        self.isolating = False  # whether the write that is out holds a record
         self._kit = kit
         self._writer = writer
         self._rounds = rounds
@@ -108,6 +107,10 @@ class Node:
         """End its program. A node that is a process of its own need not."""
         if self._program is not None:
             self._program.close()
+
+    def is_isolating(self) -> bool:
+        """Whether a record waits for the write that is out."""
+        return self._writing and self._controller.isolation.commits.has_records()
 
     def is_plain(self) -> bool:
         """Whether nothing keeps its samples or datagrams, so that they may be written over."""
@@ -185,7 +188,7 @@ class Node:
         synced = self._writer.poll(round, wait_s) if self._writing else None
         if synced is None:
             return False
-        self._writing = self.isolating = False
+        self._writing = False
         try:
             self._output = self._controller.confirm(round, synced)
         except (Exception, SystemExit) as error:
@@ -215,7 +218,6 @@ class Node:
         if commit is not None:
             self._writer.submit(round, commit.setpoint, commit.records, commit.retired)
             self._writing = True
-            self.isolating = bool(commit.records)
 
     def _send_through(
         self, malware: Hook, round: i64, sample: Sample | None, inbox: list[bytes]
