@@ -24,6 +24,7 @@ LOADS = {  # each with its target, in floors
 CORES, FEW_CORES = 16, 12
 PEER_CONTROLLERS, PEER_CORES, PEER_ROUNDS = 64, 8, 500
 ISOLATION_ROUNDS = {"median": 1, "p99": 6, "max": 10}
+ROUND_MS, START_ROUNDS = 10, 200
 STORM_WINDOW = 150  # rounds from the attack: the kills, the isolations and the restarts
 
 
@@ -92,14 +93,15 @@ def peer(bench: Bench) -> None:
 
 def storm(bench: Bench) -> None:
     """Every island attacked in one round, while a tenth of the fleet is killed and restarted."""
-    case = f"storm, {bench.controllers} on {_cores(CORES)} cores"
     scenario = fleets.storm(bench.controllers, bench.seed, uneven=True)
-    done = trial.run(bench, case, scenario, *REAL_TIME, cores=CORES)
+    case = f"storm, {bench.controllers} on {processes.cores()} cores"
+    done = trial.run(bench, case, scenario, *REAL_TIME)
+    ideal = trial.run(bench, f"{case}, virtual", scenario, "--engine", "virtual")
     running, ok = returns(done.folder, fleets.STORM_OVER)
     add = bench.sheet.add
     for name, most in ISOLATION_ROUNDS.items():
-        rounds = done.summary["isolation_rounds"][name]
-        add(case, f"rounds to isolation, {name}", math.inf if rounds is None else rounds, most)
+        add(case, f"rounds to isolation, {name}", _isolation(done, name), most)
+        add(case, f"the network alone (virtual), {name}", _isolation(ideal, name))
     add(case, "uncaught", done.summary["uncaught"], 0)
     add(case, "missed %", done.missed_percent)
     add(case, "late p99 ms, at its height", _late_in_storm(done))
@@ -134,9 +136,24 @@ def _beside_floor(
     add(case, "missed % of the floor", least.missed_percent)
     add(case, "CPU us", done.cpu_us)
     add(case, "times the floor", done.cpu_us / least.cpu_us, most)
+    add(
+        case, "missed % after the start", _missed_after_start(done, bench.controllers, bench.rounds)
+    )
     add(case, "late p99 ms", done.summary["late_ms"]["p99"])
     add(case, "late worst ms", done.summary["late_ms"]["max"])
     return done, least
+
+
+def _isolation(done: Trial, name: str) -> float:
+    rounds = done.summary["isolation_rounds"][name]
+    return math.inf if rounds is None else float(rounds)
+
+
+def _missed_after_start(done: Trial, controllers: int, rounds: int) -> float:
+    """In percent, for a fleet in which nobody is killed."""
+    on_time = (pc.field("round") >= START_ROUNDS) & (pc.field("late_ms") <= ROUND_MS)
+    rows = pq.read_table(done.folder / "rounds.parquet", columns=["round"], filters=on_time)
+    return 100 * (1 - len(rows) / controllers / (rounds - START_ROUNDS))
 
 
 def _cores(wanted: int) -> int:
