@@ -88,8 +88,8 @@ class Island:
         self._down: set[int] = set()
 
     def ran(self, rows: Rows) -> None:
-        if any(rows.data[-ROW_SIZE:]):
-            self._last_rows[rows.node] = rows.first_round + len(rows.data) // ROW_SIZE
+        if written := len(rows.data.rstrip(b"\0")):  # a round that was not run is all zeros
+            self._last_rows[rows.node] = rows.first_round + (written - 1) // ROW_SIZE + 1
 
     def take_plant(self, data: bytes) -> None:
         block = np.frombuffer(data, "<f8").reshape(-1, self._width)
