@@ -12,7 +12,7 @@ from gridsieve.tools.fuzz.trial import attempt
 PLUG_INS = Path(__file__).with_name("crafty_attacks.py")
 
 
-def island(names, links, events, rounds):
+def island(names, links, events, rounds, **top):
     """Buses named by letters and wired in that order. Links are written "ab bc"."""
     isle = {
         "name": "i",
@@ -21,7 +21,7 @@ def island(names, links, events, rounds):
         "links": [list(pair) for pair in (links.split() if isinstance(links, str) else links)],
     }
     named = [event | {"nodes": [f"i/{name}" for name in event["nodes"]]} for event in events]
-    return api.build({"rounds": rounds, "island": [isle], "event": named})
+    return api.build({"rounds": rounds, "island": [isle], "event": named} | top)
 
 
 def hijack(nodes, at, attack, until=None, **options):

@@ -82,6 +82,7 @@ class Entry:
         self.left_out = False  # its node is named, or isolated by more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
+        self.awaited = False  # its node got a new key at that date, and has not been heard since
         self.stand_ins: list[StandIn] | None = None  # unless its voltage counts in full
 
 
@@ -117,6 +118,7 @@ class Board:
         # For the mean, which would otherwise fetch every entry in every round.
         self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
         self._doubtful = vec[bool]([False] * size)  # it has stand-ins, or is disputed
+        self._awaited: i64 = 0
         self._expiry: i64 = _NOT_YET
         self._changed = False
         self._regrouped = True
@@ -143,6 +145,7 @@ class Board:
         entry.my_voltage, entry.my_share = my_voltage, my_share
         self._regrouped |= not entry.live
         entry.live = True
+        self._set_awaited(entry, False)
         self._expiry = min(self._expiry, date + READING_LIFE_ROUNDS)
         self._count(entry)
 
@@ -151,6 +154,14 @@ class Board:
         self._uncount(entry)
         self._regrouped |= entry.live
         entry.live = False
+
+    def expect(self, node: i64, round: i64) -> None:
+        """Void the entry of a node that is healthy now, and whose next reading is on its way."""
+        self.void(node)
+        entry = self.entries[node]
+        entry.date = round
+        self._set_awaited(entry, True)
+        self._expiry = min(self._expiry, round + READING_LIFE_ROUNDS)
 
     def note_standing(self, node: i64, left_out: bool, disputed: bool) -> None:
         entry = self.entries[node]
@@ -171,16 +182,23 @@ class Board:
             self._find_stand_ins()
         self._changed = self._regrouped = False
         minority = (size - 1) >> 1
-        # If over half of the island is healthy and heard, only the rest of the board can be false,
-        # and the point of that interval that is nearest to nominal is safe too.
-        rest = max(0, voltages.count - (size >> 1) - 1)
-        nearest_nominal = clip(1.0, voltages.low(rest), voltages.high(rest))
+        # If over half of the island is healthy, and heard or awaited, only the rest of the board
+        # can be false, and the point of that interval that is nearest to nominal is safe too.
+        rest = max(0, voltages.count + self._awaited - (size >> 1) - 1)
+        nearest_nominal = self._mine.voltage
+        if 2 * rest < voltages.count:
+            nearest_nominal = clip(1.0, voltages.low(rest), voltages.high(rest))
         self.low_voltage = min(voltages.low(minority), nearest_nominal)
         self.high_voltage = max(voltages.high(minority), nearest_nominal)
         self.low_share, self.high_share = shares.low(minority), shares.high(minority)
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
+
+    def _set_awaited(self, entry: Entry, awaited: bool) -> None:
+        if awaited != entry.awaited:
+            self._awaited += 1 if awaited else -1
+            entry.awaited, self._changed = awaited, True
 
     def _count(self, entry: Entry) -> None:
         """A node that is left out still counts itself, and so follows the others."""
@@ -203,9 +221,10 @@ class Board:
         self._expiry = _NOT_YET
         for node in range(self._grid.size):
             entry = self.entries[node]
-            if entry.live and round - entry.date > READING_LIFE_ROUNDS:
+            if round - entry.date > READING_LIFE_ROUNDS:
                 self.void(node)
-            elif entry.live:
+                self._set_awaited(entry, False)
+            elif entry.live or entry.awaited:
                 self._expiry = min(self._expiry, entry.date + READING_LIFE_ROUNDS)
 
     def _find_stand_ins(self) -> None:

@@ -21,7 +21,14 @@ from gridsieve.control.params import (
     RESEND_ROUNDS,
     STALE_ROUNDS,
 )
-from gridsieve.control.records import LARGEST_RECORD_BYTES, ORDER_BYTES, Record, topic_of
+from gridsieve.control.records import (
+    BARE_BYTES,
+    LARGEST_RECORD_BYTES,
+    ORDER_BYTES,
+    Record,
+    topic_of,
+)
+from gridsieve.control.screen import LONGEST_REASON
 from gridsieve.control.seal import TAG_BYTES
 from gridsieve.control.site import Site
 
@@ -47,6 +54,7 @@ class Offer:
         self.record = record
         self.rank = 2 * record.version + record.whole
         self.direct = record.accuser in ends or record.is_order  # then it is never sent bare
+        self.wordy = len(record.bare) > BARE_BYTES + len(LONGEST_REASON)
         self.entry = _ENTRY.pack(record.topic, self.rank)
         self.urgent_entry = self.entry if self.direct else _ENTRY.pack(record.topic, self.rank | 1)
         self.lot = _hashed(bytes(ends), [self.entry])  # so that its neighbors send different ones
@@ -113,16 +121,19 @@ class Peer:
     def due(self, round: i64, crowded: list[bool]) -> list[Offer]:
         """Orders go first, as all else depends on them, and spare evidence after the records.
 
-        Those of a ``crowded`` accuser wait, so that no flood of slander holds up a true one.
+        The neighbor's own come next, which it may have lost. What the screen of a healthy node
+        never signs goes last: too many records, or too long a reason. So no slander can be made to
+        fill the link ahead of a true record.
         """
         return sorted(
             [o for o in self.offers.values() if o.their_rank < o.rank and o.due_at <= round],
             key=lambda offer: (
                 not offer.record.is_order,
-                crowded[offer.record.accuser] and offer.record.accuser != self.index,
-                offer.is_spare(),
-                offer.due_at,
                 offer.record.accuser != self.index,
+                crowded[offer.record.accuser],
+                offer.is_spare(),
+                offer.wordy,
+                offer.due_at,
                 offer.lot,
             ),
         )

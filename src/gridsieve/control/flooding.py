@@ -92,11 +92,11 @@ class Flooding:
         """After a restart, any turn that was open may have been spent."""
         self._spent_turn = self._site.grid.turn(self._site.index, round - 1) + TURNS_AHEAD
 
-    def forget(self, node: i64) -> None:
+    def forget(self, round: i64, node: i64) -> None:
         """The node has a new key, which voids all that its old one signed and acknowledged."""
         origin = self._origins[node]
         self.standing[node] = origin.twin = origin.unchecked = None
-        self._board.void(node)
+        self._board.expect(node, round)
         for slot, neighbor in enumerate(self._site.neighbors):
             if node in (neighbor, self._site.index):
                 self._start_over(slot, 0)

@@ -39,10 +39,14 @@ class Isolation:
 
     def accuse(self, round: i64, subject: i64, reason: str, evidence: list[bytes]) -> None:
         """Isolate a neighbor, as soon as the disk has this."""
-        held = self.records.get(topic_of(self._site.index, subject))
-        done = self.pending[subject] or (held is not None and held.whole)
-        if not done and subject not in self.rekeyed:  # what its old key sent is forgiven
+        forgiven = subject in self.rekeyed  # its old key sent it
+        if not self.has_accused(subject) and not forgiven:
             self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
+
+    def has_accused(self, subject: i64) -> bool:
+        """Whether it has a proof against a neighbor that no order voids."""
+        held = self.records.get(topic_of(self._site.index, subject))
+        return self.pending[subject] or (held is not None and held.whole)
 
     def order(self, order: bytes, starting: bool = False) -> None:
         """Take an order from the operator. One for this node ends in its new signing key.

@@ -96,7 +96,9 @@ class Links:
             if self._screens:
                 self._accuse(round, neighbor, MALFORMED, evidence_of_malformed(frame.dump()))
             return
-        if self._screens and not neighbor.accused and (reason := self.screen.check(packet)):
+        # The verdict outlasts its proof while an order waits for the disk, and a new lie needs one.
+        proven = neighbor.accused and self._isolation.has_accused(sender)
+        if self._screens and not proven and (reason := self.screen.check(packet)):
             self._accuse(round, neighbor, reason, evidence_of(packet))
         message = packet.message
         if message.round > round + MOST_AHEAD_ROUNDS:
@@ -141,7 +143,7 @@ class Links:
 
     def forget(self, node: i64) -> None:
         """The node has a new key. If it is this one, all its links have."""
-        self.flooding.forget(node)
+        self.flooding.forget(self._own.round, node)
         self.doubts.forget(node)
         self._isolation_version = -1
         for neighbor in self._own.neighbors:

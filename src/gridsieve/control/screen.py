@@ -28,6 +28,7 @@ OUTSIDE_GATE: Final = "estimates outside this node's gate"
 FORGED_GATE: Final = "echoed a gate that this node never gave"
 MALFORMED: Final = "malformed datagram"
 FORGED_READING: Final = "relayed a forged reading"
+LONGEST_REASON: Final = FORGED_GATE
 
 _ROUNDING: Final = 1e-12
 

@@ -1,0 +1,34 @@
+"""Plug-in attacks of the second review. journal/controller-second-review.md has their story."""
+
+from gridsieve.attacks.attack import Attack, fit
+from gridsieve.attacks.slander import Slander
+
+
+class Dawdle(Attack):
+    """Claims to hold records that it never hands over."""
+
+    def tamper(self, slot, packet):
+        packet.records, packet.records_digest = b"", 1
+
+
+class Murmur(Attack):
+    """Signs isolations of just ``f`` accomplices, with reason and evidence of a chosen length."""
+
+    def start(self):
+        self.slander = Slander(self)
+
+    def watch(self, truth):
+        self.slander.watch()
+
+    def hear(self, inbox):
+        return self.slander.hear(inbox)
+
+    def plan(self, truth):
+        reason, evidence = "x" * self.options["reason"], [bytes(self.options.get("evidence", 0))]
+        victims = [each for each in self.site.neighbors if each in self.accomplices]
+        for victim in victims[: self.site.grid.f]:
+            self.slander._shadow.controller.isolation.accuse(self.round, victim, reason, evidence)
+
+    def tamper(self, slot, packet):
+        self.slander.spread(slot, packet)
+        fit(packet)

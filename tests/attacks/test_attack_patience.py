@@ -1,0 +1,75 @@
+"""Attacks that wait for their moment. journal/controller-second-review.md has what each did."""
+
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+from test_attack_protocol import hijack, island, reinstate, unbroken
+
+from gridsieve import api
+from gridsieve.control import screen
+from gridsieve.tools.explain import explain
+from gridsieve.tools.fuzz.trial import attempt
+
+MURMUR = f"{Path(__file__).with_name('patient_attacks.py')}:Murmur"
+HEALTHY = [f"h{number}" for number in range(33)]
+GANG = [f"g{number}" for number in range(30)]
+
+
+def offset(node, at, until=None):
+    return hijack(node, at, "offset", until) | {"share": 0.1}
+
+
+def murmured(events, rounds, witnesses, at, **top):
+    """A gang on a ring accuses its own members, at one end of a tree of healthy nodes."""
+    links = [(GANG[k], GANG[(k + step) % 30]) for k in range(30) for step in (1, 2)]
+    links += [("g0", "h0"), ("g15", "h1"), *pairwise(HEALTHY[:7])]
+    links += [("h6", name) for name in HEALTHY[7:14]]
+    links += [(HEALTHY[7 + k % 7], name) for k, name in enumerate(HEALTHY[14:])]
+    links += [("X", name) for name in witnesses]
+    gang = {"at": at, "do": "hijack", "nodes": GANG, "attack": MURMUR, "options": {"reason": 200}}
+    names = [*HEALTHY, *GANG, "X"]
+    return island(names, links, [gang, *events], rounds, network={"loss": 0.15}, **top)
+
+
+@pytest.mark.parametrize("voltage", [0.05, -0.05])
+def test_liars_gain_no_majority_while_a_reinstated_nodes_reading_is_on_its_way(voltage):
+    events = [hijack("LMN", 50, "byzantine", first={"voltage": voltage}), reinstate("x", 400)]
+    unbroken(island("LMNwabx", "LM MN Nw wa ab bx", events, 650))
+
+
+@pytest.mark.parametrize("busy", [False, True], ids=["idle disk", "busy disk"])
+def test_a_lie_is_caught_although_the_order_before_it_is_not_yet_on_disk(busy, tmp_path):
+    events = [
+        {"at": 0, "do": "disk", "nodes": "b", "fault": "slow", "delay_ms": 100},
+        offset("a", 100, until=110),
+        reinstate("a", 300),
+        offset("a", 301, until=303),
+    ]
+    if busy:  # then the order and the new isolation are in one commit
+        events += [offset("c", 294, until=296)]
+    scenario = island("abcde", "ab bc cd de ea", events, 500, control={"f": 2})
+    api.run(scenario, tmp_path, engine="virtual", workers=1, report=False)
+    run = api.open_run(tmp_path, workers=1)
+    assert "broken" not in run.verdict.promises.values()
+    rows = run.table("verdicts").to_pylist()
+    held = [row["verdict"] for row in rows if (row["observer"], row["subject"]) == ("i/b", "i/a")]
+    assert held[-1] == "hijacked"
+    assert explain(tmp_path, "i/a").exit_code == 0
+
+
+def test_wordy_slander_under_the_limit_of_f_holds_up_no_true_isolation():
+    scenario = murmured([offset("X", 110)], 200, HEALTHY[:3], 100, control={"f": 2})
+    assert attempt(scenario).promises["caught"] == "held"
+
+
+def test_a_node_that_lost_its_disk_gets_its_own_records_ahead_of_slander():
+    crash = {"at": 280, "until": 285, "do": "crash", "nodes": ["h31"], "disk": "empty"}
+    events = [offset("X", 200, until=202), crash]
+    scenario = murmured(events, 400, ["h31", "h0"], 20, control={"f": 4}, seed=2)
+    assert attempt(scenario).promises["durable"] == "held"
+
+
+def test_no_reason_of_the_screen_counts_as_wordy():
+    reasons = [each for name, each in vars(screen).items() if name.isupper() and type(each) is str]
+    assert max(map(len, reasons)) == len(screen.LONGEST_REASON)
