@@ -41,8 +41,8 @@ demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
 
 test: $(INSTALLED) $(VENV)/group-test
-	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 8 --dist loadfile
-	$(BIN)/python -m pytest -q -m serial
+	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 16 --dist loadfile
+	$(BIN)/python -m pytest -q -m serial -n $$(($(JOBS) / 6))
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 
