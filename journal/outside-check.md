@@ -20,7 +20,8 @@ new judge was read. It imports nothing of the package.
 The judge demands more in three places: of a neighbor that connects after the first lie, of a
 forgery shorter than 50 rounds, and of the time that a reinstatement takes. There the check reports
 a disagreement, as in 10 of 180 runs of the baselines. Two of those also differ in a count of false
-isolations or alarms beside a reinstatement, which was not traced.
+isolations or alarms beside a reinstatement, which was not traced. The two also differ on `judged` where an
+event was due on a lost host: the judge assumes that it may have happened, and ends the quiet.
 
 ## Random scenarios in place of 1,324 written ones
 
@@ -31,7 +32,8 @@ The old list was run once more first, at `e925b13`, on two islands each; ten tha
 run. That was worth more than expected. 620 random runs found one miss of the controller, with a full
 disk. The old list found six kinds, five of which held at `199df50`. All needed an extreme that the
 generator does not draw: `f = 3`, a droop of 0.01, ten times the noise, one converter of fifty times the
-rating. They are now written scenarios.
+rating. They are now written scenarios. After the changes below, seeds 10000 to 10299 (virtual) and
+11000 to 11039 (live) had no finding.
 
 ## What it found in the rest
 
