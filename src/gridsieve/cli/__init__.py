@@ -38,6 +38,7 @@ for command in (
     sweeps.sweep,
     searches.fuzz,
     searches.attack,
+    searches.study,
 ):
     gridsieve.add_command(command)
 

@@ -1,4 +1,4 @@
-"""The commands that look for a broken promise: ``fuzz`` and ``attack``."""
+"""The commands that search among attacks: ``fuzz``, ``attack`` and ``study``."""
 
 import itertools
 from pathlib import Path
@@ -13,6 +13,8 @@ from gridsieve.errors import InputError
 
 SEEDS = 100
 TRIALS = 160
+STUDY_TRIALS = 48
+STUDY_SEEDS = 5
 
 
 @shell.command
@@ -72,3 +74,41 @@ def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) 
         scenario = api.load(source, overrides=overrides, notify=bar.note)
         result = attack.run(scenario, out, progress=bar.count, **limits)
     return Answer(result, attack.describe(result), result.exit_code)
+
+
+@shell.command
+@click.argument("source", metavar="SITE")
+@click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder.")
+@click.option(
+    "--prices",
+    type=shell.PATH,
+    metavar="FILE",
+    help="A table of links and meters that could be bought.  [default: what check offers]",
+)
+@click.option("--decimal", type=click.Choice([".", ","]), help="That table's decimal mark.")
+@click.option(
+    "--trials",
+    type=shell.COUNT,
+    default=STUDY_TRIALS,
+    metavar="N",
+    help=f"Attacks to try for each node and purchase.  [default: {STUDY_TRIALS}]",
+)
+@click.option(
+    "--seeds",
+    type=shell.COUNT,
+    default=STUDY_SEEDS,
+    metavar="N",
+    help=f"Fresh seeds to measure the worst on.  [default: {STUDY_SEEDS}]",
+)
+@click.option("--island", metavar="NAME", help="The site, if there are several islands.")
+@shell.overrides
+@shell.workers_option
+def study(source: str, out: Path, overrides: dict[str, object], **options: Any) -> Answer:
+    """Rank a site's converters by the harm of a hijack, and purchases by the harm they remove."""
+    from gridsieve import api
+    from gridsieve.tools import study
+
+    with Bar("search") as bar:
+        scenario = api.load(source, overrides=overrides, notify=bar.note)
+        result = study.run(scenario, out, notify=bar.note, progress=bar.count, **options)
+    return Answer(result, study.describe(result))

@@ -67,14 +67,22 @@ class Result(NamedTuple):
         return nearer | self.added
 
 
-def climb(space: Space, peace: list[Trial], trials: int, run: Runner) -> Iterator[Result]:
-    """Every trial's result. Each limit keeps the few plans that came nearest to it as parents."""
+def climb(
+    space: Space, peace: list[Trial], trials: int, run: Runner, known: Sequence[Plan] = ()
+) -> Iterator[Result]:
+    """Every trial's result. Each limit keeps the few plans that came nearest to it as parents.
+
+    Plans that are `known` to do harm are tried first.
+    """
     random = Random(f"attack/{space.targets[0].peace.seed}")
+    waiting = list(known)
     parents: dict[str, list[tuple[float, Plan]]] = {}
     for done in range(0, trials, GENERATION):
         plans = []
         for _ in range(min(GENERATION, trials - done)):
-            if parents and done >= RANDOM_PART * trials:
+            if waiting:
+                plans.append(waiting.pop(0))
+            elif parents and done >= RANDOM_PART * trials:
                 best = random.choice(list(parents.values()))
                 _, parent = best[min(random.choice(PARENT_RANKS), len(best) - 1)]
                 plans.append(space.mutate(parent, random))

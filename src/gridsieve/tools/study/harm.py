@@ -1,0 +1,121 @@
+"""What an attack adds to the same run without it, in a planner's units."""
+
+import tempfile
+from pathlib import Path
+from statistics import fmean, median
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, structs
+
+from gridsieve import api
+from gridsieve.errors import SimulatorError
+from gridsieve.judge.terms import QUIET, Array
+from gridsieve.judge.verdict import Verdict
+from gridsieve.scenario.model import Event, Scenario
+
+
+class Harm(Struct, kw_only=True):
+    """Means over seeds, after start-up. A hijacked converter's own current is not counted."""
+
+    # How far the worst-hit bus or converter is from where it would have been, as a percentage of
+    # its room from nominal to its limit; the mean over time.
+    percent: float
+    by_seed: list[float]  # the same
+    volts: dict[str, float]  # by bus: the greatest difference, either way
+    amperes_over: float  # added to the greatest excess over a rating
+    seconds_over: float  # added, with some converter over its rating
+    seconds_outside: float  # added, with some bus outside its voltage limits
+    kwh: float  # that other converters gave or took in place of the right ones
+    unsafe: int  # seeds in which `safe` broke only under the attack
+    named: list[int]  # for the seeds in which all honest neighbors left it out: the rounds to that
+
+    @property
+    def rounds_to_named(self) -> float | None:
+        return median(self.named) if self.named else None
+
+
+class Trace(NamedTuple):
+    """The rounds of a run after start-up, per unit."""
+
+    verdict: Verdict
+    voltage: Array  # by round and bus, in the island's `bus_order`
+    share: Array  # by round and converter
+
+
+def trace(scenario: Scenario) -> Trace:
+    (island,) = scenario.islands
+    with tempfile.TemporaryDirectory(prefix="gridsieve-study-") as folder:
+        api.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
+        run = api.open_run(folder, workers=1)
+        if run.verdict.inconclusive:
+            raise SimulatorError(
+                f"a run of the study proved nothing: {run.verdict.inconclusive[0]}"
+            )
+
+        def read(table: str, column: str, width: int) -> Array:
+            values = run.table(table, columns=[column])[column].to_numpy()
+            return np.asarray(values.reshape(scenario.rounds, -1)[QUIET:, :width])
+
+        converters, others = len(island.converters), len(island.plain_buses)
+        voltage = read("plant", "voltage", converters)
+        if others:
+            voltage = np.hstack([voltage, read("buses", "voltage", others)])
+        return Trace(run.verdict, voltage, read("plant", "share", converters))
+
+
+def attacked(peace: Scenario, hijack: Event) -> Scenario:
+    return structs.replace(peace, events=[*peace.events, hijack])
+
+
+def between(scenario: Scenario, calm: Trace, hit: Trace) -> Harm:
+    """The scenario's last event is the hijack. `calm` is its run without that."""
+    (island,), limits = scenario.islands, scenario.limits
+    (low, high), seconds = limits.voltage, scenario.round_ms / 1000
+    converters = len(island.converters)
+    rating_kw = np.array(island.base_kw[:converters])
+    honest = np.array([node not in scenario.events[-1].nodes for node in island.nodes[:converters]])
+
+    def excess_amperes(run: Trace) -> Array:
+        excess = (np.abs(run.share) - limits.share).clip(0) * honest
+        return np.asarray((excess * rating_kw * 1000 / island.volts).max(axis=1))
+
+    def rounds_outside(run: Trace) -> int:
+        return int(((run.voltage < low) | (run.voltage > high)).any(axis=1).sum())
+
+    def power_kw(run: Trace) -> Array:
+        return np.asarray(run.share * rating_kw * run.voltage[:, :converters])
+
+    voltage, share = np.abs(hit.voltage - calm.voltage), np.abs(hit.share - calm.share) * honest
+    used = np.maximum(voltage.max(axis=1) / ((high - low) / 2), share.max(axis=1) / limits.share)
+    percent = 100 * float(used.mean())
+    volts = (voltage.max(axis=0) * island.volts).tolist()
+    over, anyway = excess_amperes(hit), excess_amperes(calm)
+    safe = [run.verdict.promises["safe"] != "broken" for run in (calm, hit)]
+    named = [liar.rounds_to_left_out for liar in hit.verdict.liars]
+    return Harm(
+        percent=percent,
+        by_seed=[percent],
+        volts={bus.name: most for bus, most in zip(island.bus_order, volts, strict=True)},
+        amperes_over=max(0.0, float(over.max() - anyway.max())),
+        seconds_over=max(0, int((over > 0).sum() - (anyway > 0).sum())) * seconds,
+        seconds_outside=max(0, rounds_outside(hit) - rounds_outside(calm)) * seconds,
+        # What one converter gives less, another gives more: each kWh is there twice.
+        kwh=float(np.abs(power_kw(hit) - power_kw(calm)).sum()) / 2 * seconds / 3600,
+        unsafe=int(safe == [True, False]),
+        named=[rounds for rounds in named if rounds is not None],
+    )
+
+
+def mean(harms: list[Harm]) -> Harm:
+    return Harm(
+        percent=fmean(each.percent for each in harms),
+        by_seed=[each.percent for each in harms],
+        volts={bus: fmean(each.volts[bus] for each in harms) for bus in harms[0].volts},
+        amperes_over=fmean(each.amperes_over for each in harms),
+        seconds_over=fmean(each.seconds_over for each in harms),
+        seconds_outside=fmean(each.seconds_outside for each in harms),
+        kwh=fmean(each.kwh for each in harms),
+        unsafe=sum(each.unsafe for each in harms),
+        named=[rounds for each in harms for rounds in each.named],
+    )

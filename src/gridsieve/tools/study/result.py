@@ -1,0 +1,88 @@
+"""What a study finds. Nodes and buses go by their names within the island."""
+
+from math import inf, sqrt
+from statistics import fmean, stdev
+from typing import Literal
+
+from msgspec import Struct
+
+from gridsieve.scenario.model import Event
+from gridsieve.tools.study.harm import Harm
+from gridsieve.tools.study.purchases import Purchase
+
+# A second search finds other attacks, so no difference under this part of the site's harm counts.
+SEARCH_LUCK = 0.05
+
+Advice = Literal["first", "helps", "dearer", "useless"]
+
+
+class Hijack(Struct, kw_only=True):
+    node: str
+    event: Event  # the worst that was found
+    harm: Harm
+    file: str = ""  # a scenario that replays it
+
+
+class Site(Struct, kw_only=True):
+    """The site as it is, or with one purchase."""
+
+    purchase: Purchase | None
+    largest_f: int
+    voltage_named: int  # the converters at which a false voltage in signed readings would be
+    lies: list[Hijack]  # one for each node, the most harmful first
+    harm: float = 0.0  # the sum of theirs
+    removed: float = 0.0  # the fraction of the present site's that is gone
+    advice: Advice | None = None
+    instead: str = ""  # the cheaper purchase that removes as much
+
+    @property
+    def name(self) -> str:
+        return self.purchase.name if self.purchase else ""
+
+    @property
+    def price(self) -> float:
+        """Infinite if it is not known."""
+        return inf if not self.purchase or self.purchase.price is None else self.purchase.price
+
+    @property
+    def by_seed(self) -> list[float]:
+        return [sum(each) for each in zip(*(lie.harm.by_seed for lie in self.lies), strict=True)]
+
+
+class Study(Struct, kw_only=True):
+    name: str
+    island: str
+    policy: str
+    f: int
+    converters: int
+    volts: float
+    seconds: float  # of one run, after start-up
+    trials: int
+    seeds: list[int]
+    unsafe_anyway: bool  # `safe` breaks on the site's own seed even without an attack
+    now: Site
+    takeovers: list[Hijack]  # malware that also drives the converter, the most harmful first
+    purchases: list[Site]  # the best first
+    page: str = ""
+    table: str = ""
+
+
+def ranked(now: Site, bought: list[Site]) -> list[Site]:
+    """By the harm removed; but a purchase comes after a cheaper one that removes as much."""
+
+    def better(one: Site, other: Site) -> bool:
+        gains = [b - a for a, b in zip(one.by_seed, other.by_seed, strict=True)]
+        error = stdev(gains) / sqrt(len(gains)) if len(gains) > 1 else 0.0
+        return fmean(gains) > max(2 * error, SEARCH_LUCK * now.harm)
+
+    helpful = [site for site in bought if better(site, now)]
+    for site in bought:
+        site.removed = 1 - site.harm / now.harm if now.harm else 0.0
+        cheaper = [each for each in helpful if each.price < site.price and not better(site, each)]
+        site.advice = "useless" if site not in helpful else "dearer" if cheaper else "helps"
+        if site.advice == "dearer":
+            site.instead = min(cheaper, key=lambda each: each.price).name
+    order = sorted(bought, key=lambda site: (site.advice != "helps", site.harm))
+    if order and order[0].advice == "helps":
+        order[0].advice = "first"
+    return order
