@@ -11,11 +11,22 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.params import LARGEST, NEVER, READING_LIFE_ROUNDS, between, clip
+from gridsieve.control.params import (
+    LARGEST,
+    LIFT_PER_ROUND,
+    NEVER,
+    NEWS_VOLTAGE,
+    PULL_PER_ROUND,
+    READING_LIFE_ROUNDS,
+    between,
+    clip,
+)
 from gridsieve.control.reading import drop_at
 from gridsieve.control.site import Site
 
 _NOT_YET: Final = 1 << 60
+# A share's error that lasts is balanced by one of the mean voltage. This much costs it NEWS_VOLTAGE.
+_UNVOUCHED_SHARE: Final = NEWS_VOLTAGE * LIFT_PER_ROUND / PULL_PER_ROUND
 
 
 @final
@@ -192,6 +203,8 @@ class Board:
         self.high_voltage = max(voltages.high(minority), nearest_nominal)
         self.low_share, self.high_share = shares.low(minority), shares.high(minority)
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
+        if self._grid.converters < size:
+            self.median_share = self._converters_median(self.median_share)
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
 
@@ -199,6 +212,15 @@ class Board:
         if awaited != entry.awaited:
             self._awaited += 1 if awaited else -1
             entry.awaited, self._changed = awaited, True
+
+    def _converters_median(self, of_all: float) -> float:
+        """The load fixes the converters' shares, while a median of meters would wander. But liars
+        may be most of the converters, so this stays near the median of all nodes."""
+        shares = sorted([e.share for e in self.entries[: self._grid.converters] if e.counted])
+        if not shares:
+            return of_all
+        median = (shares[(len(shares) - 1) >> 1] + shares[len(shares) >> 1]) / 2.0
+        return clip(median, of_all - _UNVOUCHED_SHARE, of_all + _UNVOUCHED_SHARE)
 
     def _count(self, entry: Entry) -> None:
         """A node that is left out still counts itself, and so follows the others."""
