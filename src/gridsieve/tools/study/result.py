@@ -13,7 +13,7 @@ from gridsieve.tools.study.purchases import Purchase
 # A second search finds other attacks, so no difference under this part of the site's harm counts.
 SEARCH_LUCK = 0.05
 
-Advice = Literal["first", "helps", "dearer", "useless"]
+Advice = Literal["helps", "dearer", "useless"]
 
 
 class Hijack(Struct, kw_only=True):
@@ -45,6 +45,10 @@ class Site(Struct, kw_only=True):
         return inf if not self.purchase or self.purchase.price is None else self.purchase.price
 
     @property
+    def unsafe(self) -> int:
+        return sum(lie.harm.unsafe for lie in self.lies)
+
+    @property
     def by_seed(self) -> list[float]:
         return [sum(each) for each in zip(*(lie.harm.by_seed for lie in self.lies), strict=True)]
 
@@ -66,6 +70,16 @@ class Study(Struct, kw_only=True):
     page: str = ""
     table: str = ""
 
+    @property
+    def best(self) -> Site | None:
+        return next((site for site in self.purchases if site.advice == "helps"), None)
+
+    @property
+    def best_value(self) -> Site | None:
+        """The purchase that removes the most for its price."""
+        priced = [site for site in self.purchases if site.advice == "helps" and site.price < inf]
+        return min(priced, key=lambda site: site.price / site.removed, default=None)
+
 
 def ranked(now: Site, bought: list[Site]) -> list[Site]:
     """By the harm removed; but a purchase comes after a cheaper one that removes as much."""
@@ -82,7 +96,4 @@ def ranked(now: Site, bought: list[Site]) -> list[Site]:
         site.advice = "useless" if site not in helpful else "dearer" if cheaper else "helps"
         if site.advice == "dearer":
             site.instead = min(cheaper, key=lambda each: each.price).name
-    order = sorted(bought, key=lambda site: (site.advice != "helps", site.harm))
-    if order and order[0].advice == "helps":
-        order[0].advice = "first"
-    return order
+    return sorted(bought, key=lambda site: (site.advice != "helps", site.harm))

@@ -9,10 +9,11 @@ from gridsieve.tools.study.purchases import Purchase
 from gridsieve.tools.study.result import Hijack, Site, Study
 
 
-def price(purchase: Purchase) -> str:
+def price(purchase: Purchase, per: float = 1.0) -> str:
     if purchase.price is None:
         return ""
-    amount = f"{purchase.price:,.2f}".removesuffix(".00")
+    value = purchase.price / per
+    amount = f"{value:,.0f}" if value >= 10 else f"{value:.2f}".removesuffix(".00")
     sign = purchase.currency
     return f"{amount} {sign}" if sign.isalpha() else f"{sign}{amount}"
 
@@ -22,13 +23,14 @@ def parts(purchase: Purchase) -> str:
     return meters + counted(len(purchase.links), "link")
 
 
-def advice(site: Site) -> str:
-    return {
-        "first": "Buy this first" if price(site.purchase or Purchase(name="")) else "Removes most",
-        "helps": "Helps",
-        "dearer": f"Not worth its price: \u201c{site.instead}\u201d removes as much for less",
-        "useless": "Not worth buying: it removes no harm that could be measured",
-    }[site.advice or "useless"]
+def advice(study: Study, site: Site) -> str:
+    if site.advice == "useless":
+        return "Not worth buying: it removes no harm that could be measured"
+    if site.advice == "dearer":
+        return f"Not worth its price: \u201c{site.instead}\u201d removes as much for less"
+    if site is study.best:
+        return "Removes the most" + ", and is the best value" * (site is study.best_value)
+    return "The best value" if site is study.best_value else "Helps"
 
 
 def named(harm: Harm) -> str:
@@ -39,28 +41,46 @@ def named(harm: Harm) -> str:
     return f"after {counted(round(harm.rounds_to_named), 'round')}{only}"
 
 
+def _effect(harm: Harm, seconds: float) -> str:
+    bus = max(harm.volts, key=harm.volts.__getitem__)
+    effects = [f"{bus} moves by up to {harm.volts[bus]:.0f} V"]
+    for lasting, what in (
+        (harm.seconds_outside, "a bus is outside its limits"),
+        (
+            harm.seconds_over,
+            f"another converter is up to {harm.amperes_over:.0f} A over its rating",
+        ),
+    ):
+        if round(lasting, 1):
+            effects.append(f"{what} for {lasting:.1f} of {seconds:g} seconds")
+    return "; ".join(effects)
+
+
+def _gain(site: Site, now: Site) -> str:
+    assert site.purchase
+    cost = f" for {price(site.purchase)}" if price(site.purchase) else ""
+    safe = ", and no lie that was found is then unsafe" if now.unsafe and not site.unsafe else ""
+    return (
+        f"\u201c{site.name}\u201d, {parts(site.purchase)}{cost}. "
+        f"It removes {site.removed:.0%} of the harm from lies{safe}."
+    )
+
+
 def findings(study: Study) -> list[str]:
     """What a manager should take away: the weakest node, what to buy, and what the site bears."""
-    worst, f = study.now.lies[0], study.now.largest_f
-    bus = max(worst.harm.volts, key=worst.harm.volts.__getitem__)
-    weakest = (
-        f"Lies from {worst.node} do the most harm. They move {bus} by up to "
-        f"{worst.harm.volts[bus]:.0f} V"
-    )
-    if worst.harm.seconds_over >= 0.05:
-        weakest += (
-            f", and put other converters up to {worst.harm.amperes_over:.0f} A over their rating "
-            f"for {worst.harm.seconds_over:.1f} of {study.seconds:g} seconds"
-        )
-    lines = [weakest + "."]
-    if study.purchases and (best := study.purchases[0]).advice == "first" and best.purchase:
-        cost = f" for {price(best.purchase)}" if price(best.purchase) else ""
-        lines.append(
-            f"The purchase that removes the most is \u201c{best.name}\u201d, "
-            f"{parts(best.purchase)}{cost}. It removes {best.removed:.0%} of the harm."
-        )
+    worst, driven, f = study.now.lies[0], study.takeovers[0], study.now.largest_f
+    lines = [f"Lies from {worst.node} do the most harm: {_effect(worst.harm, study.seconds)}."]
+    if study.best:
+        lines.append(f"The purchase that does the most is {_gain(study.best, study.now)}")
     elif study.purchases:
         lines.append("None of the purchases removes harm that could be measured.")
+    if study.best_value and study.best_value is not study.best:
+        lines.append(f"The best value is {_gain(study.best_value, study.now)}")
+    if driven.harm.percent > worst.harm.percent:
+        lines.append(
+            "Malware that also drives its converter does more, and no link or meter stops it. "
+            f"With {driven.node}, {_effect(driven.harm, study.seconds)}."
+        )
     lines.append(
         f"The largest f that the site bears is {f}: "
         + (
@@ -81,7 +101,8 @@ def describe(study: Study) -> str:
     ]
     if study.purchases:
         lines += ["", "Harm removed by each purchase:"]
-    lines += [f"  {site.removed:5.0%}  {site.name}. {advice(site)}." for site in study.purchases]
+    for site in study.purchases:
+        lines.append(f"  {site.removed:5.0%}  {site.name}. {advice(study, site)}.")
     return "\n".join([*lines, "", f"Page: {study.page}", f"Table: {study.table}"])
 
 
