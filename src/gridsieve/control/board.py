@@ -13,11 +13,9 @@ from mypy_extensions import i64
 
 from gridsieve.control.params import (
     LARGEST,
-    LIFT_PER_ROUND,
     NEVER,
-    NEWS_VOLTAGE,
-    PULL_PER_ROUND,
     READING_LIFE_ROUNDS,
+    UNVOUCHED_SHARE,
     between,
     clip,
 )
@@ -25,8 +23,6 @@ from gridsieve.control.reading import drop_at
 from gridsieve.control.site import Site
 
 _NOT_YET: Final = 1 << 60
-# A share's error that lasts is balanced by one of the mean voltage. This much costs it NEWS_VOLTAGE.
-_UNVOUCHED_SHARE: Final = NEWS_VOLTAGE * LIFT_PER_ROUND / PULL_PER_ROUND
 
 
 @final
@@ -220,7 +216,7 @@ class Board:
         if not shares:
             return of_all
         median = (shares[(len(shares) - 1) >> 1] + shares[len(shares) >> 1]) / 2.0
-        return clip(median, of_all - _UNVOUCHED_SHARE, of_all + _UNVOUCHED_SHARE)
+        return clip(median, of_all - UNVOUCHED_SHARE, of_all + UNVOUCHED_SHARE)
 
     def _count(self, entry: Entry) -> None:
         """A node that is left out still counts itself, and so follows the others."""

@@ -66,6 +66,8 @@ GATE_VOLTAGE: Final = 0.4 * 0.02
 """The slack of a gate: under half of the least forgery that must be caught."""
 GATE_SHARE: Final = 0.4 * 0.15
 """The same for the share."""
+UNVOUCHED_SHARE: Final = 0.5 * 0.005
+"""How far the aim may lie from the median of all nodes: half of what estimates may differ by."""
 OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
 """With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3
