@@ -14,7 +14,7 @@ from gridsieve.errors import InputError
 SEEDS = 100
 TRIALS = 160
 STUDY_TRIALS = 48
-STUDY_SEEDS = 5
+STUDY_SEEDS = 8
 
 
 @shell.command

@@ -13,7 +13,7 @@ from gridsieve.errors import InputError
 from gridsieve.scenario import islands
 from gridsieve.scenario.model import Island, Meter
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import Table, plain, speller
+from gridsieve.scenario.table import Table, listed, plain, speller
 from gridsieve.tools.check.result import IslandAnalysis
 
 # Each column, and the headings that it goes by. A price's heading may go on, as in "Price (EUR)".
@@ -81,7 +81,7 @@ def read(
     spelled = speller({*island.names, *(row["meter"] for row in rows)})
     found: dict[str, Purchase] = {}
     places: dict[str, Place] = {}
-    currencies = set()
+    currencies, free = set(), []
     for number, row in enumerate(rows):
         place = table.at(number)
         a, b, bus = (
@@ -98,8 +98,9 @@ def read(
         if "purchase" in columns and not row["purchase"]:
             raise (place / "purchase").error("missing; repeat the name on each of its rows")
         name = row["purchase"] or (f"meter {row['meter']}" if bus else f"link {a} to {b}")
-        purchase = found.setdefault(name, Purchase(name=name))
-        places.setdefault(name, place)
+        same = unicodedata.normalize("NFKC", name).casefold().rstrip(".")
+        purchase = found.setdefault(same, Purchase(name=name))
+        places.setdefault(same, place)
         if bus:
             purchase.meters.append(Meter(name=row["meter"], bus=bus))
         if a:
@@ -109,12 +110,16 @@ def read(
         price, currency = _price(table, row["price"], number, columns["price"])
         if price is not None:
             purchase.price = (purchase.price or 0.0) + price
+        else:
+            free.append(place.key)
         currencies |= {currency} - {""}
         if len(currencies) > 1:
             raise place.error(f"prices in both {' and '.join(sorted(currencies))}; use one")
     for name, purchase in found.items():
         purchase.currency = "".join(currencies)
         _check(purchase, island, places[name])
+    if free:
+        table.note(f"took the price of its purchase's other rows to cover {listed(free)}")
     return list(found.values())
 
 

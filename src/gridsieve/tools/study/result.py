@@ -1,6 +1,6 @@
 """What a study finds. Nodes and buses go by their names within the island."""
 
-from math import inf, sqrt
+from math import sqrt
 from statistics import fmean, stdev
 from typing import Literal
 
@@ -32,6 +32,7 @@ class Site(Struct, kw_only=True):
     lies: list[Hijack]  # one for each node, the most harmful first
     harm: float = 0.0  # the sum of theirs
     removed: float = 0.0  # the fraction of the present site's that is gone
+    removed_by_seed: list[float] = []  # an attack may work with one seed's lines and not another's
     advice: Advice | None = None
     instead: str = ""  # the cheaper purchase that removes as much
 
@@ -41,8 +42,9 @@ class Site(Struct, kw_only=True):
 
     @property
     def price(self) -> float:
-        """Infinite if it is not known."""
-        return inf if not self.purchase or self.purchase.price is None else self.purchase.price
+        """Without a table of prices, the number of its parts."""
+        bought = self.purchase or Purchase(name="")
+        return len(bought.meters) + len(bought.links) if bought.price is None else bought.price
 
     @property
     def unsafe(self) -> int:
@@ -77,7 +79,8 @@ class Study(Struct, kw_only=True):
     @property
     def best_value(self) -> Site | None:
         """The purchase that removes the most for its price."""
-        priced = [site for site in self.purchases if site.advice == "helps" and site.price < inf]
+        helpful = (site for site in self.purchases if site.advice == "helps")
+        priced = (site for site in helpful if site.purchase and site.purchase.price is not None)
         return min(priced, key=lambda site: site.price / site.removed, default=None)
 
 
@@ -92,6 +95,8 @@ def ranked(now: Site, bought: list[Site]) -> list[Site]:
     helpful = [site for site in bought if better(site, now)]
     for site in bought:
         site.removed = 1 - site.harm / now.harm if now.harm else 0.0
+        pairs = zip(site.by_seed, now.by_seed, strict=True)
+        site.removed_by_seed = [1 - after / before if before else 0.0 for after, before in pairs]
         cheaper = [each for each in helpful if each.price < site.price and not better(site, each)]
         site.advice = "useless" if site not in helpful else "dearer" if cheaper else "helps"
         if site.advice == "dearer":

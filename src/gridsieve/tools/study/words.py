@@ -43,12 +43,12 @@ def named(harm: Harm) -> str:
 
 def _effect(harm: Harm, seconds: float) -> str:
     bus = max(harm.volts, key=harm.volts.__getitem__)
-    effects = [f"{bus} moves by up to {harm.volts[bus]:.0f} V"]
+    effects = [f"bus {bus} moves by up to {harm.volts[bus]:.1f} V"]
     for lasting, what in (
         (harm.seconds_outside, "a bus is outside its limits"),
         (
             harm.seconds_over,
-            f"another converter is up to {harm.amperes_over:.0f} A over its rating",
+            f"others are up to {harm.amperes_over:.0f} A over their rating",
         ),
     ):
         if round(lasting, 1):
