@@ -230,10 +230,10 @@ class PlantLoop:
             if clock.orders != obeyed:
                 obeyed = clock.orders
                 obey(obeyed)
-            self._lag.note(i64(clock.reached - due))
             self._follow(round)
             rig = self.rig
-            if rig is None:
+            if rig is None:  # waiting for a rig is no load, and must not slow the run
+                self._lag.note(i64(clock.reached - due))
                 self._simulate(round, due, logs)
             else:
                 self._read(round, rig(round, clock.position), logs[0])
