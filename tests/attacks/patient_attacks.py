@@ -32,3 +32,13 @@ class Murmur(Attack):
     def tamper(self, slot, packet):
         self.slander.spread(slot, packet)
         fit(packet)
+
+
+class Drizzle(Attack):
+    """Sends ``count`` more datagrams a round to each neighbor: sealed or not, of ``size`` bytes."""
+
+    def tamper(self, slot, packet):
+        true = self.seal(slot, packet)
+        body = true[:8].ljust(self.options["size"], b"\xff")
+        extra = self.seal(slot, body) if self.options.get("sealed") else body
+        return [extra] * self.options["count"] + [true]

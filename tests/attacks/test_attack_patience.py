@@ -4,14 +4,15 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from test_attack_protocol import hijack, island, reinstate, unbroken
+from test_attack_protocol import hijack, island, miss, reinstate, unbroken
 
 from gridsieve import api
 from gridsieve.control import screen
 from gridsieve.tools.explain import explain
 from gridsieve.tools.fuzz.trial import attempt
 
-MURMUR = f"{Path(__file__).with_name('patient_attacks.py')}:Murmur"
+PLUG_INS = Path(__file__).with_name("patient_attacks.py")
+MURMUR, DAWDLE = f"{PLUG_INS}:Murmur", f"{PLUG_INS}:Dawdle"
 HEALTHY = [f"h{number}" for number in range(33)]
 GANG = [f"g{number}" for number in range(30)]
 
@@ -73,3 +74,44 @@ def test_a_node_that_lost_its_disk_gets_its_own_records_ahead_of_slander():
 def test_no_reason_of_the_screen_counts_as_wordy():
     reasons = [each for name, each in vars(screen).items() if name.isupper() and type(each) is str]
     assert max(map(len, reasons)) == len(screen.LONGEST_REASON)
+
+
+def test_a_liar_cannot_keep_an_overloaded_node_joining_once_it_counts_as_free():
+    events = [{"at": 100, "do": "hijack", "nodes": "L", "attack": DAWDLE}]
+    for at in range(300, 600, 94):
+        events += [
+            {"at": at, "until": at + 11, "do": "pause", "nodes": "w"},
+            {"at": at + 5, "do": "load", "nodes": "w", "scale": 6.5},
+            {"at": at + 69, "do": "load", "nodes": "w", "scale": 1},
+        ]
+    unbroken(island("wLabc", "wL wa ab bc", events, 800))
+
+
+# Known misses. docs/promises.md says why no rule mends them.
+
+
+@miss("a node cannot tell that its piece is a majority before it has a reading of each")
+@pytest.mark.parametrize(
+    "absence",
+    [{"do": "cut"}, {"do": "sensor", "sensor": "current", "fault": "dead"}],
+    ids=["cut", "sensor"],
+)
+def test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range(absence):
+    events = [
+        hijack("MNO", 50, "byzantine", first={"voltage": 0.05}),
+        hijack("L", 400, "byzantine", first={"voltage": 0.05}),
+        {"at": 50, "until": 400, "nodes": "x"} | absence,
+        {"at": 0, "do": "link", "nodes": "xab", "loss": 0.1, "delay_ms": 50},
+    ]
+    scenario = island("LMNOwabcx", "MN NO Ow wa ab bc cx bL", events, 550)
+    assert attempt(scenario).promises["range"] == "held"
+
+
+@miss("a liar's last reading still counts after it has gone down")
+def test_the_readings_of_liars_that_are_down_make_no_majority():
+    events = [
+        hijack("Lab", 100, "byzantine", first={"share": -1.0}),
+        {"at": 200, "do": "crash", "nodes": "ab"},
+        hijack("e", 201, "byzantine", first={"share": -1.0}),
+    ]
+    assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 300)).promises["range"] == "held"

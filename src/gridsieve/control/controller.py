@@ -30,7 +30,7 @@ from gridsieve.control.params import (
 )
 from gridsieve.control.policy import Policy
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
-from gridsieve.control.secondary import setpoint_bounds
+from gridsieve.control.secondary import near_a_limit, setpoint_bounds
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site
 
@@ -184,8 +184,9 @@ class Controller:
         if not own.joined and not own.blind:
             if isnan(own.setpoint):
                 own.setpoint = own.sample.setpoint
+            needed = near_a_limit(self.site.grid, self.message)
             # One message must say that it joins, as the next does not continue from the last.
-            if self.links.exchange.caught_up(round) and round > self._woke_at:
+            if self.links.exchange.caught_up(round, needed) and round > self._woke_at:
                 own.joined, own.joined_at = True, round
                 own.say(self.message.voltage, self.message.share)
         unmoved = self.mode is CATCHING_UP or self.mode is RETURNING

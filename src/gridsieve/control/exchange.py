@@ -17,6 +17,7 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.params import (
     AWAIT_RECORDS_ROUNDS,
     AWAIT_SILENT_ROUNDS,
+    FREE_ROUNDS,
     NEVER,
     RESEND_ROUNDS,
     STALE_ROUNDS,
@@ -207,10 +208,11 @@ class Exchange:
         for peer in self._peers:
             peer.heard_at = NEVER
 
-    def caught_up(self, round: i64) -> bool:
+    def caught_up(self, round: i64, needed: bool = False) -> bool:
         """Call in each round of joining: whether the neighbors have handed over all they hold.
 
-        No finite wait is sure, since a dead neighbor and a delayed one look the same.
+        No finite wait is sure, since a dead neighbor and a delayed one look the same. A liar can
+        make it last, so a converter that is ``needed`` waits only until promise 7 counts on it.
         """
         self._refresh()
         isolation = self._isolation
@@ -230,7 +232,8 @@ class Exchange:
             self._linked_at = round
         awaited |= silent and round - self._woke_at < AWAIT_SILENT_ROUNDS
         awaited |= not isolation.commits.settled() and not isolation.commits.failing
-        return not awaited or round - self._linked_at >= AWAIT_RECORDS_ROUNDS
+        longest = FREE_ROUNDS if needed else AWAIT_RECORDS_ROUNDS
+        return not awaited or round - self._linked_at >= longest
 
     def _refresh(self) -> None:
         if self._version != self._isolation.version:

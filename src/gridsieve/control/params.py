@@ -14,6 +14,8 @@ TIMELY_ROUNDS: Final = 10
 """The oldest message or sample that counts as heard."""
 HOLD_ROUNDS: Final = 20
 """A silent neighbor is stale within this time."""
+FREE_ROUNDS: Final = 50
+"""A converter must protect the grid once it has had a healthy neighbor for this long."""
 MOST_AHEAD_ROUNDS: Final = 5
 """By which a neighbor's clock may lead."""
 NOISE_SIGMAS: Final = 4.0
@@ -87,7 +89,7 @@ GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2
 GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS
 """A gate holds for as long as a message in use can carry it."""
 AWAIT_RECORDS_ROUNDS: Final = FLOOD_ROUNDS + 2 * RESEND_ROUNDS
-"""The longest that a joining node waits for records. Promise 7 counts on it from 50 rounds on."""
+"""The longest that a joining node waits for records. It outlasts a keeper that is deaf for 50."""
 AWAIT_SILENT_ROUNDS: Final = HOLD_ROUNDS + TIMELY_ROUNDS
 """It waits so long for a silent neighbor, whom a delay spike may hide."""
 

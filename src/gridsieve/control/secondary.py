@@ -76,6 +76,15 @@ def _keeping_inside(grid: Grid, message: Message, move: float, low: float, high:
     return clip(move, -inf if message.at_ceiling else least, inf if message.at_floor else most)
 
 
+def near_a_limit(grid: Grid, message: Message) -> bool:
+    """Whether the converter, or a bus in its reach, may be outside the limits."""
+    return (
+        abs(message.share) > grid.share_limit - MARGIN - grid.accuracy.current_rounding
+        or message.lowest_voltage < grid.low_voltage + MARGIN / 2.0
+        or message.highest_voltage > grid.high_voltage - MARGIN / 2.0
+    )
+
+
 def setpoint_bounds(grid: Grid, share: float) -> tuple[float, float]:
     """What carries this share, either way, at twice the distance of the voltage limits."""
     lowest = 2.0 * grid.low_voltage - 1.0 - grid.droop * share
