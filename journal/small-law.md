@@ -1,5 +1,7 @@
 # One small law in place of the census
 
+[What the law still got wrong](law-repairs.md) continues this entry.
+
 ## The problem
 
 The census (199df50) had 134 constants, each fitted to a fuzz failure. Its rules on timing and membership were the liars' way in:

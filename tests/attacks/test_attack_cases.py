@@ -118,10 +118,10 @@ def test_a_restart_on_an_old_disk_that_is_full_and_then_a_cut():
     assert attempt(faulty(6, 0.3, 1200, *events)).failures == []
 
 
-FROZEN = pytest.mark.xfail(strict=True, reason="a node with a full disk keeps its estimate apart")
+DRAGGED = pytest.mark.xfail(strict=True, reason="estimates trail each other while liars drag them")
 
 
-@pytest.mark.parametrize("seed", [*(pytest.param(seed, marks=FROZEN) for seed in (1, 2)), 3])
+@pytest.mark.parametrize("seed", [*(pytest.param(seed, marks=DRAGGED) for seed in (1, 2)), 3])
 def test_stealth_beside_a_drifting_sensor_a_full_disk_and_a_crash(seed):
     one = {"island": "isle", "count": 1}
     events = [

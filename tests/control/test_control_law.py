@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from control_rig import Rig
-from hypothesis import given
+from hypothesis import assume, given
 from hypothesis import strategies as st
 from librt.vecs import vec
 
@@ -62,6 +62,35 @@ def test_whatever_a_minority_posts_the_safe_share_stays_within_the_healthy(site,
     assert board.low_share >= min(healthy) and board.high_share <= max(healthy)
     if len(healthy) == 4:
         assert min(healthy) <= board.low_voltage <= board.high_voltage <= max(healthy)
+
+
+@given(st.data(), st.lists(st.sampled_from([None, 0.2, 0.5, 0.8]), min_size=7, max_size=7))
+def test_the_links_vouch_for_no_share_beyond_the_healthy(site, data, shares):
+    """Any nodes may be missing, and any liars inside the assumptions may be known or not."""
+    grid, board = site.grid, Board(site)
+    liars = data.draw(
+        st.sets(st.sampled_from([k for k in range(7) if k != site.index]), max_size=3)
+    )
+    assume(all(len(liars & {*grid.links[k]}) <= grid.f for k in range(7) if k not in liars))
+    shares[site.index] = 0.5
+    healthy = [share for k, share in enumerate(shares) if k not in liars and share is not None]
+    for node, share in enumerate(shares):
+        if node in liars:
+            share = data.draw(st.sampled_from([None, -1.0, 2.0]))
+            board.note_standing(node, False, False, data.draw(st.booleans()))
+        if share is not None:
+            board.post(node, 0, 1.0, share, 0, 1.0, 0.5)
+    board.refresh(0)
+    assert board.vouched_low() >= min(healthy) and board.vouched_high() <= max(healthy)
+
+
+def test_more_than_f_neighbors_vouch_for_a_share_that_counting_cannot(site):
+    board = Board(site)
+    board.post(site.index, 0, 1.0, 0.9, 0, 1.0, 0.9)
+    for node in site.neighbors[: site.grid.f + 1]:
+        board.post(node, 0, 1.0, 0.4, 0, 1.0, 0.9)
+    board.refresh(0)
+    assert board.vouched_low() == 0.4 < board.low_share
 
 
 def test_a_safe_interval_is_forgotten_in_time_however_many_rounds_are_skipped():

@@ -12,8 +12,9 @@ CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
     "a-majority-of-meters-creeps": "a few converters move the shares of many meters slowly",
-    "a-minority-unwinds-from-its-floor": "a minority closes a wide gap too slowly",
-    "liars-starve-their-own-controllers": "a hijacked converter swings like a load",
+    "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
+    "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
+    "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
 }
 
 

@@ -8,11 +8,7 @@ from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
 KNOWN_MISSES = {
-    "most-stealth-down": "three liars of seven hold the mean voltage 0.025 low",
-    "noisy-ammeters": "ten times the usual noise parts the true shares by 0.03",
-    "wild-line-sensor": "one line sensor's noise parts the shares",
     "wild-voltage-sensor": "one voltmeter's noise parts the shares for two rounds",
-    "giant-line-sensor": "the largest converter's broken line sensor moves the mean voltage",
     "creep-at-a-small-droop": "a droop of 0.01 hides a slow drift for over 50 rounds",
 }
 

@@ -5,12 +5,13 @@ A *safe interval* has a healthy node's value at or below its low end, and one at
 end, whichever minority of the island lies. It may be empty, with its ends the wrong way round.
 """
 
-from math import inf
+from math import inf, isnan, nan
 from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.control.doubts import Supposition
 from gridsieve.control.params import (
     LARGEST,
     NEVER,
@@ -87,6 +88,7 @@ class Entry:
         self.my_share = 0.0
         self.live = False  # it has a reading that is neither too old nor void
         self.left_out = False  # its node is named, or isolated by more than f
+        self.hijacked = False  # by this node's own proof, or the records of more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
         self.awaited = False  # its node got a new key at that date, and has not been heard since
@@ -119,7 +121,9 @@ class Board:
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
         self.low_share = self.high_share = 0.0
         self._grid = site.grid
+        self._me = site.index
         self._mine = self.entries[site.index]
+        self._vouched_low, self._vouched_high = nan, nan  # worked out only when they are asked for
         self._voltages, self._shares = Ranks(size), Ranks(size)
         self._offsets, self._gaps = Ranks(size), Ranks(size)
         # For the mean, which would otherwise fetch every entry in every round.
@@ -170,11 +174,11 @@ class Board:
         self._set_awaited(entry, True)
         self._expiry = min(self._expiry, round + READING_LIFE_ROUNDS)
 
-    def note_standing(self, node: i64, left_out: bool, disputed: bool) -> None:
+    def note_standing(self, node: i64, left_out: bool, disputed: bool, hijacked: bool) -> None:
         entry = self.entries[node]
-        if (left_out, disputed) != (entry.left_out, entry.disputed):
+        if (left_out, disputed, hijacked) != (entry.left_out, entry.disputed, entry.hijacked):
             self._uncount(entry)
-            entry.left_out, entry.disputed = left_out, disputed
+            entry.left_out, entry.disputed, entry.hijacked = left_out, disputed, hijacked
             self._regrouped = self._changed = True
             self._count(entry)
 
@@ -203,6 +207,33 @@ class Board:
             self.median_share = self._converters_median(self.median_share)
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
+        self._vouched_low = self._vouched_high = nan
+
+    def vouched_low(self) -> float:
+        """The low end of the shares' safe interval for this node, by the links as well."""
+        if isnan(self._vouched_low):
+            self._vouched_low = self._vouched(1.0)
+        return self._vouched_low
+
+    def vouched_high(self) -> float:
+        if isnan(self._vouched_high):
+            self._vouched_high = self._vouched(-1.0)
+        return self._vouched_high
+
+    def _vouched(self, sign: float) -> float:
+        """Take the shares for lies, from one end on, until that refutes the assumptions."""
+        entries = self.entries
+        supposed = Supposition(self._grid, self._me, [entry.live for entry in entries])
+        for node, entry in enumerate(entries):
+            if entry.hijacked:
+                supposed.add(node)
+        if not supposed.refuted():
+            ranked = [(sign * each.share, at) for at, each in enumerate(entries) if each.counted]
+            for share, node in sorted(ranked):
+                supposed.add(node)
+                if supposed.refuted():
+                    return sign * share
+        return sign * LARGEST
 
     def _set_awaited(self, entry: Entry, awaited: bool) -> None:
         if awaited != entry.awaited:
@@ -246,14 +277,23 @@ class Board:
                 self._expiry = min(self._expiry, entry.date + READING_LIFE_ROUNDS)
 
     def _find_stand_ins(self) -> None:
-        """A voltage needs none if it is undisputed, or an undisputed one bears it out."""
+        """A voltage needs none if it is undisputed, or an undisputed one bears it out.
+
+        Liars side by side bear each other out too, so that counts only in the bulk of the island.
+        """
         entries, wired = self.entries, self._grid.wired
         undisputed = [entry.live and not entry.left_out and not entry.disputed for entry in entries]
         full = list(undisputed)
-        for node, entry in enumerate(entries):
-            if entry.disputed and entry.live and not entry.left_out:
-                full[node] = any(undisputed[far] for far in wired[node])
+        heard = [entry.live and not entry.left_out for entry in entries]
+        disputed = [heard[node] and entry.disputed for node, entry in enumerate(entries)]
+        tied = _tied_to_most(wired, disputed)
+        for node in range(len(entries)):
+            if disputed[node]:
+                full[node] = tied[node] and any(undisputed[far] for far in wired[node])
         nearest = _nearest(wired, full)
+        for node in range(len(entries)):
+            if disputed[node] and not tied[node]:
+                nearest[node] = [far for far in wired[node] if heard[far]]
         for node, entry in enumerate(entries):
             self._doubtful[node] = entry.disputed or not full[node]
             entry.stand_ins = None
@@ -291,6 +331,22 @@ class Board:
                 offset = (offset + typical) / 2.0
             total += offset
         return total / float(self._grid.converters)
+
+
+def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:
+    """Who is in a part of over half of the island, with the lines between disputed nodes cut."""
+    unseen = set(range(len(wired)))
+    while 2 * len(unseen) > len(wired):
+        part = [unseen.pop()]
+        for near in part:
+            for far in wired[near]:
+                if far in unseen and not (disputed[near] and disputed[far]):
+                    unseen.remove(far)
+                    part.append(far)
+        if 2 * len(part) > len(wired):
+            members = set(part)
+            return [node in members for node in range(len(wired))]
+    return [False] * len(wired)
 
 
 def _nearest(wired: list[list[int]], among: list[bool]) -> list[list[int]]:

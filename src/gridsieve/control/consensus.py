@@ -12,7 +12,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.board import Board
-from gridsieve.control.message import Message
+from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
     BLOCK_ROUNDS,
     EASE_PER_ROUND,
@@ -86,7 +86,9 @@ class Estimator:
         self._round = round
         self._mean_offset += ease * (board.mean_offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
-        self._lift += ease * ((1.0 if board.majority else 0.0) - self._lift)
+        # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
+        restores = board.majority and not message.flags & SENSOR_FAULT
+        self._lift += ease * ((1.0 if restores else 0.0) - self._lift)
         self._low_voltage += ease * (board.low_voltage - self._low_voltage)
         self._high_voltage += ease * (board.high_voltage - self._high_voltage)
 
@@ -106,12 +108,18 @@ class Estimator:
         message.input_share = message.aim_share if stuck else message.target_share
 
         message.lift = self._lift
-        message.room_down = min(board.low_share - share, 0.0) - REACH_SHARE
-        message.room_up = max(board.high_share - share, 0.0) + REACH_SHARE
+        # With many nodes missing, counting alone vouches for too little, and the links must.
+        low, high = board.low_share, board.high_share
+        if board.median_share < min(low, share):
+            low = min(low, board.vouched_low())
+        elif board.median_share > max(high, share):
+            high = max(high, board.vouched_high())
+        message.room_down = min(low - share, 0.0) - REACH_SHARE
+        message.room_up = max(high - share, 0.0) + REACH_SHARE
 
         voltages, shares = self._voltages, self._shares
         voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
-        shares.widen(round, min(board.low_share, share), max(board.high_share, share))
+        shares.widen(round, min(low, share), max(high, share))
         message.low_voltage, message.high_voltage = voltages.low, voltages.high
         message.low_share, message.high_share = shares.low, shares.high
 

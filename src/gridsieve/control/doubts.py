@@ -27,23 +27,46 @@ def ohm_room(grid: Grid, resistance: float, current: float, near: float, far: fl
     return accuracy.voltage_tolerance(near) + accuracy.voltage_tolerance(far) + drop
 
 
+@final
+class Supposition:
+    """That one node is healthy and some others are not, and what the assumptions make of that."""
+
+    def __init__(self, grid: Grid, healthy: int, in_reach: list[bool] | None = None) -> None:
+        """Only those in reach count toward a minority, and by default that is everybody."""
+        self._grid, self._healthy, self._in_reach = grid, healthy, in_reach
+        self._reachable = 0
+        self._compromised: set[int] = set()
+        self._counts = [0] * grid.size  # of compromised neighbors
+
+    def add(self, node: int) -> None:
+        """It is compromised, and so is anybody who then has over ``f`` such neighbors."""
+        unvisited = [node]
+        while unvisited:
+            node = unvisited.pop()
+            if node not in self._compromised:
+                self._compromised.add(node)
+                self._reachable += self._in_reach is None or self._in_reach[node]
+                for other in self._grid.links[node]:
+                    self._counts[other] += 1
+                    if self._counts[other] > self._grid.f:
+                        unvisited.append(other)
+
+    def refuted(self) -> bool:
+        """Whether that takes in the healthy node itself, or half of the island."""
+        return self._healthy in self._compromised or 2 * self._reachable >= self._grid.size
+
+
 def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
-    """Were ``node`` healthy, its opponents would not be, nor anybody with over ``f`` neighbors
-    that are not. Would that take in the node itself, or half of the island?
+    """Whether ``node`` cannot be healthy, as its opponents cannot all be compromised.
 
     One opponent is never enough: it may only have a broken line sensor.
     """
     if len(opponents) < 2:
         return False
-    compromised, unvisited = set(opponents), list(opponents)
-    counts = [0] * grid.size
-    while unvisited:
-        for other in grid.links[unvisited.pop()]:
-            counts[other] += 1
-            if counts[other] > grid.f and other not in compromised:
-                compromised.add(other)
-                unvisited.append(other)
-    return node in compromised or 2 * len(compromised) >= grid.size
+    supposed = Supposition(grid, node)
+    for opponent in opponents:
+        supposed.add(opponent)
+    return supposed.refuted()
 
 
 @final
@@ -125,6 +148,7 @@ class Doubts:
                 self._mine = doubted
                 far_ends = set(doubted).intersection(self._grid.wired[self._me])
                 self._outvoted = refuted(self._grid, self._me, far_ends)
+                self._distrust_lines(far_ends)
         return self._myself if self.doubts_itself() else self._mine
 
     def doubts_itself(self) -> bool:
@@ -164,6 +188,16 @@ class Doubts:
         """The reason for which a node is named."""
         names = [self._grid.names[other] for other in sorted(self.opponents[node] - {node})]
         return f"it cannot be healthy, as it is at odds with {', '.join(names)}"
+
+    def _distrust_lines(self, doubted: set[int]) -> None:
+        """A doubt along a line may be this node's own sensor, which must not work the filter.
+
+        If it is a lie instead, the liar leaves no bus unwatched but that of its own converter.
+        """
+        grid = self._grid
+        for place, line in enumerate(grid.feeders[self._me]):
+            disputed = line.far in doubted and line.far < grid.converters
+            self._sensors.heed(place, not (disputed or self._outvoted))
 
     def _doubt(self, date: i64, node: i64) -> None:
         """It lasts as long as a reading of that date, so a late one cannot revive an old fault."""

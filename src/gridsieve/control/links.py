@@ -223,7 +223,8 @@ class Links:
             if left_out != board.entries[node].left_out:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
-            board.note_standing(node, left_out, doubts.disputed[node])
+            hijacked = excluded or bool(isolation.isolated[node])
+            board.note_standing(node, left_out, doubts.disputed[node], hijacked)
             neighbor = self._by_index[node]
             if neighbor is None:
                 continue

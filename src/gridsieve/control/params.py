@@ -49,10 +49,10 @@ PULL_PER_ROUND: Final = 0.5
 """Of the share's error: a quarter of the gain at which a lone integrator swings."""
 LIFT_PER_ROUND: Final = 0.7
 """Of the voltage's error, times the droop. More parts the shares, as nodes differ on that error."""
-SAG_VOLTAGE: Final = 0.015
+SAG_VOLTAGE: Final = 0.02
 """Beyond this error of the mean, safety matters more than equal shares."""
-URGE_PER_ROUND: Final = 0.15
-"""Of the error beyond that."""
+URGE_PER_ROUND: Final = 0.5
+"""Of the error beyond that. At 0.3, a sagging bus outstays its 20 rounds."""
 SHED_PER_ROUND: Final = 0.85
 """Of the room to a limit: under 1, so that a droop that is 10% off does not overshoot."""
 MARGIN: Final = 0.01
@@ -70,6 +70,8 @@ GATE_SHARE: Final = 0.4 * 0.15
 """The same for the share."""
 UNVOUCHED_SHARE: Final = 0.5 * 0.005
 """How far the aim may lie from the median of all nodes: half of what estimates may differ by."""
+WANDER_SHARE: Final = MARGIN / 6.0
+"""The deviation that noise may give a true share: three of them either way span a margin."""
 OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
 """With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3

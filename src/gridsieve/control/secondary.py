@@ -39,6 +39,7 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
 
     A minority's board may be all lies, so it restores no voltage.
     """
+    error_share -= grid.noise_discount * clip(error_share, -grid.share_noise, grid.share_noise)
     error = 1.0 - message.est_voltage
     sag = error - clip(error, -SAG_VOLTAGE, SAG_VOLTAGE)
     lift = LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag

@@ -59,6 +59,13 @@ class Sensors:
         self._checks = checks
         self._resistances = vec[float]([line.resistance for line in grid.feeders[site.index]])
         self.lines = vec[float]([0.0] * len(self._resistances))
+        # The part of each line's drop that the filter acts on. A converter guards its own bus, so
+        # there it is only the part that is sure.
+        sure = 1.0 / (1.0 + grid.accuracy.line_error)
+        self._parts = [
+            sure if 0 <= line.far < grid.converters else 1.0 for line in grid.feeders[site.index]
+        ]
+        self._heeded = vec[float](self._parts)
         self._low_reference = self._high_reference = 1.0
         self._smooth_voltage = 1.0
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
@@ -97,6 +104,10 @@ class Sensors:
         lines: i64 = len(self.lines)
         for line in range(lines):
             self._currents[place * lines + line] = self.lines[line]
+
+    def heed(self, line: i64, trusted: bool) -> None:
+        """Whether the voltages in reach take in this line's far end."""
+        self._heeded[line] = self._parts[line] if trusted else 0.0
 
     def has_sample(self, date: i64) -> bool:
         """Whether it has a sample of that very round, and none since was unsound."""
@@ -173,7 +184,7 @@ class Sensors:
         low = high = voltage
         for line in range(i64(len(self.lines))):
             self.lines[line] = _on_scale(sample.line_currents[line])
-            far = voltage - self._resistances[line] * self.lines[line]
+            far = voltage - self._heeded[line] * self._resistances[line] * self.lines[line]
             low, high = min(low, far), max(high, far)
         self.low_voltage, self.high_voltage = _on_scale(low), _on_scale(high)
 

@@ -10,8 +10,10 @@ from mypy_extensions import i64, mypyc_attr
 from gridsieve.control.params import (
     HEARTBEAT_ROUNDS,
     NOISE_SIGMAS,
+    PULL_PER_ROUND,
     SHORTEST_TURN_ROUNDS,
     TURNS_PER_ROUND,
+    WANDER_SHARE,
 )
 
 _ROUNDING: Final = 1e-9
@@ -134,6 +136,12 @@ class Grid:
             for impedance, rating in zip(impedances, ratings, strict=True)
         ]
         self.share_gains = vec[float](gains)
+        # An integrator of gain g turns noise of variance n into a wander of n g / 2. So of an error
+        # that may be the ammeter's noise, only so much counts as keeps that wander small.
+        noise = max(accuracy.current_noise, _ROUNDING)
+        self.share_noise = NOISE_SIGMAS * noise
+        most_gain = 2.0 * (WANDER_SHARE / noise) * (WANDER_SHARE / noise)
+        self.noise_discount = max(1.0 - most_gain / PULL_PER_ROUND, 0.0)
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]
