@@ -32,3 +32,16 @@ and are not checked against them. An island that then cannot carry its load is a
 cause. About one scenario in twenty ends that way. Long spikes count as measured faults, so the judge now finds the
 minority assumption left for a few rounds in one scenario in nine, and shrinking no longer refuses those.
 [Searching for attacks](attack-search.md) lists what the wider fuzzer found.
+
+## What a seed draws today
+
+| part | range |
+|---|---|
+| island | 4 to 64 controllers; ring, radial or meshed lines; busbars and far buses; meters; ratings up to 50 to 1; droop 0.02 to 0.08 |
+| links | random, ladders, bands, trees, hubs, cliques and barbells; `f` of 1 or 2 |
+| network | up to 20% loss, duplicates, and spikes of up to 200 ms |
+| plant | droop error, lag, coarse sensors, loads that never rest, PV under cloud, trips and open lines |
+| liars | every attack; scattered, side by side, on a cut or on the largest converters; up to the largest minority |
+
+Half of the events are timed to another one, and an event is kept only if the compromised stay few enough. The tests run each
+file in `tests/fuzz/cases/`.

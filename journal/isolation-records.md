@@ -48,3 +48,8 @@ for 50, and leaves 14 of the 20 rounds that an overload may last.
 `explain` needs a time that the signer did not choose. A row of `verdicts.parquet` has one. A record without a row has the round in
 which a store first wrote its page. If malware had held that key by then, the record counts for nothing, whatever it says. This also
 works on folders of format 1, where a key stays exposed for good. A proof that holds against a node that told no lie is reported as invented.
+
+## The order in which records travel
+
+A record spreads ahead of its evidence. A node's own records come back to it first. Those of a node that has accused more than `f`,
+or with a longer reason than the screen's, travel last, so that slander holds up no true one. Void records stay in a store until it needs the room.

@@ -43,3 +43,15 @@ points gets its columns merged in pairs, extremes kept. Each island is compresse
 - A legend with no entries gives an SVG of no size, which the PDF writer refuses. It happened in a sweep without a liar.
 - Vega-Lite drops `xOffset` on a continuous axis with only a warning, and lets one layer's `legend: null` switch off all. The browser
   tests now fail on any console message.
+
+## Time and size of the tools
+
+Medians of three runs of `experiments/time_tools.py`, on two AMD EPYC cores:
+
+| controllers, rounds | `report` | page | `export` | `compare` |
+|---|---|---|---|---|
+| 64, 3,000 | 1.2 s | 1.1 MB | 1.6 s | 3.4 s |
+| 640, 3,000 | 3.2 s | 3.1 MB | 6.4 s | 18 s |
+| 64, 30,000 | 2.1 s | 1.2 MB | 5.0 s | |
+
+Lines are drawn right to 1/200 of a chart's height.

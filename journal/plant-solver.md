@@ -72,3 +72,16 @@ where converters that carry nothing leave the voltage wherever it was.
 A collapse during a run used to raise an error if no setpoints could end it. A trip or a cloud now
 does that to a well-built island, and it is what the user wants to see. So it is always a result, and only
 the check before the run refuses a load, with limits, trips and open lines left out.
+
+## With limits, trips and profiles
+
+CPU time in µs per converter-round, compiled, on a ring: the worst of three runs of
+`python experiments/plant_numpy.py` on a busy AMD EPYC machine.
+
+| converters | steady loads | every load moves every round | the same, with empty caches |
+|---|---|---|---|
+| 16 | 0.40 | 0.51 | 4.8 |
+| 64 | 0.29 | 0.36 | 1.8 |
+| 256 | 0.28 | 0.32 | 0.79 |
+
+The solver uses no BLAS, and so gives the same bits on any number of cores.

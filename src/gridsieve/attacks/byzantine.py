@@ -30,8 +30,8 @@ class Tactic(Struct, forbid_unknown_fields=True):
     # The far end of one line, by voltage; of all lines; those and the neighbors; or themselves.
     doubt: Literal["none", "high", "low", "lines", "all", "self"] = "none"
     isolate: bool = False  # they sign isolation records against their honest neighbors
-    talk: bool = True
-    sign: bool = True
+    talk: bool = True  # False: they send nothing
+    sign: bool = True  # False: they sign no readings
 
 
 class Strategy(Struct):
@@ -39,11 +39,14 @@ class Strategy(Struct):
 
     first: Tactic = field(default_factory=Tactic)
     second: Tactic = field(default_factory=Tactic)
-    # `voltage` and `share` follow the node's own readings, and so find any resonance.
+    # When `second` applies: `once`, after one period; by the `clock`; or while the node's own
+    # `voltage` or `share` rises, which finds any resonance.
     switch: Literal["never", "once", "clock", "voltage", "share"] = "never"
     period: Annotated[int, Meta(ge=1)] = 96  # rounds
     duty: Annotated[float, Meta(ge=0, le=1)] = 0.5  # the first tactic's part of a period
-    aim: Literal["same", "side", "apart", "liar"] = "same"  # what decides a lie's sign
+    # A lie's sign: the `same` for all, by the receiver's `side` of the island, by the `liar`'s
+    # side, or whichever pushes the shares `apart`.
+    aim: Literal["same", "side", "apart", "liar"] = "same"
     late: Annotated[int, Meta(ge=0)] = 0  # rounds for which their readings are held back
     equivocate: bool = False  # every other neighbor gets the opposite reading, for the same turn
     puppets: bool = False  # they deceive each other's controllers, which drive their converters

@@ -1,7 +1,18 @@
 """The log: files of frames that are only ever appended to. A frame is one encoded segment.
 
 Any log file may hold frames of any host, in any order and any number of times. A frame that is
-torn or damaged fails its checksum, and is passed over. docs/run-folder.md gives the layout.
+torn or damaged fails its checksum, and is passed over.
+
+Each start of a host appends to a new file; in a virtual run, each island is a host. A frame is,
+in bytes and little-endian:
+
+    4, 4, 8   ``GSVL``; the CRC-32 and length of what follows these
+    2, 16     format; the run's name
+    4, 8, 8   the key: host, first round of this start, number
+    8, 4, 4   its first round; the range of its islands
+    8, 8      lengths of the outline, and of the bulk before compression
+              outline: MessagePack of ``Segment`` in segment.py
+              bulk: rows split by byte, notes and stores, as MessagePack in zstd
 """
 
 import hashlib
