@@ -28,7 +28,7 @@ seeds it gave 17 such failures where the old code gave 21. The rest were a grid 
 A stale reading has a price. The fence that holds it expires 180 rounds after *that* reading, so a member may be at most
 96 rounds stale. Surveys cost about 8% more CPU in the virtual engine, before those that repeat the last were skipped.
 
-Mixing dates also broke the fence's premise, as a reviewer showed. Two liars that were never in reach together could be half of
+Mixing dates also broke the fence's premise, as a review showed. Two liars that were never in reach together could be half of
 one survey (`two-liars-take-turns`). Since bdf33cc an old reading stands in only if everybody else in the survey took part in its census.
 
 Over 12,000 fresh seeds, all of this work together took the failures from 57 (980cc96) to 47 (a565fda), under the same judge.

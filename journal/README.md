@@ -1,0 +1,39 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of the
+commit that it names. [The manual](../README.md#manual) describes the product as it is. Begin with the goal and the controller's law.
+
+## Today's design
+
+| subject | entries |
+|---|---|
+| the goal | [The main job and its target](main-job.md) |
+| the controller | [One small law in place of the census](small-law.md); [Every proof from one datagram](one-datagram-proofs.md); [Naming a liar that leaves no proof](naming.md); [Isolation records, and a new key at each reinstatement](isolation-records.md); [Sensors that read in steps](sensor-steps.md); [The first review of the new controller](controller-review.md); [What the law still got wrong](law-repairs.md); [What authentication costs](authentication-cost.md); [Tuning the baselines](baseline-tuning.md) |
+| attacks | [Searching for attacks, and attacks that outlive a protocol](attack-search.md); [Fuzzing inside the assumptions](fuzzing.md) |
+| scenarios and the plant | [Solving the plant: compiled sparse Newton, not NumPy](plant-solver.md); [Drawing nodes inside the assumptions](drawing-nodes.md); [Profiles as data, not as events](profiles-as-data.md); [Users' tables: read rightly, or refused](reading-tables.md); [Graph checks: a pruned search and short flows](graph-checks.md) |
+| the judge | [A verdict that cannot hide harm](verdict-and-harm.md); [The outside check, for format 2](outside-check.md) |
+| records | [The log, gathering and the manifest](log.md); [The store: fixed pages, overwritten in place](store.md) |
+| the engines | [The virtual engine: one island at a time, in whole rounds](virtual-engine.md); [Plug-ins that take their process down](native-plugins.md); [A live round costs cache misses, not instructions](live-cost.md); [Where and when controllers run](live-scheduling.md); [One log per host, and faults that the run measures itself](one-log-per-host.md) |
+| tools | [One chart stack: Vega-Lite](one-chart-stack.md); [The live page](live-page.md); [What a sweep keeps of each run, for ROC curves](detector-study.md); [What a sweep may take over from an earlier attempt](sweep-resume.md); [A user's program as a controller, and a scenario as a gate](own-firmware.md); [A rig as the plant](modbus-rig.md) |
+| installing | [Tests run against a compiled install](compiled-install.md) |
+
+## Partly replaced
+
+| entries | what changed is in |
+|---|---|
+| [Judging from the records](judging-records.md); [What the judge excuses](judge-excuses.md) | [A verdict that cannot hide harm](verdict-and-harm.md) |
+| [Records: rows at fixed places, spooled through memory](records.md) | [The log, gathering and the manifest](log.md) |
+| [The default slowdown follows the machine](live-pace.md) | [One log per host, and faults that the run measures itself](one-log-per-host.md) |
+| [Proof isolates, doubt only leaves out](proof-and-doubt.md) | [Every proof from one datagram](one-datagram-proofs.md); [Naming a liar that leaves no proof](naming.md) |
+| [How long a restarted node waits, and how an absent one returns](coming-back.md) | [Isolation records, and a new key at each reinstatement](isolation-records.md) |
+
+## Designs that lost
+
+Their code is at commit 199df50. The first row is the *census*, an island-wide vote on signed readings, which the controller used to steer by.
+
+| entries | replaced by |
+|---|---|
+| [The update rule, and what steers the setpoint](update-rule.md); [When to hold a census](census-timing.md); [Clipping or dropping a neighbor's value](clip-or-drop.md); [Every node must take the same voltage step](consistent-steps.md); [How an estimate follows the census](estimate-anchor.md); [Keeping liars from steering through the census](liars-in-the-census.md); [Why a quiet grid was not quiet](quiet-grid.md); [Signing quotes](signed-quotes.md); [Steering, measured](steering-measured.md); [Estimates follow surveys, not counts](surveys.md); [A census that liars may be half of](thin-census.md) | [One small law in place of the census](small-law.md) |
+| [Attacks that are meant to win](attack-design.md) | [Searching for attacks, and attacks that outlive a protocol](attack-search.md) |
+| [Many hosts: every request can be repeated](many-hosts.md) | [One log per host, and faults that the run measures itself](one-log-per-host.md) |
+| [Drawing the report: our own SVG, not Matplotlib](report-charts.md) | [One chart stack: Vega-Lite](one-chart-stack.md) |
