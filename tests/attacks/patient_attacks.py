@@ -34,11 +34,8 @@ class Murmur(Attack):
         fit(packet)
 
 
-class Drizzle(Attack):
-    """Sends ``count`` more datagrams a round to each neighbor: sealed or not, of ``size`` bytes."""
+class Bloat(Attack):
+    """Sends an oversized datagram, which makes the longest evidence."""
 
     def tamper(self, slot, packet):
-        true = self.seal(slot, packet)
-        body = true[:8].ljust(self.options["size"], b"\xff")
-        extra = self.seal(slot, body) if self.options.get("sealed") else body
-        return [extra] * self.options["count"] + [true]
+        return [self.seal(slot, self.seal(slot, packet).ljust(2100, b"\xff"))]

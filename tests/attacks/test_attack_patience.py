@@ -12,7 +12,7 @@ from gridsieve.tools.explain import explain
 from gridsieve.tools.fuzz.trial import attempt
 
 PLUG_INS = Path(__file__).with_name("patient_attacks.py")
-MURMUR, DAWDLE = f"{PLUG_INS}:Murmur", f"{PLUG_INS}:Dawdle"
+MURMUR, DAWDLE, BLOAT = (f"{PLUG_INS}:{name}" for name in ("Murmur", "Dawdle", "Bloat"))
 HEALTHY = [f"h{number}" for number in range(33)]
 GANG = [f"g{number}" for number in range(30)]
 
@@ -85,6 +85,33 @@ def test_a_liar_cannot_keep_an_overloaded_node_joining_once_it_counts_as_free():
             {"at": at + 69, "do": "load", "nodes": "w", "scale": 1},
         ]
     unbroken(island("wLabc", "wL wa ab bc", events, 800))
+
+
+def test_nor_can_it_keep_that_nodes_only_neighbor_joining():
+    events = [
+        {"at": 100, "do": "hijack", "nodes": "L", "attack": DAWDLE},
+        {"at": 0, "do": "link", "nodes": "w", "loss": 0.1, "delay_ms": 50},
+    ]
+    for at in range(300, 600, 94):
+        events += [
+            {"at": at, "until": at + 11, "do": "pause", "nodes": "a"},
+            {"at": at + 25, "do": "load", "nodes": "w", "scale": 6.5},
+            {"at": at + 76, "do": "load", "nodes": "w", "scale": 1},
+        ]
+    unbroken(island("wLabc", "La wa ab bc", events, 800))
+
+
+def test_liars_are_not_trusted_while_their_long_evidence_comes_back(tmp_path):
+    events = [
+        {"at": 100, "until": 101, "do": "hijack", "nodes": "LMN", "attack": BLOAT},
+        {"at": 101, "do": "hijack", "nodes": "LMN", "attack": DAWDLE},
+        {"at": 250, "until": 255, "do": "crash", "nodes": "w", "disk": "empty"},
+        {"at": 0, "do": "link", "nodes": "a", "loss": 0.2, "delay_ms": 50},
+    ]
+    scenario = island("wLMNabc", "wL wM wN wa ab bc", events, 370, seed=5, control={"f": 3})
+    api.run(scenario, tmp_path, engine="virtual", workers=1, report=False)
+    assert api.open_run(tmp_path, workers=1).verdict.promises["durable"] == "held"
+    assert explain(tmp_path, "i/M").exit_code == 0
 
 
 # Known misses. docs/promises.md says why no rule mends them.

@@ -184,7 +184,8 @@ class Controller:
         if not own.joined and not own.blind:
             if isnan(own.setpoint):
                 own.setpoint = own.sample.setpoint
-            needed = near_a_limit(self.site.grid, self.message)
+            messages = [each.message for each in own.neighbors if each.timely]
+            needed = any(near_a_limit(self.site.grid, each) for each in [self.message, *messages])
             # One message must say that it joins, as the next does not continue from the last.
             if self.links.exchange.caught_up(round, needed) and round > self._woke_at:
                 own.joined, own.joined_at = True, round

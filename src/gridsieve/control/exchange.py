@@ -17,7 +17,7 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.params import (
     AWAIT_RECORDS_ROUNDS,
     AWAIT_SILENT_ROUNDS,
-    FREE_ROUNDS,
+    NEEDED_ROUNDS,
     NEVER,
     RESEND_ROUNDS,
     STALE_ROUNDS,
@@ -66,6 +66,12 @@ class Offer:
     def is_spare(self) -> bool:
         """Whether the neighbor lacks only evidence, of which it would be one keeper more."""
         return not self.direct and self.their_rank >= 2 * self.record.version
+
+    def is_lost(self, neighbor: int) -> bool:
+        """Whether it is the neighbor's own isolation, and that has not even its bare form."""
+        record = self.record
+        own = record.accuser == neighbor and not record.is_order
+        return own and self.their_rank < 2 * record.version
 
     def data(self) -> bytes:
         return self.record.signed if self.direct or self.is_spare() else self.record.bare
@@ -188,7 +194,14 @@ class Exchange:
             return b""
         parts = [peer.page(round)]
         room -= len(parts[0])
-        for offer in peer.due(round, self._isolation.crowded):
+        due = peer.due(round, self._isolation.crowded)
+        for offer in due:
+            if offer.is_lost(peer.index):  # its evidence may take longer than the neighbor waits
+                piece = _piece(offer.record.bare, 0)
+                if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:
+                    parts.append(piece)
+                    room -= len(piece)
+        for offer in due:
             data = offer.data()
             offer.piece %= _count(data)
             while offer.due_at <= round:
@@ -212,7 +225,7 @@ class Exchange:
         """Call in each round of joining: whether the neighbors have handed over all they hold.
 
         No finite wait is sure, since a dead neighbor and a delayed one look the same. A liar can
-        make it last, so a converter that is ``needed`` waits only until promise 7 counts on it.
+        make it last, so a node that is ``needed`` has joined before promise 7 counts on it.
         """
         self._refresh()
         isolation = self._isolation
@@ -232,7 +245,7 @@ class Exchange:
             self._linked_at = round
         awaited |= silent and round - self._woke_at < AWAIT_SILENT_ROUNDS
         awaited |= not isolation.commits.settled() and not isolation.commits.failing
-        longest = FREE_ROUNDS if needed else AWAIT_RECORDS_ROUNDS
+        longest = NEEDED_ROUNDS if needed else AWAIT_RECORDS_ROUNDS
         return not awaited or round - self._linked_at >= longest
 
     def _refresh(self) -> None:

@@ -16,6 +16,7 @@ from gridsieve.control.neighbor import (
     EXCLUDED,
     FAULTY,
     HIJACKED,
+    RECALLING,
     SUSPECT,
     SYNCING,
     Finding,
@@ -26,6 +27,7 @@ from gridsieve.control.own import Own
 from gridsieve.control.packet import Packet, read_packet, sender_in, write_packet
 from gridsieve.control.params import MOST_AHEAD_ROUNDS, NEVER, STALE_ROUNDS, TIMELY_ROUNDS
 from gridsieve.control.policy import Policy
+from gridsieve.control.records import topic_of
 from gridsieve.control.screen import (
     FORGED_READING,
     MALFORMED,
@@ -89,15 +91,15 @@ class Links:
         if not frame.unseal(self._keyring.links[neighbor.slot]):
             self.exchange.unsealed(round, frame.dump())  # anybody can send that: it proves nothing
             return
+        # The verdict outlasts its proof while an order waits for the disk, and a new lie needs one.
+        proven = neighbor.accused and self._isolation.has_accused(sender)
         packet = self._incoming
         try:
             read_packet(frame, self._site.grid, self.flooding.standing, packet)
         except Malformed:
-            if self._screens:
+            if self._screens and not proven:
                 self._accuse(round, neighbor, MALFORMED, evidence_of_malformed(frame.dump()))
             return
-        # The verdict outlasts its proof while an order waits for the disk, and a new lie needs one.
-        proven = neighbor.accused and self._isolation.has_accused(sender)
         if self._screens and not proven and (reason := self.screen.check(packet)):
             self._accuse(round, neighbor, reason, evidence_of(packet))
         message = packet.message
@@ -233,6 +235,8 @@ class Links:
                 on_record = Finding(HIJACKED, isolation.isolated[node])
             elif isolation.pending[node]:
                 on_record = SYNCING
+            elif topic_of(self._site.index, node) in isolation.records:
+                on_record = RECALLING
             # Whether it doubts itself is in its message, which is newer than any reading.
             on_board = Finding(SUSPECT, doubts.why(node)) if doubts.named_by_others[node] else None
             neighbor.note_standing(on_record, on_board)

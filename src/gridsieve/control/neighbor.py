@@ -5,6 +5,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
 
     fact                                        verdict    ends when
     its isolation is being written              suspect    the disk confirms
+    its isolation came back without evidence    suspect    that has come too
     its isolation is on disk                    hijacked   the operator reinstates the node
     its newest message is over 17 rounds old    stale      a timely one arrives
     over f of its neighbors have isolated it    suspect    the operator reinstates the node
@@ -46,6 +47,7 @@ class Finding:
 
 UNKNOWN: Final = Finding("", "")
 SYNCING: Final = Finding(SUSPECT, "waiting for the disk")
+RECALLING: Final = Finding(SUSPECT, "waiting for the evidence of this node's earlier isolation")
 EXCLUDED: Final = Finding(SUSPECT, "over f of its neighbors have isolated it")
 BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
 _TRUSTED: Final = Finding(TRUSTED, "in order")

@@ -92,6 +92,8 @@ GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS
 """A gate holds for as long as a message in use can carry it."""
 AWAIT_RECORDS_ROUNDS: Final = FLOOD_ROUNDS + 2 * RESEND_ROUNDS
 """The longest that a joining node waits for records. It outlasts a keeper that is deaf for 50."""
+NEEDED_ROUNDS: Final = FREE_ROUNDS - TIMELY_ROUNDS
+"""The same if it or a neighbor is near a limit: that neighbor must hear of it in time."""
 AWAIT_SILENT_ROUNDS: Final = HOLD_ROUNDS + TIMELY_ROUNDS
 """It waits so long for a silent neighbor, whom a delay spike may hide."""
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from gridsieve import plugins
-from gridsieve.control.neighbor import SYNCING
+from gridsieve.control.neighbor import RECALLING, SYNCING
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive, Change, Dossier, Hit
 from gridsieve.scenario.model import Scenario
@@ -166,7 +166,8 @@ def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
 def _doubts(dossier: Dossier, case: Case, rows: list[Change]) -> list[Doubt]:
     first: dict[tuple[str, str], Change] = {}
     for row in sorted(rows, key=lambda row: row.round):
-        if row.reason != SYNCING.reason and not dossier.hijacked(row.observer, row.round):
+        waits = row.reason in (SYNCING.reason, RECALLING.reason)
+        if not waits and not dossier.hijacked(row.observer, row.round):
             first.setdefault((row.verdict, row.reason), row)
     return [
         Doubt(
