@@ -13,10 +13,13 @@ scenarios of 199df50's fuzzer. I traced them by kind, put each rule behind a swi
 | A line's error parts the shares. | Two filters guarded one bus, and the less exact one won. | Toward a converter, only the sure part of the drop counts. | `a-line-error-works-the-filter` |
 | Liars side by side hold the mean 0.025 low. | Being borne out by an undisputed node means nothing if all are behind the same disputes. | It counts only in the part that holds over half of the island. | `three-liars-bear-each-other-out`, `most-stealth-down` |
 | A mended voltmeter and a cut swing a node from 0.39 to −0.98. | I expected the board's age. The offsets had been taken against the node's own broken samples. | No lift while a node doubts its sensors, which lasts as long as a reading. | `a-mended-voltmeter-and-a-cut` |
+| A wild voltmeter parts the shares for two rounds. | A sample that passed by chance was steered by in full. | A node that doubts its sensors has no room beyond the reach. | `wild-voltage-sensor` |
 | Noise passes into the setpoint. | The gain took no account of the data sheet. | An error within the noise counts for less. Nothing changes up to a noise of 0.003. | `noisy-ammeters` |
 
 With a noise of 0.01 on 16 nodes, the worst spread was 0.018, 0.012, 0.011 and 0.013 for a wander of 0.001, 0.00125, 0.0016 and 0.002.
 The first two settled too late for another scenario. Discounting the voltage's noise as well gained nothing.
+
+The reach grows by the discounted noise, or a node with a mended noisy ammeter comes back at 0.001 a round.
 
 The rule for disputes has a price. One liar in the middle of a long feeder splits it, and the healthy ends of its lines are then drawn
 all the way to the median: 0.986 where it was within 0.01 (199df50's seed 9474581). Applying it only where a bulk exists

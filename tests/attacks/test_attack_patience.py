@@ -117,10 +117,15 @@ def test_liars_are_not_trusted_while_their_long_evidence_comes_back(tmp_path):
 # Known misses. docs/promises.md says why no rule mends them.
 
 
-@miss("a node cannot tell that its piece is a majority before it has a reading of each")
+UNTOLD = miss("a node cannot tell that its piece is a majority before it has a reading of each")
+
+
 @pytest.mark.parametrize(
     "absence",
-    [{"do": "cut"}, {"do": "sensor", "sensor": "current", "fault": "dead"}],
+    [
+        {"do": "cut"},  # holds on these figures, though no rule ensures it
+        pytest.param({"do": "sensor", "sensor": "current", "fault": "dead"}, marks=UNTOLD),
+    ],
     ids=["cut", "sensor"],
 )
 def test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range(absence):

@@ -11,7 +11,6 @@ from gridsieve.tools.fuzz.trial import attempt
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
-    "a-majority-of-meters-creeps": "a few converters move the shares of many meters slowly",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",

@@ -8,7 +8,6 @@ from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
 KNOWN_MISSES = {
-    "wild-voltage-sensor": "one voltmeter's noise parts the shares for two rounds",
     "creep-at-a-small-droop": "a droop of 0.01 hides a slow drift for over 50 rounds",
 }
 

@@ -87,7 +87,8 @@ class Estimator:
         self._mean_offset += ease * (board.mean_offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
-        restores = board.majority and not message.flags & SENSOR_FAULT
+        doubts_itself = message.flags & SENSOR_FAULT != 0
+        restores = board.majority and not doubts_itself
         self._lift += ease * ((1.0 if restores else 0.0) - self._lift)
         self._low_voltage += ease * (board.low_voltage - self._low_voltage)
         self._high_voltage += ease * (board.high_voltage - self._high_voltage)
@@ -114,8 +115,11 @@ class Estimator:
             low = min(low, board.vouched_low())
         elif board.median_share > max(high, share):
             high = max(high, board.vouched_high())
-        message.room_down = min(low - share, 0.0) - REACH_SHARE
-        message.room_up = max(high - share, 0.0) + REACH_SHARE
+        reach = REACH_SHARE + self._grid.noise_discount * self._grid.share_noise
+        message.room_down, message.room_up = -reach, reach
+        if not doubts_itself:  # or a broken sample that passes by chance could kick the island
+            message.room_down += min(low - share, 0.0)
+            message.room_up += max(high - share, 0.0)
 
         voltages, shares = self._voltages, self._shares
         voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
