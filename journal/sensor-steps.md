@@ -21,5 +21,10 @@ All ten further failures were share estimates apart, by 0.0051 to 0.0173, so by 
 flickers by a step, and that news reaches the nodes one by one. No run had a false alarm. Signing a smoothed share might keep
 0.005, but it lengthens the memory that the range promise has to cover. It was not tried.
 
+The wider tolerance for estimates was then taken back. Steps force it for the true shares and the mean voltage, which no controller
+can see more finely. They do not force it for estimates, so it hid a miss of the controller: at 1 A it allowed 0.015 to 0.024. With 5% loss,
+steps of 1 and 2 A and no event, 32 runs stayed within 0.0037. On loops of 4 and 8 nodes with 20% loss, 2 of 6 runs broke 0.005 at 2 A, and
+all 6 at 4 A (to 0.019). Such runs are `broken`, and a strict `xfail` keeps one.
+
 Without a resolution nothing changes: `harbour`, `walk` and a six-node island gave the same 65 files before and after this
 change, and likewise for programs and for rigs.

@@ -55,12 +55,24 @@ def test_a_scenario_without_steps_does_not_mention_them():
     assert "resolution" not in scenarios.dumps(gridsieve.load("overload"))
 
 
-def test_agreement_widens_by_one_step_and_no_more():
+def test_steps_widen_what_is_asked_of_the_grid_but_not_of_the_estimates():
     result = run()
     (island,) = result.scenario.islands
     share_step, voltage_step = island.volts / 1000 / min(island.base_kw), 0.1 / island.volts
     limits = {one.clause: one.limit for one in result.verdict.findings["agreement"].margins}
-    assert limits["share estimates apart"] == pytest.approx(0.005 + share_step)
-    assert limits["voltage estimates apart"] == pytest.approx(0.005 + voltage_step)
+    assert limits["share estimates apart"] == pytest.approx(0.005)
+    assert limits["voltage estimates apart"] == pytest.approx(0.005)
     assert limits["true shares apart"] == pytest.approx(0.02 + share_step)
     assert limits["mean voltage off"] == pytest.approx(0.01 + voltage_step / 2)
+
+
+@pytest.mark.xfail(strict=True, reason="a share that flickers by a step reaches the nodes in turn")
+def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
+    tables = {
+        "seed": 2,
+        "rounds": 500,
+        "network": {"loss": 0.2},
+        "sensors": {"resolution_a": 4},
+        "island": [{"name": "isle", "controllers": 4, "degree": [2, 2]}],
+    }
+    assert gridsieve.run(tables, engine="virtual").verdict.promises["agreement"] == "held"

@@ -48,12 +48,8 @@ class Agreement(Check):
         self.stopwatch = Stopwatch(setting)
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
         sensors = setting.case.settings.sensors
-        # A reading that flickers between two steps is news, which reaches the nodes one by one.
+        # No controller can steer the truth finer than its sensors read. Estimates can still agree.
         voltage_step, share_step = sensors.steps(setting.case.island)
-        self._limits = {
-            "voltage": ESTIMATE_LIMIT + voltage_step,
-            "share": ESTIMATE_LIMIT + share_step,
-        }
         self._mean_limit = MEAN_VOLTAGE_LIMIT + voltage_step / 2
         self._share_limit = 2 * sensors.current_error + SHARE_BASE_LIMIT + share_step
         piece, graph = self.timeline.piece, self.graph
@@ -82,9 +78,7 @@ class Agreement(Check):
 
         exceptions = self._cannot_follow(chunk) if what == "share" else ()
         clause = f"{what} estimates apart"
-        return self._gauge(
-            chunk, "estimates", clause, above, self._limits[what], describe, exceptions
-        )
+        return self._gauge(chunk, "estimates", clause, above, ESTIMATE_LIMIT, describe, exceptions)
 
     def _cannot_follow(self, chunk: Chunk) -> Exceptions:
         limits, timeline = self.setting.case.settings.limits, self.timeline
@@ -94,7 +88,7 @@ class Agreement(Check):
         stuck = windows.lately(pressed, QUIET)
         stuck &= 2 * together(timeline.piece[chunk.stretch], ~stuck) <= self.graph.size
         rest = above_lowest(chunk, np.where(stuck, np.nan, chunk.est_share))
-        yield "stuck", ~(rest > _widened(chunk, self._limits["share"])[:, None])
+        yield "stuck", ~(rest > _widened(chunk, ESTIMATE_LIMIT)[:, None])
 
     def _mean_voltage(self, chunk: Chunk, whole: Array) -> Array:
         is_converter = self.setting.grid.is_converter
