@@ -34,9 +34,9 @@ def form(folder: Folder) -> Iterator[str]:
     for name, columns in COLUMNS.items():
         for column in columns.split():
             values = folder.tables[name][column]
-            if values.null_count and column not in NULLABLE.split() + ["setpoint"] * (
-                name == "rounds"
-            ):
+            if (name, column) == ("rounds", "setpoint"):  # null until it has seen its converter
+                values = folder.tables[name].filter(pc.field("status") != "joining")[column]
+            if values.null_count and column not in NULLABLE.split():
                 yield f"{name}.{column} has nulls"
             if values.type == "double" and pc.any(pc.is_nan(values)).as_py():
                 yield f"{name}.{column} has NaN"

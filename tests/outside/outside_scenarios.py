@@ -112,6 +112,28 @@ for name, sensor, true, size in (
         event("sensor", range(12), until=400, sensor=sensor, fault="dead"),
     )
 
+LOW = event("hijack", [0, 6], 0, attack="forge", share=0.5 - 0.152)
+add("barely-forged-share-down", LOW, island=FLAT, rounds=600)
+HIDING = event("hijack", [2, 3], attack="stealth", direction=1)
+add("tail-stealth-long", HIDING, event("load", range(6), 700, scale=1.5), island=TAIL, rounds=1200)
+
+
+def drawn(do, at, count=1, **keys):
+    return {"at": at, "do": do, "island": "*", "count": count, **keys}
+
+
+add(
+    "overlap",
+    drawn("hijack", 300, attack="two_faced", share=0.1),
+    drawn("sensor", 305, sensor="voltage", fault="bias", size=0.05, until=500),
+    drawn("crash", 302, 2, until=420, disk="empty"),
+    drawn("pause", 310, until=380),
+    drawn("cut", 290, until=450),
+    drawn("link", 280, delay_ms=150, until=520),
+    drawn("load", 300, 5, scale=1.5),
+    island={"name": "a", "count": 6, "controllers": 16, "degree": [3, 6], "wiring": "ring"},
+)
+
 for disk in DISKS:
     again = [event("crash", [1], at, until=at + 4, disk=disk) for at in (300, 304, 309, 340, 369)]
     add(f"again-{disk}", LIAR, *again, STEP, rounds=700)

@@ -1,5 +1,6 @@
 """Live runs, with their processes counted, stopped and killed from outside."""
 
+import os
 import signal
 import socket
 import time
@@ -13,7 +14,7 @@ from outside_store import isolations_in
 pytestmark = pytest.mark.serial
 
 
-def kept(run) -> None:
+def kept(shell, run) -> None:
     """Each isolation that reached the terminal is in the tables, with evidence in a store."""
     folder = Folder(run.path)
     (isle,) = folder.islands()
@@ -23,6 +24,9 @@ def kept(run) -> None:
         assert (observer, subject) in {(row["observer"], row["subject"]) for row in rows}
         store, key = run.path / "state" / observer / "store", folder.keys["nodes"][observer]
         assert isle.index[subject] in isolations_in(store, isle.index[observer], key)
+    for subject in {subject for _, subject in run.reported()}:
+        told = shell("explain", run.path, subject).stdout
+        assert all(f"{by} isolated it" in told for by, of in run.reported() if of == subject)
 
 
 def test_each_controller_is_a_process_with_a_socket_and_faults_are_signals(shell):
@@ -40,7 +44,24 @@ def test_each_controller_is_a_process_with_a_socket_and_faults_are_signals(shell
         assert run.wrong() == []
     assert not alive(family) and "real time" not in run.text.replace("not real time", "")
     assert run.read("summary")["slowdown"] == 2
-    kept(run)
+    kept(shell, run)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) <= 2, reason="there is no core to stray to")
+def test_no_controller_strays_from_the_cores_of_its_command(shell):
+    cores = os.sched_getaffinity(0)
+    given = set(sorted(cores)[-2:])
+    with ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, given)
+        run = stack.enter_context(running(shell, "eventful"))
+        os.sched_setaffinity(0, cores)
+        run.started()
+        before = wait_for(lambda: len(found := run.controllers()) == 12 and found)
+        wait_for(lambda: not alive([before["w/1"]]))
+        after = wait_for(lambda: len(found := run.controllers()) == 12 and found)
+        assert all(set(process.cpu_affinity()) <= given for process in after.values())
+        assert run.wrong() == []
 
 
 def test_every_kind_of_event_on_three_hosts(shell, monkeypatch):
@@ -70,7 +91,7 @@ def test_observers_that_are_killed_or_stopped_by_hand_keep_what_they_reported(sh
         processes["w/6"].resume()
         assert run.wrong() == []
     assert run.process.returncode == 0
-    kept(run)
+    kept(shell, run)
     (isle,) = Folder(run.path).islands()
     assert {(killed, "lost"), ("w/6", "skipped")} <= {(f["node"], f["kind"]) for f in isle.faults}
     gone = isle.index[killed]

@@ -14,12 +14,17 @@ KNOWN_MISSES = {
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_the_promises_hold_as_written(shell, name, request):
-    if name in KNOWN_MISSES:
-        request.applymarker(pytest.mark.xfail(strict=True, reason=KNOWN_MISSES[name]))
     with running(shell, name, *VIRTUAL) as run:
-        assert run.wrong() == []
-    (isle,) = Folder(run.path).islands()
-    assert isle.assumed.all() or name.startswith("beyond"), "little was checked"
+        wrong = run.wrong()
+    if name in KNOWN_MISSES:  # that excuses one promise, and only if the verdict owns up to it
+        assert len(wrong) <= 1 and all(
+            text.startswith(("agreement (called broken)", "caught (called broken)"))
+            for text in wrong
+        )
+        request.applymarker(pytest.mark.xfail(strict=True, reason=KNOWN_MISSES[name]))
+    assert wrong == []
+    for isle in Folder(run.path).islands():
+        assert isle.assumed.all() or name.startswith("beyond"), "little was checked"
     if "keeper" in name:  # a lost isolation is back before the node acts
         acts = BACK + np.flatnonzero(isle.status[BACK:, 1] != JOINING)[0]
         assert (isle.holds[acts:, 1, 0] == HIJACKED).all()
