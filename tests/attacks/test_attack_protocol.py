@@ -104,7 +104,8 @@ def test_a_write_that_is_out_may_hold_the_same_setpoint_as_an_old_one():
         hijack("L", 250, "Flicker", period=9, age=8, joins=True),
         {"at": 0, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 30},
     ]
-    assert attempt(island("wLabc", "wL La ab bc ca", events, 900)).promises["durable"] != "broken"
+    trial = attempt(island("wLabc", "wL La ab bc ca", events, 900))
+    assert trial.promises["durable"] in ("held", "not_exercised")  # nobody restarts
 
 
 def test_a_liar_that_is_left_out_may_be_stale_until_its_link_carries_again():

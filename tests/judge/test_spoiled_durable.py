@@ -76,6 +76,17 @@ def test_a_restart_reloads_the_committed_setpoint(run, committed):
     fails(run, "durable", "a restart reloads the setpoint")
 
 
+@pytest.mark.parametrize(("recurs", "newer"), [(538, False), (539, True)])
+def test_an_earlier_commit_is_reloaded_only_if_its_value_has_come_again(run, recurs, newer):
+    """The last commit is confirmed in round 540, so a later write began in 539 at the earliest."""
+    back = run.read("rounds").query(rows("isle/1", 590)).committed.item()
+    run.set("rounds", rows("isle/1", 500, 549), setpoint=back + 1e-6, committed=back + 1e-6)
+    run.set("rounds", rows("isle/1", 500, 519), setpoint=back)
+    run.set("rounds", rows("isle/1", 500, 539), committed=back)
+    run.set("rounds", rows("isle/1", recurs), setpoint=back)
+    holds(run) if newer else fails(run, "durable", "a restart reloads the setpoint")
+
+
 @pytest.mark.parametrize("node", ["isle/1", "isle/2"])
 def test_a_restart_does_not_begin_afresh(run, node):
     run.set("rounds", f"{rows(node, 590, 700)} and status == 'joining'", setpoint=1.0)

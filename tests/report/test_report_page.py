@@ -25,9 +25,9 @@ def line(result, name: str, quantity: str, node: str) -> dict[int, float]:
 
 def test_the_page_opens_with_the_verdict_and_the_troubled_island(attacked):
     page = attacked.report().read_text()
-    assert (
-        page.index("<h1>No promise broke") < page.index("<b>isle</b>") < page.index("<b>calm</b>")
-    )
+    headline = "<h1>No promise broke: 6 held, 1 not put to the test"
+    assert page.index(headline) < page.index("<b>isle</b>") < page.index("<b>calm</b>")
+    assert attacked.verdict.promises["hold"] == "not_exercised"  # no node loses all neighbors
     assert page.count("data-packed=") == 2
     assert "Copyright (c) 2015-2023, University of" in page
     for isolation in explain(attacked.folder, LIAR).isolations:
