@@ -32,6 +32,13 @@ def test_what_check_suggests_names_a_false_signed_voltage(tmp_path, node, size):
     assert (verdict.status, verdict.false_alarms) == ("held", 0)
 
 
+@pytest.mark.xfail(strict=True, reason="line_error and the voltmeters' errors can explain it")
+def test_the_same_lie_is_named_behind_a_long_line(tmp_path):
+    data = metered(false_voltage("battery", 0.01), seed=2)
+    data["island"][0]["lines"][0]["ohm"] = 0.1
+    assert [liar.fate for liar in run(data, tmp_path).verdict.liars] == ["left_out"]
+
+
 def test_without_meters_the_same_lie_goes_unnoticed(tmp_path):
     verdict = run(tables(false_voltage("battery", 0.01)), tmp_path).verdict
     assert [liar.fate for liar in verdict.liars] == ["unnoticed"]
