@@ -49,6 +49,14 @@ and the last row. Keeping the share's term from opposing the urge also mended th
 - **Counting proven liars toward the minority.** That is unsound: the assumption covers only nodes in reach. They count toward `f`, and
   toward the minority only while their readings arrive.
 
+## What it gained
+
+Of the 32 of 199df50's scenarios that broke `agreement` or left a bus outside without a cause, 15 still do. I ran at least 3,400 of the
+5,000, and three more fail, each with estimates under 0.006 apart. So 18 is a lower bound, and the target of 10 is missed.
+
+On 1,200 fuzzed scenarios from seed 8800000, such failures fell from 9 to 6. That build had an urge of 0.3 beyond 0.015, and did not yet
+limit the room of a node that doubts itself.
+
 ## Left
 
 - A node that cannot move, in a piece where `f` nodes could be all the others. `range` forbids it to follow them.
