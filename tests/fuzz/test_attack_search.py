@@ -10,7 +10,7 @@ from gridsieve import api, scenario
 from gridsieve.errors import InputError
 from gridsieve.tools import attack
 from gridsieve.tools.attack import climb
-from gridsieve.tools.attack.plans import Plan, Space, Target
+from gridsieve.tools.attack.plans import AttackPlan, Space, Target
 from gridsieve.tools.fuzz.trial import Extremes, Failure, Trial, attempt
 
 
@@ -98,10 +98,10 @@ def test_shrinking_keeps_only_what_the_harm_needs(monkeypatch):
     monkeypatch.setattr(climb, "attempt", made_up)
     space = Space([Target(island(controllers=16, control={"f": 2}), None, None)])
     keys = {"attack": "offset", "share": 1.9, "voltage": 0.1, "every": 2}
-    plan = Plan(0, ("isle/1", "isle/3"), 20, keys)
+    plan = AttackPlan(0, ("isle/1", "isle/3"), 20, keys)
     result = climb.Result(plan, made_up(space.scenario(plan)), Trial(failures=[]), 0.05)
     small = climb.shrink(space, (result, "safe: made up"))
-    assert small.plan == Plan(0, ("isle/3",), 20, {"attack": "offset", "share": 1.9})
+    assert small.plan == AttackPlan(0, ("isle/3",), 20, {"attack": "offset", "share": 1.9})
 
 
 def test_the_climb_reaches_what_no_random_plan_does():

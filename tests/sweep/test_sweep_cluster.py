@@ -137,6 +137,6 @@ def test_a_bad_address_is_refused_before_dask_waits_for_it(address, words, monke
 
 
 def test_a_worker_of_another_version_refuses(shell):
-    job = trial.Job(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {})
+    job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {})
     with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):
         trial.attempt_elsewhere(job, shell.folder)

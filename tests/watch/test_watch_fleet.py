@@ -6,7 +6,7 @@ import pandas as pd
 
 import gridsieve
 from gridsieve.runfolder import log
-from gridsieve.tools.watch.fleet import Fleet
+from gridsieve.tools.watch.fleet import FleetView
 
 SCENARIO = {
     "rounds": 420,
@@ -24,7 +24,7 @@ def test_the_page_shows_what_the_records_show(monkeypatch):
     frames, encode = [], log.encode
     monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
     run = gridsieve.run(SCENARIO, engine="virtual", workers=1)
-    fleet = Fleet(run.scenario)
+    fleet = FleetView(run.scenario)
     for frame in frames:
         fleet.take([log.decode(frame)])
     news = fleet.news("i", "")

@@ -31,7 +31,7 @@ timeout_option = click.option(
 )
 
 
-class Case(NamedTuple):
+class JunitCase(NamedTuple):
     name: str
     tag: str = ""  # failure, error or skipped; none if it passed
     message: str = ""
@@ -91,11 +91,11 @@ def junit(body: Callable[..., Answer]) -> Callable[..., Answer]:
     return reporting
 
 
-def _error(message: str) -> Case:
-    return Case("the run gives a verdict", "error", message)
+def _error(message: str) -> JunitCase:
+    return JunitCase("the run gives a verdict", "error", message)
 
 
-def _cases(answer: Answer) -> tuple[str, list[Case]]:
+def _cases(answer: Answer) -> tuple[str, list[JunitCase]]:
     import msgspec
 
     from gridsieve.judge.verdict import Verdict
@@ -105,11 +105,11 @@ def _cases(answer: Answer) -> tuple[str, list[Case]]:
         return "gridsieve", []
     verdict = msgspec.convert(data, Verdict)
     reasons = [data["error"]] if "error" in data else verdict.inconclusive
-    whole = _error("\n".join(reasons)) if reasons else Case("the run gives a verdict")
+    whole = _error("\n".join(reasons)) if reasons else JunitCase("the run gives a verdict")
     return verdict.name, [whole, *_expected(verdict)]
 
 
-def _expected(verdict: "Verdict") -> Iterator[Case]:
+def _expected(verdict: "Verdict") -> Iterator[JunitCase]:
     why = {
         promise: f": {first.node or first.island} in round {first.round}: {first.words}"
         for promise, finding in verdict.findings.items()
@@ -117,15 +117,15 @@ def _expected(verdict: "Verdict") -> Iterator[Case]:
     }
     if not verdict.gate:
         for promise, status in verdict.promises.items():
-            yield Case(promise, _TAGS.get(status, ""), status + why.get(promise, ""))
+            yield JunitCase(promise, _TAGS.get(status, ""), status + why.get(promise, ""))
         return
     for one in verdict.gate.expectations:
         unsettled = verdict.inconclusive and one.found != "broken"
         tag = "" if one.met else "skipped" if unsettled else "failure"
-        yield Case(one.wanted, tag, one.found + why.get(one.wanted.partition(" ")[0], ""))
+        yield JunitCase(one.wanted, tag, one.found + why.get(one.wanted.partition(" ")[0], ""))
 
 
-def _write(path: Path, name: str, cases: list[Case], began: float) -> None:
+def _write(path: Path, name: str, cases: list[JunitCase], began: float) -> None:
     tags = [case.tag for case in cases]
     root = ElementTree.Element("testsuites")
     suite = ElementTree.SubElement(

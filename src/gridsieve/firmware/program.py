@@ -42,13 +42,15 @@ def check(scenario: Scenario) -> None:
             raise InputError(f"program[{number}].command: {path} is not executable")
 
 
-def start(scenario: Scenario, site: Site) -> "Child | None":
+def start(scenario: Scenario, site: Site) -> "ProgramProcess | None":
     """This node's program, ready for its first round, if it has one."""
-    found = (Child(program, site) for program in scenario.programs if site.name in program.nodes)
+    found = (
+        ProgramProcess(program, site) for program in scenario.programs if site.name in program.nodes
+    )
     return next(found, None)
 
 
-class Child:
+class ProgramProcess:
     """One life of a program. It is killed by `close`, or with this process."""
 
     def __init__(self, program: Program, site: Site) -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.judge import stores, tables
-from gridsieve.judge.measured import Fault
+from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER
 from gridsieve.runfolder.info import RunInfo
@@ -50,7 +50,7 @@ class Case:
     rounds: int  # as far as this island got
     groups: dict[str, list[Group]] = field(default_factory=dict)  # by table, if the run has it
     keys: dict[str, bytes] = field(default_factory=dict)
-    faults: list[Fault] = field(default_factory=list)
+    faults: list[FaultSpan] = field(default_factory=list)
     hits: list[Hit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
     problems: list[str] = field(default_factory=list)  # events that never happened
@@ -66,7 +66,7 @@ class Case:
 
 
 def split(
-    folder: Path, scenario: Scenario, run: RunInfo, faults: list[Fault], damage: list[str]
+    folder: Path, scenario: Scenario, run: RunInfo, faults: list[FaultSpan], damage: list[str]
 ) -> list[Case]:
     """The cases of the islands that ran; none if there is no telling which events happened."""
     keyed = {"rounds": "node", "plant": "node", "verdicts": "observer"}

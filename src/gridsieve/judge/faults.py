@@ -8,7 +8,7 @@ import numpy as np
 
 from gridsieve.judge.case import Case, Hit
 from gridsieve.judge.graph import Graph
-from gridsieve.judge.measured import Fault
+from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, Array
 
 _SLOW_DISK_MS = 500.0
@@ -113,7 +113,7 @@ class Faults:
             self._add("loss", *span, edges, event.loss)
         self._add("delay", *span, edges, event.delay_ms / self._case.settings.round_ms)
 
-    def _add_measured(self, fault: Fault, node: int) -> None:
+    def _add_measured(self, fault: FaultSpan, node: int) -> None:
         start, until, margin = fault.start, fault.until, fault.margin
         for earliest in (start, until - margin):
             self._marks |= {*range(earliest, earliest + margin, QUIET), earliest + margin}

@@ -11,7 +11,7 @@ from gridsieve.errors import InputError
 from gridsieve.judge import case, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout
-from gridsieve.judge.island import Outcome, judge_island
+from gridsieve.judge.island import IslandOutcome, judge_island
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
 from gridsieve.judge.promises.stale import FALSE_ISOLATION
@@ -175,7 +175,9 @@ def _scenario(folder: Path, damage: list[str]) -> Scenario:
         return Scenario(islands=[])
 
 
-def _settle(outcome: Outcome, run: RunInfo, gap: int, *, damaged: bool, is_open: bool) -> list[str]:
+def _settle(
+    outcome: IslandOutcome, run: RunInfo, gap: int, *, damaged: bool, is_open: bool
+) -> list[str]:
     """Strike out the failures that the records cannot prove, and give them in words.
 
     Damaged files prove nothing. A host's error may explain any later failure but a false
@@ -234,7 +236,7 @@ def _spread(counts: Iterable[int | None]) -> Spread:
     return Spread(median=median, p99=p99, max=most)
 
 
-def _settling(outcomes: Sequence[Outcome]) -> Settling:
+def _settling(outcomes: Sequence[IslandOutcome]) -> Settling:
     steps = [step for outcome in outcomes for step in outcome.steps]
     return Settling(
         estimates_agree=_spread(step.estimates_agree for step in steps),

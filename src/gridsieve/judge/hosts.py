@@ -18,7 +18,7 @@ class Outage(msgspec.Struct):
     node: str = ""
 
 
-class Host(msgspec.Struct):
+class HostRecord(msgspec.Struct):
     name: str
     lost: bool = False
     nodes: list[str] = []
@@ -40,8 +40,8 @@ def read(folder: Path, damage: list[str]) -> RunInfo:
     return RunInfo(engine="unknown")
 
 
-def of(run: RunInfo) -> list[Host]:
-    return msgspec.convert(run.hosts, list[Host])
+def of(run: RunInfo) -> list[HostRecord]:
+    return msgspec.convert(run.hosts, list[HostRecord])
 
 
 def paces(run: RunInfo) -> list[Pace]:

@@ -20,7 +20,7 @@ from gridsieve.judge.verdict import Finding, Incident, IslandVerdict, Liar, Step
 
 
 @dataclass
-class Outcome:
+class IslandOutcome:
     verdict: IslandVerdict
     findings: dict[str, Finding]  # by promise
     grave: dict[str, list[Violation]]
@@ -35,7 +35,7 @@ class Outcome:
     problems: list[str]  # what else leaves the verdict open
 
 
-def judge_island(case: Case) -> Outcome:
+def judge_island(case: Case) -> IslandOutcome:
     setting = Setting(case)
     attendance, coverage = Attendance(setting), Coverage()
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
@@ -72,7 +72,7 @@ def judge_island(case: Case) -> Outcome:
         false_alarms=stale.false_alarms,
     )
     steps, unsettled = agreement.stopwatch.steps()
-    return Outcome(
+    return IslandOutcome(
         verdict=verdict,
         findings=findings,
         grave={check.promise: check.ledger.grave for check in checks},

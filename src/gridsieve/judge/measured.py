@@ -22,7 +22,7 @@ _WORDS = {
 }
 
 
-class Fault(NamedTuple):
+class FaultSpan(NamedTuple):
     kind: str  # as in faults.parquet; or "noted", which only ends the quiet
     start: int
     until: int
@@ -34,7 +34,7 @@ class Fault(NamedTuple):
     sync_rounds: float | None = None  # None: one sync took all of the span
 
 
-def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> list[Fault]:
+def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> list[FaultSpan]:
     if run.format == 1:
         return list(_of_format_1(scenario, hosts.of(run)))
     path, faults = folder / "faults.parquet", []
@@ -44,7 +44,9 @@ def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> l
                 raise ValueError(f"{kind!r} is no kind of fault")
             ends = NEVER if (last := tables.whole(until)) is None else last
             if ends - start > TIMELY or kind not in ("skipped", "slow_sync"):
-                faults.append(Fault(kind, int(start), ends, str(node), peer or "", detail or ""))
+                faults.append(
+                    FaultSpan(kind, int(start), ends, str(node), peer or "", detail or "")
+                )
     return faults
 
 
@@ -56,7 +58,7 @@ def links(scenario: Scenario, wanted: Callable[[str, str], bool]) -> Iterator[tu
             yield from (pair for pair in ((a, b), (b, a)) if wanted(*pair))
 
 
-def words(faults: list[Fault], *kinds: str) -> list[str]:
+def words(faults: list[FaultSpan], *kinds: str) -> list[str]:
     """A line for each span of rounds in which faults of one kind overlap."""
     spans: dict[str, list[tuple[int, int, set[str]]]] = defaultdict(list)
     wanted = (fault for fault in faults if fault.kind in (kinds or _WORDS))
@@ -78,7 +80,7 @@ def words(faults: list[Fault], *kinds: str) -> list[str]:
     ]
 
 
-def _of_format_1(scenario: Scenario, machines: list[hosts.Host]) -> Iterator[Fault]:
+def _of_format_1(scenario: Scenario, machines: list[hosts.HostRecord]) -> Iterator[FaultSpan]:
     """A lapse shows that nothing passed between a node's host and that of its plant."""
     home = {node: host.name for host in machines for node in host.nodes}
     plants = {island: host.name for host in machines for island in host.islands}
@@ -86,13 +88,13 @@ def _of_format_1(scenario: Scenario, machines: list[hosts.Host]) -> Iterator[Fau
     for host in machines:
         for lapse in host.lapses:
             span = lapse.round, lapse.until or NEVER
-            yield Fault("no_plant", *span, lapse.node)
+            yield FaultSpan("no_plant", *span, lapse.node)
             outages.add((*span, host.name, plants.get(lapse.node.partition("/")[0], host.name)))
         if host.lost and host.absences:
             gone = host.absences[-1].round
-            yield from (Fault("lost", gone, NEVER, node, detail="host") for node in host.nodes)
+            yield from (FaultSpan("lost", gone, NEVER, node, detail="host") for node in host.nodes)
     crossing = list(links(scenario, lambda node, peer: home.get(node) != home.get(peer)))
     for start, until, *pair in sorted(outages):
         for node, peer in crossing:
             if {home.get(node), home.get(peer)} == set(pair):
-                yield Fault("silence", start, until, node, peer)
+                yield FaultSpan("silence", start, until, node, peer)

@@ -9,7 +9,7 @@ import msgspec
 
 from gridsieve.errors import InputError
 from gridsieve.judge import hosts, measured
-from gridsieve.judge.measured import Fault
+from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.terms import CONNECTS_DELAY, CONNECTS_LOSS, NEVER
 from gridsieve.judge.verdict import OutsideFault
 from gridsieve.runfolder.info import RunInfo
@@ -27,7 +27,7 @@ class Placed(NamedTuple):
     """A fault that was told, in the run's own terms."""
 
     words: str
-    rows: list[Fault]
+    rows: list[FaultSpan]
 
 
 def read(path: Path) -> list[OutsideFault]:
@@ -54,11 +54,11 @@ def place(faults: list[OutsideFault], path: Path, scenario: Scenario, run: RunIn
     return placed
 
 
-def added(placed: list[Placed], faults: list[Fault]) -> list[Fault]:
+def added(placed: list[Placed], faults: list[FaultSpan]) -> list[FaultSpan]:
     """The measured faults and those that were told. A restart that was measured counts once."""
     restarts = [fault for fault in faults if fault.kind == "restart"]
 
-    def known(row: Fault) -> bool:
+    def known(row: FaultSpan) -> bool:
         return any(
             one.node == row.node and one.start <= row.until and row.start <= one.until
             for one in restarts
@@ -90,7 +90,7 @@ def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Placed:
     span = start - slack, NEVER if until is None else until + slack
     sync_rounds = math.inf if delay is None else delay
     rows = [
-        Fault(kind, *span, node, peer, margin=2 * slack, sync_rounds=sync_rounds)
+        FaultSpan(kind, *span, node, peer, margin=2 * slack, sync_rounds=sync_rounds)
         for kind, node, peer in _struck(fault, named, scenario, delay or 0.0, exact=not slack)
     ]
     who = ", ".join([host.name for host in named] or fault.nodes)
@@ -99,7 +99,12 @@ def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Placed:
 
 
 def _struck(
-    fault: OutsideFault, named: list[hosts.Host], scenario: Scenario, delay: float, *, exact: bool
+    fault: OutsideFault,
+    named: list[hosts.HostRecord],
+    scenario: Scenario,
+    delay: float,
+    *,
+    exact: bool,
 ) -> Iterator[tuple[str, str, str]]:
     """The kind, node and peer of each row that an engine would have measured."""
     side = {node: host.name for host in named for node in host.nodes} | {n: n for n in fault.nodes}
@@ -124,7 +129,7 @@ def _struck(
                 yield "no_plant", node, ""
 
 
-def _host(name: str | int, machines: list[hosts.Host]) -> hosts.Host:
+def _host(name: str | int, machines: list[hosts.HostRecord]) -> hosts.HostRecord:
     for number, host in enumerate(machines):
         if name in (number, host.name):
             return host

@@ -13,7 +13,7 @@ from gridsieve.control.sample import Sample, blank_sample
 from gridsieve.plant.circuit import Circuit, line_ends
 from gridsieve.plant.draws import Stream, true_droops, true_ohms
 from gridsieve.plant.mesh import zeros
-from gridsieve.plant.sensors import Bank, Fault
+from gridsieve.plant.sensors import Bank, SensorFault
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
@@ -109,9 +109,9 @@ class Plant:
             stream = Stream(self._seed, self._name, purpose)
             if event.sensor != "line":
                 bank = self._voltmeters if event.sensor == "voltage" else self._ammeters
-                bank.add(Fault(event, index, stream))
+                bank.add(SensorFault(event, index, stream))
             elif self.line_start[index] < self.line_start[index + 1]:
-                self._line_sensors.add(Fault(event, self.line_start[index], stream))
+                self._line_sensors.add(SensorFault(event, self.line_start[index], stream))
 
     def resume(
         self, setpoints: list[float], sensed_voltage: list[float], sensed_share: list[float]

@@ -28,7 +28,7 @@ _NEVER: Final = 1 << 62
 
 
 @final
-class Fault:
+class SensorFault:
     """One event on one sensor."""
 
     def __init__(self, event: Event, sensor: int, stream: Stream) -> None:
@@ -65,12 +65,14 @@ class Bank:
         self._noise = noise
         self._stream = stream
         self._has_read = False
-        self._waiting: list[tuple[int, int, Fault]] = []  # a heap, by start and order of adding
+        self._waiting: list[
+            tuple[int, int, SensorFault]
+        ] = []  # a heap, by start and order of adding
         self._added = 0
-        self._active: list[Fault] = []
+        self._active: list[SensorFault] = []
         self._due: i64 = _NEVER  # no fault starts or ends before this round
 
-    def add(self, fault: Fault) -> None:
+    def add(self, fault: SensorFault) -> None:
         heappush(self._waiting, (fault.at, self._added, fault))
         self._added += 1
         self._due = 0

@@ -17,7 +17,7 @@ CONNECTING_LOSS = 0.2
 CONNECTING_DELAY_ROUNDS = 5
 
 
-class Hit(NamedTuple):
+class MaskedEvent(NamedTuple):
     """An event, and the mask of the controllers that it hits in one island."""
 
     event: Event
@@ -47,19 +47,19 @@ class Standing:
         self.f = settings.control.f
         self._slow_ms = CONNECTING_DELAY_ROUNDS * settings.round_ms
 
-    def hit(self, event: Event) -> Hit:
+    def hit(self, event: Event) -> MaskedEvent:
         index = self.index
-        return Hit(
+        return MaskedEvent(
             event,
             graph.mask(index[node] for node in event.nodes if node in index),
             tuple((index[a], index[b]) for a, b in event.links if a in index),
         )
 
-    def walled_in(self, hit: Hit) -> int:
+    def walled_in(self, hit: MaskedEvent) -> int:
         """How many of a hit's nodes have no neighbor outside it, and so nobody to lie to."""
         return sum(not self.links[node] & ~hit.nodes for node in graph.members(hit.nodes))
 
-    def strain(self, hits: Sequence[Hit]) -> Strain:
+    def strain(self, hits: Sequence[MaskedEvent]) -> Strain:
         exposed = outnumbered = stranded = splits = 0
         calendar = Calendar(hits)
         states: Counter[tuple[int, tuple[int, ...], int]] = Counter()
@@ -78,7 +78,7 @@ class Standing:
             splits += times * max(0, len(graph.pieces(links, running & ~bad)) - 1)
         return Strain(exposed, outnumbered, stranded, splits)
 
-    def reach(self, hits: Sequence[Hit], round: int) -> tuple[graph.Graph, int]:
+    def reach(self, hits: Sequence[MaskedEvent], round: int) -> tuple[graph.Graph, int]:
         """The links that connect in a round, and the nodes that run."""
         links, running = self.links.copy(), self.everyone
         for hit in hits:
@@ -91,7 +91,7 @@ class Standing:
                 links[b] &= ~(1 << a)
         return links, running
 
-    def _severed(self, hit: Hit) -> Iterator[graph.Edge]:
+    def _severed(self, hit: MaskedEvent) -> Iterator[graph.Edge]:
         event = hit.event
         broken = (event.loss or 0) > CONNECTING_LOSS or event.delay_ms > self._slow_ms
         if event.do == "cut" or (event.do == "link" and broken):
@@ -101,12 +101,12 @@ class Standing:
                 yield from ((node, other) for other in graph.members(self.links[node] & ~spared))
 
 
-def turning_points(hits: Sequence[Hit]) -> list[int]:
+def turning_points(hits: Sequence[MaskedEvent]) -> list[int]:
     """The rounds in which an event starts or ends."""
     return sorted({r for hit in hits for r in (hit.event.at, hit.event.until) if r is not None})
 
 
-def compromised(hits: Sequence[Hit], round: int) -> int:
+def compromised(hits: Sequence[MaskedEvent], round: int) -> int:
     orders = [hit for hit in hits if hit.event.do == "reinstate" and hit.event.at <= round]
     nodes = 0
     for hit in hits:
@@ -122,14 +122,16 @@ class Calendar:
     A question about one event then costs as much as that event is long, however many there are.
     """
 
-    def __init__(self, hits: Sequence[Hit], coming: Sequence[Event] = ()) -> None:
-        self.rounds = turning_points([*hits, *(Hit(event, 0) for event in coming)])
-        self.active: list[list[Hit]] = [[] for _ in self.rounds]
-        self.lasting: list[Hit] = []  # hijacks and reinstatements, which count after their end
+    def __init__(self, hits: Sequence[MaskedEvent], coming: Sequence[Event] = ()) -> None:
+        self.rounds = turning_points([*hits, *(MaskedEvent(event, 0) for event in coming)])
+        self.active: list[list[MaskedEvent]] = [[] for _ in self.rounds]
+        self.lasting: list[
+            MaskedEvent
+        ] = []  # hijacks and reinstatements, which count after their end
         for hit in hits:
             self.add(hit)
 
-    def add(self, hit: Hit) -> None:
+    def add(self, hit: MaskedEvent) -> None:
         for stretch in self.span(hit.event):
             self.active[stretch].append(hit)
         if hit.event.kind.target in ("malware", "operator"):
@@ -140,7 +142,7 @@ class Calendar:
         stop = len(self.rounds) if event.until is None else bisect_left(self.rounds, event.until)
         return range(bisect_left(self.rounds, event.at), stop)
 
-    def during(self, event: Event) -> list[Hit]:
+    def during(self, event: Event) -> list[MaskedEvent]:
         """The hits that overlap an event."""
         found = {id(hit): hit for stretch in self.span(event) for hit in self.active[stretch]}
         return list(found.values())

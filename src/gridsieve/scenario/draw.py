@@ -14,7 +14,7 @@ from random import Random
 from typing import NamedTuple
 
 from gridsieve.scenario import generate, graph, limits
-from gridsieve.scenario.assumptions import Calendar, Hit, Standing
+from gridsieve.scenario.assumptions import Calendar, MaskedEvent, Standing
 from gridsieve.scenario.events import Draw
 from gridsieve.scenario.generate import Recipe
 from gridsieve.scenario.islands import Fleet
@@ -92,7 +92,7 @@ def _draw(
     requests: list[Request],
     named: list[Event],
     settings: Settings,
-) -> list[Hit]:
+) -> list[MaskedEvent]:
     """One island's draws. A generated island that has room for none gets other links."""
     wanted = [request for request in requests if request.event.kind.compromises]
     if wanted:
@@ -123,7 +123,7 @@ def _draw(
 
 def _lottery(
     standing: Standing, requests: list[Request], named: list[Event], prefix: str, steps: int
-) -> list[Hit] | None:
+) -> list[MaskedEvent] | None:
     """Draw the compromised nodes first, then each other event around them."""
     tickets, seen = [], Counter[str]()
     for event, size, among, _ in requests:
@@ -156,19 +156,19 @@ def _lottery(
     return drawn
 
 
-def _samples(ticket: Ticket) -> Iterator[list[Hit]]:
+def _samples(ticket: Ticket) -> Iterator[list[MaskedEvent]]:
     while True:
         nodes = ticket.random.sample(range(ticket.among), ticket.size)
-        yield [Hit(ticket.event, graph.mask(nodes))]
+        yield [MaskedEvent(ticket.event, graph.mask(nodes))]
 
 
 def _least_strain(
-    standing: Standing, fixed: list[Hit], draws: Iterator[list[Hit]], enough: int
-) -> list[Hit] | None:
+    standing: Standing, fixed: list[MaskedEvent], draws: Iterator[list[MaskedEvent]], enough: int
+) -> list[MaskedEvent] | None:
     best, least = None, None
     for tried, hits in enumerate(islice(draws, CHOICES), start=1):
         if least is None:
-            before = standing.strain(fixed + [Hit(hit.event, 0) for hit in hits])
+            before = standing.strain(fixed + [MaskedEvent(hit.event, 0) for hit in hits])
             calendar = Calendar(fixed, [hit.event for hit in hits])
             busy = [graph.union(o.nodes for o in calendar.during(hit.event)) for hit in hits]
         strain = standing.strain(fixed + hits)

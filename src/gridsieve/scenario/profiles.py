@@ -142,7 +142,7 @@ class _Reader:
             )
         return own
 
-    def _reading(self) -> times.Reading:
+    def _reading(self) -> times.TimeFormat:
         profile, zone = self._profile, None
         if profile.time_unit is not None:
             (self._place / "time_unit").choose("unit", profile.time_unit, times.SECONDS_IN)
@@ -151,7 +151,7 @@ class _Reader:
         except (KeyError, ValueError, OSError):
             cause = f'unknown time zone {shown(profile.timezone)}; write one such as "Europe/Oslo"'
             raise (self._place / "timezone").error(cause) from None
-        return times.Reading(profile.time_format, profile.time_unit, zone)
+        return times.TimeFormat(profile.time_format, profile.time_unit, zone)
 
     def _columns(self, own: list[int]) -> list[_Column]:
         """Each column of values, or each bus's rows in a table that has a row for each bus."""

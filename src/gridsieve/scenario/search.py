@@ -10,7 +10,7 @@ from random import Random
 from typing import NamedTuple
 
 from gridsieve.scenario import graph
-from gridsieve.scenario.assumptions import Calendar, Hit, Standing
+from gridsieve.scenario.assumptions import Calendar, MaskedEvent, Standing
 from gridsieve.scenario.model import Event
 
 
@@ -27,7 +27,7 @@ class Search:
     """`steps` bounds the nodes looked at, beyond one pass that makes no wrong choice."""
 
     def __init__(
-        self, standing: Standing, fixed: list[Hit], tickets: list[Ticket], steps: int
+        self, standing: Standing, fixed: list[MaskedEvent], tickets: list[Ticket], steps: int
     ) -> None:
         self._standing, self._tickets = standing, tickets
         self._calendar = Calendar(
@@ -43,13 +43,13 @@ class Search:
         self._busy: list[int] = []
         self._states = Counter[int]()  # how many stretches have each set of compromised nodes
 
-    def draws(self) -> Iterator[list[Hit]]:
+    def draws(self) -> Iterator[list[MaskedEvent]]:
         """Valid draws, each from a fresh shuffle, until none is left or the steps run out."""
         if not self._tickets:
             yield []
             return
         while all(2 * ticket.size < self._size for ticket in self._tickets):
-            hits = [Hit(ticket.event, 0) for ticket in self._tickets]
+            hits = [MaskedEvent(ticket.event, 0) for ticket in self._tickets]
             orders = [t.random.sample(range(t.among), t.among) for t in self._tickets]
             self._bad = self._calendar.compromised()
             self._busy = [graph.union(hit.nodes for hit in now) for now in self._calendar.active]
@@ -59,7 +59,7 @@ class Search:
             yield hits
 
     def _fill(
-        self, hits: list[Hit], orders: list[list[int]], slot: int, failed: int, used: int
+        self, hits: list[MaskedEvent], orders: list[list[int]], slot: int, failed: int, used: int
     ) -> bool:
         """Give one more node to each slot's event from `slot` on. `failed`: tried for the first."""
         if slot == len(self._slots):

@@ -30,7 +30,7 @@ _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
 _EPOCH_MS = 1e11  # as seconds, this would be the year 5138
 
 
-class Reading(NamedTuple):
+class TimeFormat(NamedTuple):
     """What the scenario says about a table's times."""
 
     format: str | None
@@ -49,7 +49,7 @@ def columns(headings: Sequence[str]) -> list[int]:
 class Times:
     """Each row's time in seconds. `kind` is "count", "clock" or "date"."""
 
-    def __init__(self, table: Table, own: list[int], reading: Reading) -> None:
+    def __init__(self, table: Table, own: list[int], reading: TimeFormat) -> None:
         self._table, self._column, self._reading = table, own[0], reading
         parts = [
             [table.whole(cell, row, column) for row, cell in enumerate(table.cells(column))]

@@ -38,7 +38,7 @@ class Memory(NamedTuple):
         return not math.isnan(stored)
 
 
-class Start(NamedTuple):
+class FirstRow(NamedTuple):
     """A node's first row after one or more crashes."""
 
     node: int
@@ -47,9 +47,9 @@ class Start(NamedTuple):
     intact: bool
 
 
-class Commits:
+class CommitCheck:
     def __init__(self, setting: Setting, ledger: Ledger) -> None:
-        self.starts: list[Start] = []
+        self.starts: list[FirstRow] = []
         self.memories = [Memory()] * setting.graph.size
         self._setting = setting
         self._names = setting.graph.names
@@ -119,7 +119,7 @@ class Commits:
     def _restart(self, chunk: Chunk, node: int, row: int, over: list[Restart]) -> None:
         round, name = chunk.first + row, self._names[node]
         intact = all(restart.intact for restart in over)
-        self.starts.append(Start(node, over[0].round, round, intact))
+        self.starts.append(FirstRow(node, over[0].round, round, intact))
         if not chunk.honest[row, node]:
             return
         self._ledger.exercised = True

@@ -7,7 +7,7 @@ from pathlib import Path
 from gridsieve.judge import stores
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.promises.commits import Commits
+from gridsieve.judge.promises.commits import CommitCheck
 from gridsieve.judge.promises.isolations import Isolations
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import reading
@@ -20,7 +20,7 @@ class Durable(Check):
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
-        self._commits = Commits(setting, self.ledger)
+        self._commits = CommitCheck(setting, self.ledger)
         self._isolations = Isolations(setting, self.ledger)
         self._last = setting.case.rounds - 1
 

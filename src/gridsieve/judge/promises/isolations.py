@@ -10,7 +10,7 @@ from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
-from gridsieve.judge.promises.commits import Start
+from gridsieve.judge.promises.commits import FirstRow
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED
 
@@ -18,7 +18,7 @@ TOLD = 50  # rounds of connection after which a neighbor has heard of an isolati
 HANDED_BACK = 100  # rounds of connection in which it must hand that back
 
 
-class Spell(NamedTuple):
+class IsolationSpan(NamedTuple):
     """Rounds in which an observer held a subject hijacked."""
 
     start: int
@@ -31,7 +31,7 @@ class Isolations:
         self._graph = setting.graph
         self._timeline = setting.timeline
         self._ledger = ledger
-        self._spells: list[list[Spell]] = [[] for _ in range(self._graph.edges)]
+        self._spells: list[list[IsolationSpan]] = [[] for _ in range(self._graph.edges)]
         self._wiped = [one for one in setting.faults.restarts if not one.intact]
         self._trusting: set[tuple[int, int]] = set()  # edge and round, when first ok after that
 
@@ -46,13 +46,13 @@ class Isolations:
             row, edge = divmod(cell, self._graph.edges)
             spells = self._spells[edge]
             if isolated[chunk.new][row, edge]:
-                spells.append(Spell(chunk.start + row))
+                spells.append(IsolationSpan(chunk.start + row))
             else:
-                spells[-1] = Spell(spells[-1].start, chunk.start + row)
+                spells[-1] = IsolationSpan(spells[-1].start, chunk.start + row)
         if any(self._setting.faults.reinstated):
             self._overdue(chunk)
 
-    def close(self, starts: list[Start]) -> None:
+    def close(self, starts: list[FirstRow]) -> None:
         for edge, spells in enumerate(self._spells):
             restarts, before = self._restarts(edge), -1
             for spell in spells:
@@ -136,7 +136,7 @@ class Isolations:
             words = f"it dropped its isolation of {self._graph.names[subject]} without an order"
             self._fail("an isolation stays", edge, round, words, grave=True)
 
-    def _reloaded(self, start: Start, edge: int) -> None:
+    def _reloaded(self, start: FirstRow, edge: int) -> None:
         subject = self._graph.ends(edge)[1]
         held = self._spell(edge, start.round) is not None
         if not held and self.must_hold(edge, start.reset - 1, start.round):
@@ -146,7 +146,7 @@ class Isolations:
             words = f"it restarted with an isolation of {subject} that it had lifted"
             self._fail("a reinstatement stays", edge, start.round, words)
 
-    def _handed_back(self, start: Start, edge: int) -> None:
+    def _handed_back(self, start: FirstRow, edge: int) -> None:
         timeline, graph = self._timeline, self._graph
         fit = timeline.honest & (timeline.disk == 0)
         for link in graph.listening(start.node):
@@ -175,7 +175,9 @@ class Isolations:
                     self._forgot(start, edge, witness, min(hasty) if back else None, deadline)
                     return
 
-    def _forgot(self, start: Start, edge: int, witness: int, ok: int | None, deadline: int) -> None:
+    def _forgot(
+        self, start: FirstRow, edge: int, witness: int, ok: int | None, deadline: int
+    ) -> None:
         """It never got an isolation back in time, or was ``ok`` in this round before it had."""
         what = (
             f"its isolation of {self._graph.ends(edge)[1]},"
@@ -193,7 +195,7 @@ class Isolations:
         observer, subject = self._graph.ends(edge)
         self._ledger.fail(clause, round, observer, words, subject, grave=grave)
 
-    def _spell(self, edge: int, round: int) -> Spell | None:
+    def _spell(self, edge: int, round: int) -> IsolationSpan | None:
         begun = self._spells[edge][: bisect_right(self._spells[edge], (round, NEVER))][-1:]
         return next((one for one in begun if round < one.until), None)
 

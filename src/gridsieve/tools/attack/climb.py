@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gridsieve.scenario.model import Scenario
-from gridsieve.tools.attack.plans import Plan, Space
+from gridsieve.tools.attack.plans import AttackPlan, Space
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt
 
 GENERATION = 16  # trials that run side by side; fixed, so that the workers change no result
@@ -24,7 +24,7 @@ Runner = Callable[[Sequence[Scenario]], Iterable[Trial]]
 class Result(NamedTuple):
     """A plan's trial, beside the same scenario's without liars."""
 
-    plan: Plan
+    plan: AttackPlan
     trial: Trial
     peace: Trial
     droop: float
@@ -68,7 +68,7 @@ class Result(NamedTuple):
 
 
 def climb(
-    space: Space, peace: list[Trial], trials: int, run: Runner, known: Sequence[Plan] = ()
+    space: Space, peace: list[Trial], trials: int, run: Runner, known: Sequence[AttackPlan] = ()
 ) -> Iterator[Result]:
     """Every trial's result. Each limit keeps the few plans that came nearest to it as parents.
 
@@ -76,7 +76,7 @@ def climb(
     """
     random = Random(f"attack/{space.targets[0].peace.seed}")
     waiting = list(known)
-    parents: dict[str, list[tuple[float, Plan]]] = {}
+    parents: dict[str, list[tuple[float, AttackPlan]]] = {}
     for done in range(0, trials, GENERATION):
         plans = []
         for _ in range(min(GENERATION, trials - done)):

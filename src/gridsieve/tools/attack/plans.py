@@ -22,7 +22,7 @@ _GANG_DRAWS = 200
 _EARLIEST = 20  # a round by which the island has met
 
 
-class Plan(NamedTuple):
+class AttackPlan(NamedTuple):
     target: int  # the index of an island's scenario
     liars: tuple[str, ...]
     at: int
@@ -79,19 +79,19 @@ class Space:
                 "says why. Name a --victim to attack it all the same"
             )
 
-    def scenario(self, plan: Plan) -> Scenario:
+    def scenario(self, plan: AttackPlan) -> Scenario:
         peace = self.targets[plan.target].peace
         keys = plan.keys | {"at": plan.at, "do": "hijack", "nodes": list(plan.liars)}
         return structs.replace(peace, events=[*peace.events, msgspec.convert(keys, Event)])
 
-    def draw(self, random: Random) -> Plan:
+    def draw(self, random: Random) -> AttackPlan:
         number = random.choice(self._open)
         target = self.targets[number]
         (attack,) = random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))
         gang = random.choice(target.gangs)
-        return Plan(number, gang, target.moment(random), lies.draw(attack, random))
+        return AttackPlan(number, gang, target.moment(random), lies.draw(attack, random))
 
-    def mutate(self, plan: Plan, random: Random) -> Plan:
+    def mutate(self, plan: AttackPlan, random: Random) -> AttackPlan:
         """Draw a few of the plan's parts afresh, or nudge them."""
         fresh, target = self.draw(random), self.targets[plan.target]
         while True:
@@ -109,7 +109,7 @@ class Space:
             if random.random() < rate:  # an attack without keys may have nothing to vary
                 return fresh
 
-    def simpler(self, plan: Plan) -> dict[str, Plan]:
+    def simpler(self, plan: AttackPlan) -> dict[str, AttackPlan]:
         """The plan less one liar, or with one of its keys made honest, by what was dropped."""
         allows = self.targets[plan.target].allows
         fewer = {liar: tuple(node for node in plan.liars if node != liar) for liar in plan.liars}

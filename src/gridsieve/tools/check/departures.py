@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from gridsieve.scenario import graph
-from gridsieve.scenario.assumptions import Hit, Standing, compromised, turning_points
+from gridsieve.scenario.assumptions import MaskedEvent, Standing, compromised, turning_points
 from gridsieve.scenario.model import Event, Island, Limits, Settings
 from gridsieve.tools.check.result import Assumption, Departure, Stage
 from gridsieve.tools.check.words import listing
@@ -28,7 +28,7 @@ def _event_states(
     names = island.nodes
     hits = [standing.hit(event) for event in events if event.do != "load"]
     waiting = sorted(hits, key=lambda hit: -hit.event.at)
-    current: list[Hit] = []
+    current: list[MaskedEvent] = []
 
     def named(nodes: int) -> str:
         return listing([names[node] for node in graph.members(nodes)])

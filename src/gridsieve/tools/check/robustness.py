@@ -22,7 +22,7 @@ from gridsieve.tools.check.cuts import everyone
 STEPS = 20_000
 
 
-class Outcome(NamedTuple):
+class SearchResult(NamedTuple):
     decided: bool
     groups: tuple[int, int] | None  # two disjoint closed groups, if any were found
 
@@ -81,7 +81,7 @@ def _grow(graph: Graph, among: int, first: int, r: int) -> Iterator[tuple[int, i
         yield None
 
 
-def closed_groups(graph: Graph, r: int, steps: int = STEPS) -> Outcome:
+def closed_groups(graph: Graph, r: int, steps: int = STEPS) -> SearchResult:
     """Look for two disjoint closed groups, from all starting nodes in turns."""
     searches: deque[Iterator[tuple[int, int] | None]] = deque()
     among = everyone(graph)
@@ -98,9 +98,9 @@ def closed_groups(graph: Graph, r: int, steps: int = STEPS) -> Outcome:
             searches.popleft()
             continue
         if groups:
-            return Outcome(True, groups)
+            return SearchResult(True, groups)
         searches.rotate()
-    return Outcome(not searches, None)
+    return SearchResult(not searches, None)
 
 
 def _spectral_floor(graph: Graph) -> int:

@@ -43,7 +43,7 @@ class Accusation(NamedTuple):
     evidence: tuple[bytes, ...]
 
 
-class Order(NamedTuple):
+class StoredOrder(NamedTuple):
     """The operator's order to reinstate a node, as one store holds it."""
 
     signed: bytes  # the record that holds it
@@ -55,7 +55,7 @@ class Shelf(NamedTuple):
     """What one store holds."""
 
     accusations: dict[bytes, Accusation]
-    orders: list[Order]
+    orders: list[StoredOrder]
     problems: list[str]
 
 

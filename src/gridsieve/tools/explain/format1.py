@@ -17,8 +17,8 @@ from gridsieve.tools.explain.evidence import (
     Claim,
     Estimates,
     Evidence,
-    Order,
     Shelf,
+    StoredOrder,
     apart,
     contrast,
     estimates,
@@ -101,7 +101,7 @@ class Format1:
             if cleaned not in (observer, subject) or not self._signed_by(self._operator, order):
                 raise _Flaw("a notice cites an order that the operator did not give")
             if observer == holder:
-                shelf.orders.append(Order(signed, cleaned, since))
+                shelf.orders.append(StoredOrder(signed, cleaned, since))
         if isolated:
             text = reason.decode(errors="replace")
             shelf.accusations[signed] = Accusation(

@@ -18,8 +18,8 @@ from gridsieve.tools.explain.evidence import (
     Claim,
     Estimates,
     Evidence,
-    Order,
     Shelf,
+    StoredOrder,
     apart,
     contrast,
     estimates,
@@ -63,7 +63,7 @@ class Format2:
                 self._read_isolation(record, shelf)
             elif self._signed_by(self._operator, record.signed):
                 self._keys[record.subject, record.subject_generation] = record.public
-                shelf.orders.append(Order(record.signed, record.subject, record.round))
+                shelf.orders.append(StoredOrder(record.signed, record.subject, record.round))
             else:
                 shelf.problems.append("an order does not bear the operator's signature")
         return shelf

@@ -20,7 +20,7 @@ TONES: Final = {
 _DOTS: Final = {"hijack": "hijack", "sensor": "sensor", "crash": "down", "pause": "down"}
 
 
-class Standing(NamedTuple):
+class Badge(NamedTuple):
     tone: str
     words: str
     dots: list[str]  # for each controller, the style of the gravest event that hit it
@@ -66,7 +66,7 @@ def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
     ]
 
 
-def standing(island: IslandVerdict, dossier: Dossier) -> Standing:
+def standing(island: IslandVerdict, dossier: Dossier) -> Badge:
     kinds = {
         name: {hit.do for hit in hits} - {"load", "reinstate"}
         for name, hits in dossier.hits.items()
@@ -81,16 +81,16 @@ def standing(island: IslandVerdict, dossier: Dossier) -> Standing:
     ]
     if island.status == "broken":
         broken = [name for name, status in island.promises.items() if status == "broken"]
-        return Standing("broken", f"broke {', '.join(broken)}", dots)
+        return Badge("broken", f"broke {', '.join(broken)}", dots)
     if island.status == "inconclusive":
-        return Standing("inconclusive", ", ".join(["inconclusive", *worries]), dots)
+        return Badge("inconclusive", ", ".join(["inconclusive", *worries]), dots)
     if worries:
-        return Standing("warned", ", ".join(worries), dots)
+        return Badge("warned", ", ".join(worries), dots)
     if island.liars:
-        return Standing("attacked", f"{counted(island.liars, 'liar')} isolated", dots)
+        return Badge("attacked", f"{counted(island.liars, 'liar')} isolated", dots)
     if faults := set().union(*kinds.values()):
-        return Standing("faulted", ", ".join(sorted(faults)), dots)
-    return Standing("calm", "undisturbed", dots)
+        return Badge("faulted", ", ".join(sorted(faults)), dots)
+    return Badge("calm", "undisturbed", dots)
 
 
 def _dot(kinds: set[str]) -> str:

@@ -27,7 +27,7 @@ _WILD: Final = 1e6  # per unit; no scale goes further
 _SMALLEST_GAP: Final = 1e-4
 
 
-class History:
+class Timelines:
     def __init__(self, case: Case, dossier: Dossier) -> None:
         setting = Setting(case)
         self._dossier, self._graph = dossier, setting.graph

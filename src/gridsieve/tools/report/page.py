@@ -32,11 +32,11 @@ _DRAWING: Final = 30_000  # an island's figures take as long as reading this man
 _ROWS_PER_WORKER: Final = 100_000  # below this, a worker costs more than it saves
 
 
-class Entry(NamedTuple):
+class IslandEntry(NamedTuple):
     number: int  # in the scenario
     verdict: IslandVerdict
     dossier: Dossier
-    standing: fleet.Standing
+    standing: fleet.Badge
 
     @property
     def events(self) -> list[tuple[Hit, list[str]]]:
@@ -64,8 +64,8 @@ def write(
     if figures is not None:
         check_format(format)
         _make_folder(figures)
-    entries: list[Entry] = []
-    drawn: list[tuple[Entry, Section]] = []
+    entries: list[IslandEntry] = []
+    drawn: list[tuple[IslandEntry, Section]] = []
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
         entries = _entries(archive, verdict)
@@ -113,11 +113,11 @@ def points(charts: int) -> int:
     return min(FINEST, _POINTS // charts)
 
 
-def _entries(archive: Archive, verdict: Verdict) -> list[Entry]:
+def _entries(archive: Archive, verdict: Verdict) -> list[IslandEntry]:
     entries = []
     for number, judged in enumerate(verdict.islands):
         dossier = archive.dossier(number)
-        entries.append(Entry(number, judged, dossier, fleet.standing(judged, dossier)))
+        entries.append(IslandEntry(number, judged, dossier, fleet.standing(judged, dossier)))
     return sorted(
         entries,
         key=lambda entry: (
@@ -127,7 +127,7 @@ def _entries(archive: Archive, verdict: Verdict) -> list[Entry]:
     )
 
 
-def _choose(entries: list[Entry], glob: str | None, folder: Path) -> list[Entry]:
+def _choose(entries: list[IslandEntry], glob: str | None, folder: Path) -> list[IslandEntry]:
     if glob is None:
         return entries
     names = [entry.verdict.name for entry in entries]
@@ -149,7 +149,9 @@ def _make_folder(figures: Path) -> None:
         raise InputError(f"{figures}: cannot use this as a folder: {error.strerror}") from error
 
 
-def _render(verdict: Verdict, entries: list[Entry], drawn: list[tuple[Entry, Section]]) -> bytes:
+def _render(
+    verdict: Verdict, entries: list[IslandEntry], drawn: list[tuple[IslandEntry, Section]]
+) -> bytes:
     violations: dict[str, list[tuple[str, Violation]]] = defaultdict(list)
     for promise, finding in verdict.findings.items():
         for violation in finding.violations:

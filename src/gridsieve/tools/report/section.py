@@ -9,7 +9,7 @@ from gridsieve.runfolder.archive import Change, Dossier
 from gridsieve.tools.charts import Figure, pages
 from gridsieve.tools.explain.audit import Audit, Isolation
 from gridsieve.tools.report import ring
-from gridsieve.tools.report.history import History
+from gridsieve.tools.report.history import Timelines
 from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
 
 NAMES: Final = ("links", *FIGURES)
@@ -37,7 +37,7 @@ class Drawing:
 
     def __init__(self, runs: list[tuple[Case, Dossier]], most_points: int = FINEST) -> None:
         self._runs = runs
-        histories = [History(*run) for run in runs]
+        histories = [Timelines(*run) for run in runs]
         self._domains = _union([history.domains() for history in histories])
         self._rows = [
             history.rows(self._domains, most_points) | ring.rows(case.island)

@@ -34,7 +34,7 @@ _LIMIT: Final = "#c92a3a"
 _WIDTH: Final = 720
 
 
-class Panel(NamedTuple):
+class TracePanel(NamedTuple):
     title: str
     height: int
     data: str
@@ -42,12 +42,14 @@ class Panel(NamedTuple):
 
 
 _PANELS: Final = {
-    "voltage": Panel("Bus voltage", 125, "voltage", "V"),
-    "share": Panel("Share", 125, "share", "% of rating"),
-    "current": Panel("Converter current", 85, "share", "A"),
-    "est_voltage": Panel("Voltage estimate, as sent", 95, "est_voltage", "V"),
-    "est_share": Panel("Share estimate, as sent", 95, "est_share", "% of rating"),
-    "gap": Panel("Widest gap between connected healthy nodes' estimates", 60, "gap", "per unit"),
+    "voltage": TracePanel("Bus voltage", 125, "voltage", "V"),
+    "share": TracePanel("Share", 125, "share", "% of rating"),
+    "current": TracePanel("Converter current", 85, "share", "A"),
+    "est_voltage": TracePanel("Voltage estimate, as sent", 95, "est_voltage", "V"),
+    "est_share": TracePanel("Share estimate, as sent", 95, "est_share", "% of rating"),
+    "gap": TracePanel(
+        "Widest gap between connected healthy nodes' estimates", 60, "gap", "per unit"
+    ),
 }
 
 

@@ -14,7 +14,7 @@ from gridsieve.judge.terms import QUIET
 from gridsieve.runfolder import folders
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.attack.campaign import peaceful
-from gridsieve.tools.attack.plans import Plan
+from gridsieve.tools.attack.plans import AttackPlan
 from gridsieve.tools.check.survey import analyse_island
 from gridsieve.tools.export.sheets import write_csv
 from gridsieve.tools.fuzz.trial import keep
@@ -79,7 +79,8 @@ def study(
         for site, purchase in zip(sites, [None, *candidates], strict=True)
     )
     drives = [
-        Plan(0, (), QUIET, {"attack": "drive", "options": {"setpoint": to}}) for to in _DRIVEN_TO
+        AttackPlan(0, (), QUIET, {"attack": "drive", "options": {"setpoint": to}})
+        for to in _DRIVEN_TO
     ]
     return Study(
         name=scenario.name,
@@ -143,7 +144,7 @@ def run(
     return found
 
 
-def _best(found: list[list[Plan]], each_gives: int = siege.FINALISTS) -> list[Plan]:
+def _best(found: list[list[AttackPlan]], each_gives: int = siege.FINALISTS) -> list[AttackPlan]:
     """The worst attack of each search, then the second worst of each, and so on."""
     by_rank = (plan for rank in range(each_gives) for plans in found for plan in plans[rank:][:1])
     return list(islice(by_rank, _SHARED))

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.attack.climb import climb
-from gridsieve.tools.attack.plans import Plan, Space, Target
+from gridsieve.tools.attack.plans import AttackPlan, Space, Target
 from gridsieve.tools.fuzz.trial import Trial, trial_of
 from gridsieve.tools.study import harm
 from gridsieve.tools.study.harm import Harm
@@ -18,9 +18,9 @@ FINALISTS = 3  # of a node's attacks; the worst on one seed may be caught on the
 class Siege(NamedTuple):
     peace: Scenario
     victim: str
-    plans: Sequence[Plan] = ()  # against any node; they are turned on this one
+    plans: Sequence[AttackPlan] = ()  # against any node; they are turned on this one
 
-    def turned(self) -> list[Plan]:
+    def turned(self) -> list[AttackPlan]:
         mine = [plan._replace(liars=(self.victim,)) for plan in self.plans]
         return [plan for at, plan in enumerate(mine) if plan not in mine[:at]]
 
@@ -28,7 +28,7 @@ class Siege(NamedTuple):
         return Space([Target(self.peace, None, self.victim)])
 
 
-def search(trials: int, siege: Siege) -> list[Plan]:
+def search(trials: int, siege: Siege) -> list[AttackPlan]:
     """The most harmful lies in so many trials of the attack search, the worst first."""
     calm = harm.trace(siege.peace)
     peaceful = structs.replace(trial_of(calm.verdict), margins={})

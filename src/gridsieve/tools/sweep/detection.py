@@ -16,14 +16,14 @@ _RANKS: Final = np.union1d(np.linspace(0, 1, 101), np.geomspace(1e-7, 0.1, 49))
 _DELAYS: Final = np.unique(np.geomspace(1, 1e9, 400).astype(np.int64)) - 1  # about 5% apart
 
 
-class Tail(Struct, array_like=True):
+class ScoreTail(Struct, array_like=True):
     """Some of a run's scores, rising, each with the number of samples that reached it."""
 
     values: list[float]
     counts: list[int]
 
     @classmethod
-    def of(cls, scores: Array) -> "Tail":
+    def of(cls, scores: Array) -> "ScoreTail":
         if not len(scores):
             return cls([], [])
         ordered = np.sort(scores)
@@ -53,8 +53,8 @@ class Climb(Struct, array_like=True):
 
 
 class Score(Struct):
-    positive: Tail
-    negative: Tail
+    positive: ScoreTail
+    negative: ScoreTail
     liars: list[Climb]
 
 

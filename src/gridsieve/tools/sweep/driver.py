@@ -15,7 +15,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.tools.charts import Figure
 from gridsieve.tools.sweep import crews
 from gridsieve.tools.sweep.ledger import open_ledger
-from gridsieve.tools.sweep.plan import Cell, Plan
+from gridsieve.tools.sweep.plan import Cell, SweepPlan
 from gridsieve.tools.sweep.trial import Outcome
 from gridsieve.workers import cores
 
@@ -74,7 +74,7 @@ def run(
     if scheduler is not None and workers is not None:
         raise InputError("--workers is for this machine's cores; a cluster brings its own")
     folder = notebook.folder(out)
-    plan = Plan(scenario, seeds, vary or {}, overrides or {}, notify)
+    plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify)
     cells = plan.cells()
     with open_ledger(folder, plan.identity) as ledger:
         outcomes = {cell: ledger.finished[cell] for cell in cells if cell in ledger.finished}
@@ -104,7 +104,7 @@ def run(
 
 
 def _finish(
-    plan: Plan, outcomes: dict[Cell, Outcome], folder: Path, reused: int, draw: bool
+    plan: SweepPlan, outcomes: dict[Cell, Outcome], folder: Path, reused: int, draw: bool
 ) -> Sweep:
     from gridsieve.tools.sweep import figures, tables
 
@@ -113,12 +113,12 @@ def _finish(
     roc, confusion = tables.roc(plan, outcomes), tables.confusion(plan, outcomes)
     for name, one in {"sweep": table, "means": means, "roc": roc, "confusion": confusion}.items():
         tables.save(one, folder / name)
-    drawn = figures.build(figures.Layout(means, list(plan.vary), plan.name), roc, confusion)
+    drawn = figures.build(figures.Arrangement(means, list(plan.vary), plan.name), roc, confusion)
     files = figures.save(drawn, folder / "figures", plan.name) if draw else []
     return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 
-def _work(plan: Plan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
+def _work(plan: SweepPlan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
     """Keep the crew busy with few jobs in hand, however long the sweep is."""
     waiting = deque(cells)
     running: dict[Future[Outcome], Cell] = {}

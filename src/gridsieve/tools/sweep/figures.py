@@ -47,7 +47,7 @@ PANELS: Final = (
 )
 
 
-class Layout:
+class Arrangement:
     """How the variants are named, and arranged in a panel."""
 
     def __init__(self, means: pa.Table, keys: list[str], name: str) -> None:
@@ -85,7 +85,7 @@ class Layout:
         ]
 
 
-def build(layout: Layout, roc: pa.Table, confusion: pa.Table) -> dict[str, Figure]:
+def build(layout: Arrangement, roc: pa.Table, confusion: pa.Table) -> dict[str, Figure]:
     panels = {panel.file: _panel(layout, panel) for panel in PANELS}
     caption = (
         f"Means over {pages.counted(layout.means[0]['runs'], 'seed')}, with {CONFIDENCE:.0%} "
@@ -160,7 +160,7 @@ def _dots(series: Spec) -> Spec:
     return {"mark": mark | {"tooltip": {"content": "data"}}, "encoding": series}
 
 
-def _panel(layout: Layout, panel: Panel) -> Spec:
+def _panel(layout: Arrangement, panel: Panel) -> Spec:
     value = "y" if layout.along else "x"
     rows = layout.points(**{value: panel.column})
     for row, mean in zip(rows, layout.means, strict=True):
@@ -206,7 +206,7 @@ def _panel(layout: Layout, panel: Panel) -> Spec:
     }
 
 
-def _delay(layout: Layout) -> Spec:
+def _delay(layout: Arrangement) -> Spec:
     rows = layout.points(x="false_alarms", y="detection_s")
     for row, mean in zip(rows, layout.means, strict=True):
         missed = mean["undetected"] and f"{mean['undetected'] / mean['liars']:.0%} missed"
@@ -234,7 +234,7 @@ def _delay(layout: Layout) -> Spec:
     }
 
 
-def _curves(layout: Layout, roc: pa.Table) -> dict[str, Spec]:
+def _curves(layout: Arrangement, roc: pa.Table) -> dict[str, Spec]:
     """A score is a curve over its thresholds, and a policy's own verdicts are one point."""
     rows = [row for row in roc.to_pylist() if layout.label(row) in layout.drawn]
 
@@ -298,7 +298,7 @@ def _curves(layout: Layout, roc: pa.Table) -> dict[str, Spec]:
     }
 
 
-def _confusion(layout: Layout, confusion: pa.Table) -> Spec:
+def _confusion(layout: Arrangement, confusion: pa.Table) -> Spec:
     rows = [
         {
             **{key: row[key] for key in ("cause", "verdict", "nodes", "fraction")},

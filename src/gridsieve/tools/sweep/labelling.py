@@ -15,7 +15,7 @@ from gridsieve.judge import chunks
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import LEFT_OUT, QUIET, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Archive, Hit
-from gridsieve.tools.sweep.detection import CAUSES, Climb, Detection, Score, Tail
+from gridsieve.tools.sweep.detection import CAUSES, Climb, Detection, Score, ScoreTail
 
 
 class _Samples:
@@ -32,8 +32,8 @@ class _Samples:
             for parts in self.liars.values()
         ]
         return Score(
-            Tail.of(np.concatenate(self.positive)),
-            Tail.of(np.concatenate(self.negative)),
+            ScoreTail.of(np.concatenate(self.positive)),
+            ScoreTail.of(np.concatenate(self.negative)),
             climbs + [Climb([], [])] * (liars - len(climbs)),
         )
 

@@ -23,7 +23,7 @@ class _Entry(msgspec.Struct):
     outcome: Outcome
 
 
-class Ledger:
+class FinishedRuns:
     def __init__(self, path: Path, files: ExitStack) -> None:
         self.finished: dict[Cell, Outcome] = {}
         self._path = path
@@ -45,7 +45,7 @@ class Ledger:
 
 
 @contextmanager
-def open_ledger(folder: Path, identity: Identity) -> Iterator[Ledger]:
+def open_ledger(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
     """Take a new folder, or one that the same sweep has worked in and no other process has open."""
     mark = folder / IDENTITY
     text = msgspec.json.format(msgspec.json.encode(identity)).decode() + "\n"
@@ -60,4 +60,4 @@ def open_ledger(folder: Path, identity: Identity) -> Iterator[Ledger]:
             fcntl.flock(files.enter_context(mark.open("r+b")), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(f"{folder}: this sweep is still running in another process") from None
-        yield Ledger(folder / LEDGER, files)
+        yield FinishedRuns(folder / LEDGER, files)

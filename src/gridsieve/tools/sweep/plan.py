@@ -18,7 +18,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
-from gridsieve.tools.sweep.trial import Job, build, plug_in_files, program_digests
+from gridsieve.tools.sweep.trial import SweepJob, build, plug_in_files, program_digests
 
 FORMAT = 2
 MOST_VARIANTS = 1_000
@@ -42,7 +42,7 @@ class Identity(msgspec.Struct):
     inputs_sha256: str
 
 
-class Plan:
+class SweepPlan:
     """Making one checks every variant, so that a wrong value is refused before anything runs."""
 
     def __init__(
@@ -102,7 +102,7 @@ class Plan:
             columns[key] = values if numeric else list(map(_spell, values))
         return columns
 
-    def job(self, cell: Cell) -> Job:
+    def job(self, cell: Cell) -> SweepJob:
         """The run, resolved here: a worker on another machine has none of the user's files."""
         try:
             scenario = self._load(self.variants[cell.variant] | {"seed": cell.seed})
@@ -111,7 +111,7 @@ class Plan:
         sources = {file: self._plug_ins[file] for file in plug_in_files(scenario)}
         words = {word for program in scenario.programs for word in program.command}
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
-        return Job(scenario, sources, self.identity.version, programs)
+        return SweepJob(scenario, sources, self.identity.version, programs)
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""

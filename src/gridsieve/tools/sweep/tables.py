@@ -14,7 +14,7 @@ from gridsieve.runfolder import folders
 from gridsieve.tools import export
 from gridsieve.tools.sweep import curves, intervals
 from gridsieve.tools.sweep.detection import Detection
-from gridsieve.tools.sweep.plan import Cell, Plan
+from gridsieve.tools.sweep.plan import Cell, SweepPlan
 from gridsieve.tools.sweep.trial import Outcome
 
 _ARROW = {int | None: pa.int64(), float | None: pa.float64()}
@@ -38,7 +38,7 @@ _CONFUSION = {"cause": pa.string(), "verdict": pa.string(), "nodes": pa.int64()}
 )
 
 
-def runs(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def runs(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     """A row for each run, by variant and then by seed."""
     cells = sorted(outcomes)
     rows = [outcomes[cell] for cell in cells]
@@ -58,7 +58,7 @@ def runs(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     return pa.table(columns)
 
 
-def means(plan: Plan, table: pa.Table) -> pa.Table:
+def means(plan: SweepPlan, table: pa.Table) -> pa.Table:
     """A row for each variant. Each figure's mean is over the runs that have that figure."""
     shape = len(plan.variants), len(plan.seeds)
     columns = _keys(plan, list(range(shape[0]))) | {"runs": [shape[1]] * shape[0]}
@@ -80,11 +80,11 @@ def means(plan: Plan, table: pa.Table) -> pa.Table:
     return pa.table(columns)
 
 
-def roc(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def roc(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     return _pooled(plan, outcomes, curves.roc, _ROC)
 
 
-def confusion(plan: Plan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def confusion(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
     return _pooled(plan, outcomes, curves.confusion, _CONFUSION)
 
 
@@ -97,7 +97,7 @@ def save(table: pa.Table, stem: Path) -> None:
 
 
 def _pooled(
-    plan: Plan,
+    plan: SweepPlan,
     outcomes: dict[Cell, Outcome],
     pool: Callable[[list[Detection]], Iterator[curves.Row]],
     schema: dict[str, pa.DataType],
@@ -112,7 +112,7 @@ def _pooled(
     return pa.table(columns)
 
 
-def _keys(plan: Plan, variants: list[int]) -> dict[str, Any]:
+def _keys(plan: SweepPlan, variants: list[int]) -> dict[str, Any]:
     """Each varied key's value in these variants."""
     places = pa.array(variants, pa.int64())
     return {key: pa.array(values).take(places) for key, values in plan.columns().items()}

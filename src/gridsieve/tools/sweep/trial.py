@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
 
 
-class Job(NamedTuple):
+class SweepJob(NamedTuple):
     scenario: Scenario
     plug_ins: dict[str, bytes]  # each file's content, by its path where the sweep was started
     version: str
@@ -131,7 +131,7 @@ def program_digests(scenario: Scenario) -> dict[str, str]:
     return {str(file): hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
 
 
-def attempt(job: Job, scratch: Path) -> Outcome:
+def attempt(job: SweepJob, scratch: Path) -> Outcome:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     from gridsieve.tools.sweep.labelling import measure
 
@@ -152,7 +152,7 @@ def attempt(job: Job, scratch: Path) -> Outcome:
         return Outcome.of(run.verdict, job.scenario, measure(run))
 
 
-def attempt_elsewhere(job: Job, scratch: Path) -> Outcome:
+def attempt_elsewhere(job: SweepJob, scratch: Path) -> Outcome:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")

@@ -11,20 +11,20 @@ from gridsieve.runfolder.archive import describe
 from gridsieve.runfolder.segment import PLANT, Segment
 from gridsieve.scenario import Scenario, extended
 from gridsieve.scenario.model import Event
-from gridsieve.tools.watch.island import Island, Item
+from gridsieve.tools.watch.island import IslandView, Item
 
 _MOST_ITEMS: Final = 80
 _VERDICT_NOTE: Final = re.compile(rb'\n(\[\d+, \d+, \d+, "verdict".*)')
 
 
-class Fleet:
+class FleetView:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
         self._round = 0
         self._slowdown = 1.0
         self._ended = False
         self._items: list[Item] = []  # the feed
-        self._islands = [Island(island, scenario, self._items) for island in scenario.islands]
+        self._islands = [IslandView(island, scenario, self._items) for island in scenario.islands]
         self._named = {island.name: island for island in self._islands}
         self._schedule()
 

@@ -56,7 +56,7 @@ class _Incident(Struct):
     rounds: int = 0
 
 
-class Island:
+class IslandView:
     def __init__(self, island: model.Island, settings: model.Settings, feed: list[Item]) -> None:
         self.name = island.name
         self.events: list[tuple[str, model.Event]] = []  # with each node that it names, by round

@@ -25,7 +25,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario import read_resolved
 from gridsieve.tools.charts import pages
 from gridsieve.tools.explain import explain
-from gridsieve.tools.watch.fleet import Fleet
+from gridsieve.tools.watch.fleet import FleetView
 from gridsieve.tools.watch.process import LOOPBACK, Brief, Ending
 
 _POLL_S: Final = 0.05
@@ -36,10 +36,10 @@ _LONGEST_EVENT_BYTES: Final = 1 << 16
 Endpoint = Callable[[Request], Awaitable[Response]]
 
 
-class Server:
+class PageServer:
     def __init__(self, folder: Path, token: str) -> None:
         self._folder, self._token = folder, token
-        self._fleet: Fleet | None = None
+        self._fleet: FleetView | None = None
         self._ending: Ending | None = None
         self._closing = False  # the run has written all that it will
         self._version = 0
@@ -61,7 +61,7 @@ class Server:
         """Take in the run's log as it is written."""
         while not (self._folder / "scenario.toml").exists():
             await asyncio.sleep(_POLL_S)
-        self._fleet = fleet = Fleet(read_resolved(self._folder / "scenario.toml"))
+        self._fleet = fleet = FleetView(read_resolved(self._folder / "scenario.toml"))
         feed = operator.Feed(self._folder)
         while True:
             if segments := await asyncio.to_thread(feed.poll, wait_s=_LONGEST_WAIT_S):
@@ -152,7 +152,7 @@ class Server:
 
 
 async def _serve(brief: Brief) -> None:
-    server = Server(Path(brief.folder), brief.token)
+    server = PageServer(Path(brief.folder), brief.token)
     options = uvicorn.Config(
         server.app, log_level="error", ws="none", lifespan="off", timeout_graceful_shutdown=3
     )
