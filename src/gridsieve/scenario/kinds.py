@@ -1,11 +1,6 @@
-"""The kinds of event and their effects. Code asks this table, and does not test ``event.do``."""
+"""The kinds of event and their effects. What several kinds share is asked of this table."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING, Final, Literal, NamedTuple, Protocol
-
-if TYPE_CHECKING:
-    from gridsieve.scenario.model import Event
+from typing import Final, Literal, NamedTuple
 
 Target = Literal["process", "malware", "plant", "network", "disk", "operator"]
 
@@ -53,13 +48,3 @@ KINDS: Final = {
     "disk": Kind("disk", ("until", "fault")),
     "reinstate": Kind("operator", (), names=("nodes",)),
 }
-
-
-class Applier(Protocol):
-    """A target of events. A file's events and injected ones reach it in the same way."""
-
-    def apply(self, number: int, event: Event) -> None:
-        """Schedule the event with this index, if it is one for this target.
-
-        One whose ``at`` has passed takes effect in the next round.
-        """

@@ -205,6 +205,11 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
         return KINDS[self.do]
 
     @property
+    def variant(self) -> str | None:
+        """Its attack, fault or disk: ``kind`` in ``events.parquet``."""
+        return self.disk if self.do == "crash" else self.attack or self.fault
+
+    @property
     def can_hit_a_meter(self) -> bool:
         return not self.kind.moves_grid and self.sensor != "current"
 

@@ -157,9 +157,9 @@ def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
     """Without tables, the scenario says what hits each node."""
     hits: dict[str, list[Hit]] = defaultdict(list)
     for number, event in sorted(enumerate(scenario.events), key=lambda each: each[1].at):
-        kind = event.disk if event.do == "crash" else event.attack or event.fault
         for node in event.nodes:
-            hits[node].append(Hit(number, event.at, event.until, event.do, kind, None, event.do))
+            hit = Hit(number, event.at, event.until, event.do, event.variant, None, event.do)
+            hits[node].append(hit)
     return replace(dossier, hits=hits, groups=defaultdict(list), problems=[])
 
 

@@ -21,7 +21,6 @@ LASTING = 400  # further rounds in half of the runs, for harm that builds up
 METERED = 0.5  # of the islands that have a bus without a converter
 PROPOSALS = 12  # for each event wanted
 
-_DOWN = ("crash", "pause")
 # How often each attack is drawn. Those that no proof ends can do harm for longer.
 _ATTACKS = {
     name: {"byzantine": 8, "spoof": 4, "stealth": 2, "forge": 2, "drive": 2}.get(name, 1)
@@ -256,7 +255,7 @@ def _masks(event: Event, other: Event) -> bool:
         return event.overlaps(other)
     if event.do == "reinstate" and other.do == "hijack":
         return other.active(event.at)
-    if event.do in _DOWN and other.do == "hijack":
+    if event.kind.target == "process" and other.do == "hijack":
         return event.active(other.at) or other.at <= event.at <= other.at + other.every
-    same = event.do in _DOWN and other.do in _DOWN
+    same = event.kind.target == other.kind.target == "process"
     return same and event.at <= other.at <= (event.until or other.at)
