@@ -1,5 +1,7 @@
 # The first review of the new controller
 
+[A second review](controller-second-review.md) attacked these mends.
+
 ## The problem
 
 The fuzzer and the search vary what the built-in attacks can do, so they find nothing that their authors did not think of.
