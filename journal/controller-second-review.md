@@ -15,11 +15,11 @@ lay in the time between two facts: an order and its write, an order and the next
 |---|---|---|
 | Three of seven nodes sign a voltage that is 0.05 off, and a healthy node is reinstated. | **`range`,** in 4 of 6 settings, by 0.0001 to 0.001 where it first broke. The order voids a healthy entry, so the liars hold half of the board and choose the point nearest to nominal. | That point rests on a healthy majority being counted. A reinstated node now counts toward it until its reading comes, or could have. |
 | A liar is reinstated, is hijacked again a round later, and lies for 2 rounds. A neighbor's disk takes 10. | **A plain lie stayed uncaught.** The neighbor still said `hijacked`, so it screened nothing. Then the order reached its disk, and the liar was `trusted` for good. | A datagram is screened unless a proof stands that no order voids. The verdict is no such proof. |
-| `Murmur`: 30 of 63 nodes each accuse just `f`, so that none counts as crowded, with a reason of 200 bytes. | **`caught`:** the island left a true liar out after 73 to 91 rounds, at `f` = 2 and 3. One such record filled a datagram. | A liar must not choose what its records cost. Those with a longer reason than the screen's go last. Now under 30 rounds. |
+| `Murmur`: 30 of 63 nodes each accuse just `f`, so that none counts as crowded, with a reason of 200 bytes. | **`caught`:** the island left a true liar out after 73 to 91 rounds, at `f` = 2 and 3. One such record filled a datagram. | A liar must not choose what its records cost. Those with a longer reason than the screen's go last. Now 30 rounds at most. |
 | The same at `f` = 4, and a node restarts on an empty disk. | **`durable`,** in 1 of 2 seeds: its own record queued behind older slander, and it turned `ok` first. | A neighbor's own records go first, after orders. |
 | `Bloat`: three liars get themselves isolated with the longest evidence. Their accuser loses its disk, behind a link of 5 rounds and 20% loss. | **`durable`,** in 5 of 150 seeds: a liar was `trusted` when the wait for records ended. | Leaving a liar out needs the signature, not the evidence. The bare record now goes ahead, and makes it `suspect`. 0 of 300. |
 | `Dawdle`: a liar's digest never matches, so its neighbor joins for all 56 rounds. That neighbor pauses three times in 200 rounds, each time under a load step. | **An overload with no cause,** in 5 of 12 settings, with shares of 1.09 to 1.27. Promise 7 counts on a node from round 50. | No wait may outlast the round from which a converter counts as free. Near a limit it waits 40. 0 of 12 with the first form of this mend, which waited 50. |
-| The same against the only neighbor of the overloaded node. | **The same,** in 3 of 6 settings, after that first form. | A neighbor's need counts too, and the wait leaves time for the link. 0 of 6. |
+| The same against the only neighbor of the overloaded node. | **The same,** in 3 of 6 settings, before either mend. That neighbor is near no limit itself. | A neighbor's need counts too, and the wait leaves time for the link. 0 of 6. |
 | Live: 1,500 sealed but malformed datagrams a round. | The victim was 4.0 ms late at the median, against 1.8 for unsealed ones, and ran 288 of 289 rounds. | Nothing more is done for a datagram whose sender is proven already. This was not timed again. |
 
 Seeds 7300000 to 7300299 of the fuzzer failed twice at 466bb20, and the same two with the first four mends on top. With all, at 0ff383d,
@@ -50,7 +50,7 @@ Each is a strict `xfail`, and the manual lists it. The first two were run in one
 
 | attack | result |
 |---|---|
-| 700 random schedules on 5 to 9 nodes, with the largest minority. It is hijacked, reinstated and hijacked again, as soon as a round later. Healthy nodes are reinstated too, among crashes on every disk, pauses, trips, slow disks, meters up to a majority, and sensors in steps of up to 2 V and 3 A. | No false alarm, and no break of `range`, `hold`, `stale`, `durable` or `caught`, nor an incident without a cause. `agreement` broke in 23 of the last 400, at 0ff383d: 15 by the mean voltage, and 8 by share estimates. Some 10% had an attack too short to tell a lie. |
+| 700 random schedules on 5 to 9 nodes, with the largest minority. It is hijacked, reinstated and hijacked again, as soon as a round later. Healthy nodes are reinstated too, among crashes on every disk, pauses, trips, slow disks, meters up to a majority, and sensors in steps of up to 2 V and 3 A. | No false alarm, and no break of `range`, `hold`, `stale`, `durable` or `caught`, nor an incident without a cause. In the last 400, at 0ff383d, `agreement` broke 15 times by the mean voltage and 8 by share estimates. Some 10% had an attack too short to tell a lie. |
 | A liar from round 0, before far readings have come. | The estimates lean toward nominal, within the promise's exception. |
 | Five reinstatements of healthy nodes in 10 rounds, over slow links, beside three liars. | Nothing broke after the mend. |
 | Live: 1,500 short unsealed datagrams a round, and 300 of 65,507 bytes. | The victim ran every round, stayed `ok`, and heard both neighbors. |
