@@ -13,7 +13,7 @@ import pytest
 
 import gridsieve
 from gridsieve.tools import sweep
-from gridsieve.tools.sweep import crews, trial
+from gridsieve.tools.sweep import pools, trial
 
 # The first worker to make a controller says who it is, and hangs there until it is killed.
 STALLING = """
@@ -95,9 +95,9 @@ def test_no_wait_is_endless(shell, cluster, monkeypatch):
         source, out = shell.folder / "small.toml", shell.folder / "o"
         sweep.run(source, out, seeds=2, scheduler=cluster.address, **options)
 
-    monkeypatch.setattr(crews, "CONNECT_SECONDS", 3)
+    monkeypatch.setattr(pools, "CONNECT_SECONDS", 3)
     with monkeypatch.context() as patch:
-        patch.setattr(crews, "WORKERLESS_SECONDS", 0.5)
+        patch.setattr(pools, "WORKERLESS_SECONDS", 0.5)
         with pytest.raises(gridsieve.SimulatorError, match="no workers"):
             attempt()
     with pytest.raises(gridsieve.SimulatorError, match="scheduler"):
@@ -131,8 +131,8 @@ def test_a_bad_address_is_refused_before_dask_waits_for_it(address, words, monke
     monkeypatch.setattr("distributed.Client", lambda *_, **__: pytest.fail("Dask was asked"))
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
-        hire = crews.cluster(address.format(port=closed.getsockname()[1]), print)
-        with pytest.raises(gridsieve.InputError, match=words), hire:
+        opening = pools.cluster(address.format(port=closed.getsockname()[1]), print)
+        with pytest.raises(gridsieve.InputError, match=words), opening:
             pass
 
 

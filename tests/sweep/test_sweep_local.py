@@ -14,7 +14,7 @@ import pytest
 import gridsieve
 from gridsieve.tools import sweep
 from gridsieve.tools.charts import figure
-from gridsieve.tools.sweep import crews, figures, intervals
+from gridsieve.tools.sweep import figures, intervals, pools
 
 COMPARE = shlex.split(
     "sweep small.toml --seeds 3 --seed 5 --workers 2 "
@@ -102,7 +102,7 @@ def test_an_interrupted_sweep_goes_on_to_the_same_table(shell, whole, number):
     answer = json.loads(shell(*COMPARE, "--out", "o", "--no-figures", "--json", expect=1).stdout)
     assert 0 < answer["reused"] < 12
     assert pq.read_table(shell.folder / "o/sweep.parquet") == whole[1]
-    assert not (shell.folder / "o" / crews.SCRATCH).exists()
+    assert not (shell.folder / "o" / pools.SCRATCH).exists()
 
 
 def test_results_of_other_inputs_are_never_taken_over(module_shell, whole):

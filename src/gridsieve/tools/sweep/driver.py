@@ -13,7 +13,7 @@ from gridsieve import notebook
 from gridsieve.api import Source
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.tools.charts import Figure
-from gridsieve.tools.sweep import crews
+from gridsieve.tools.sweep import pools
 from gridsieve.tools.sweep.ledger import open_ledger
 from gridsieve.tools.sweep.plan import Cell, SweepPlan
 from gridsieve.tools.sweep.trial import Outcome
@@ -82,15 +82,15 @@ def run(
         if reused:
             notify(f"{reused:,} of {len(cells):,} runs were finished earlier")
         if missing := [cell for cell in cells if cell not in outcomes]:
-            hire = (
-                crews.local(min(workers or cores(), len(missing)), folder)
+            opening = (
+                pools.local(min(workers or cores(), len(missing)), folder)
                 if scheduler is None
-                else crews.cluster(scheduler, notify)
+                else pools.cluster(scheduler, notify)
             )
             try:
-                with hire as crew:
+                with opening as pool:
                     progress(reused, len(cells))
-                    for cell, outcome in _work(plan, missing, crew):
+                    for cell, outcome in _work(plan, missing, pool):
                         if outcome.status != "inconclusive":  # those get another try next time
                             ledger.add(cell, outcome)
                         outcomes[cell] = outcome
@@ -118,16 +118,16 @@ def _finish(
     return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 
-def _work(plan: SweepPlan, cells: list[Cell], crew: crews.Crew) -> Iterator[tuple[Cell, Outcome]]:
-    """Keep the crew busy with few jobs in hand, however long the sweep is."""
+def _work(plan: SweepPlan, cells: list[Cell], pool: pools.Pool) -> Iterator[tuple[Cell, Outcome]]:
+    """Keep the pool busy with few jobs in hand, however long the sweep is."""
     waiting = deque(cells)
     running: dict[Future[Outcome], Cell] = {}
     while waiting or running:
-        room = 2 * crew.size() + 1
+        room = 2 * pool.size() + 1
         while waiting and len(running) < room:
             cell = waiting.popleft()
             try:
-                running[crew.submit(plan.job(cell))] = cell
+                running[pool.submit(plan.job(cell))] = cell
             except InputError as error:  # this seed draws a scenario that cannot be run
                 yield cell, Outcome(error=str(error))
         for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:

@@ -24,13 +24,13 @@ CONNECT_SECONDS = 5
 WORKERLESS_SECONDS = 120
 
 
-class Crew(NamedTuple):
+class Pool(NamedTuple):
     submit: Callable[[SweepJob], Future[Outcome]]
     size: Callable[[], int]  # how many runs it can do at once, now
 
 
 @contextmanager
-def local(count: int, folder: Path) -> Iterator[Crew]:
+def local(count: int, folder: Path) -> Iterator[Pool]:
     # Imported before the fork, so that the workers need not each do it.
     import gridsieve.engine.virtual
     import gridsieve.tools.sweep.labelling  # noqa: F401
@@ -38,14 +38,14 @@ def local(count: int, folder: Path) -> Iterator[Crew]:
     scratch = folder / SCRATCH
     scratch.mkdir(exist_ok=True)
     try:
-        with workers.pool(count) as pool:
-            yield Crew(lambda job: pool.submit(trial.attempt, job, scratch), lambda: count)
+        with workers.pool(count) as processes:
+            yield Pool(lambda job: processes.submit(trial.attempt, job, scratch), lambda: count)
     finally:
         shutil.rmtree(scratch)
 
 
 @contextmanager
-def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
+def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Pool]:
     """Dask itself runs again whatever a lost worker had in hand."""
     try:
         import distributed
@@ -78,7 +78,7 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Crew]:
         return int(threads)
 
     try:
-        yield Crew(lambda job: executor.submit(_on_worker, job), size)
+        yield Pool(lambda job: executor.submit(_on_worker, job), size)
     except distributed.KilledWorker as error:
         raise SimulatorError(f"one run took down several workers in turn: {error}") from None
     finally:
