@@ -3,7 +3,7 @@
 ## The problem
 
 A review's mends are new code that nobody has attacked. This one read all of `control/`, `keying.py` and `_native/` at 466bb20, and the
-changes up to 51c8d20, without having written any of it or of [the first review](controller-review.md). The plug-ins are in
+changes up to 3c4ce81, without having written any of it or of [the first review](controller-review.md). The plug-ins are in
 `tests/attacks/patient_attacks.py`, and the kept tests in `tests/attacks/test_attack_patience.py`.
 
 No attack got an honest node marked `hijacked`, got a healthy one left out, broke `hold` or `stale`, or crashed a controller. What broke
@@ -20,6 +20,7 @@ lay in the time between two facts: an order and its write, an order and the next
 | `Bloat`: three liars get themselves isolated with the longest evidence. Their accuser loses its disk, behind a link of 5 rounds and 20% loss. | **`durable`,** in 5 of 150 seeds: a liar was `trusted` when the wait for records ended. | Leaving a liar out needs the signature, not the evidence. The bare record now goes ahead, and makes it `suspect`. 0 of 300. |
 | `Dawdle`: a liar's digest never matches, so its neighbor joins for all 56 rounds. That neighbor pauses three times in 200 rounds, each time under a load step. | **An overload with no cause,** in 5 of 12 settings, with shares of 1.09 to 1.27. Promise 7 counts on a node from round 50. | No wait may outlast the round from which a converter counts as free. Near a limit it waits 40. 0 of 12 with the first form of this mend, which waited 50. |
 | The same against the only neighbor of the overloaded node. | **The same,** in 3 of 6 settings, before either mend. That neighbor is near no limit itself. | A neighbor's need counts too, and the wait leaves time for the link. 0 of 6. |
+| From 87e70f8 the shares' safe interval also rests on `f` and on who is isolated. A node with a slow or full disk has isolated a neighbor, which is reinstated as another starts to lie. | **`range`,** in 12 of 12 settings, by 0.003 to 0.007 in the first round. It took the healthy one for its one compromised neighbor, so the liar's share vouched for itself. | As for the screen: only a proof that no order voids says that a node is hijacked. 0 of 12. |
 | Live: 1,500 sealed but malformed datagrams a round. | The victim was 4.0 ms late at the median, against 1.8 for unsealed ones, and ran 288 of 289 rounds. | Nothing more is done for a datagram whose sender is proven already. This was not timed again. |
 
 Seeds 7300000 to 7300299 of the fuzzer failed twice at 466bb20, and the same two with the first four mends on top. With all, at 0ff383d,
@@ -40,6 +41,10 @@ Each is a strict `xfail`, and the manual lists it. The first two were run in one
   not the sensor, whose node doubts itself for 130, and liars could part the estimates by moving the point. It was not built.
 - **Liars that have just gone down.** The first review needed stolen keys for this. Their last readings are enough, for 130 rounds:
   three of seven sign a false share, two crash, and a fourth starts. The assumption would have to count the whole island.
+- **A mended neighbor and a new liar, on a thin board.** The same interval takes `f` + 1 neighbors' readings for proof that one is true. But a reading
+  outlasts its fault. A tripped neighbor's voltmeter is off by 0.008 for 10 rounds, and the one liar of nine starts at the repair. `range` broke in 2 of 16
+  such settings, and in none of the 12 of them that were also run before 87e70f8. So that rule widened the first review's miss from a majority of the island to `f` + 1
+  neighbors. Taking it out would mend this, and give up what it gained for `agreement`.
 - **Slander that looks true.** With reasons of 39 bytes, three records fit in a datagram. At `f` = 3, 90 of them held a true one up
   for 59 rounds, in 1 of 2 timings. At `f` = 2 it took 36 at most. Moving the reason out of the bare record would fit a fourth, and change the stored format.
 - **A bus after repeated overloads.** In the scenarios of `Dawdle` a bus stays under its limit for over 20 of 200 rounds, without a cause. It does so

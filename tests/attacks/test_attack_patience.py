@@ -60,6 +60,18 @@ def test_a_lie_is_caught_although_the_order_before_it_is_not_yet_on_disk(busy, t
     assert explain(tmp_path, "i/a").exit_code == 0
 
 
+@pytest.mark.parametrize("share", [1.0, -1.0])
+def test_an_isolation_that_an_order_has_voided_vouches_for_no_liars_share(share):
+    events = [
+        offset("X", 50, until=60),
+        {"at": 100, "until": 399, "do": "cut", "nodes": "w"},
+        {"at": 200, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 100},
+        reinstate("X", 400),
+        hijack("L", 400, "byzantine", first={"share": share, "relay": "none"}),
+    ]
+    unbroken(island("wLXabcd", "wL wX La ab bc cd", events, 600))
+
+
 def test_wordy_slander_under_the_limit_of_f_holds_up_no_true_isolation():
     scenario = murmured([offset("X", 110)], 200, HEALTHY[:3], 100, control={"f": 2})
     assert attempt(scenario).promises["caught"] == "held"
@@ -166,3 +178,16 @@ def test_a_bus_is_safe_through_repeated_overloads(behind_a_joining_neighbor):
 def test_plain_slander_by_30_liars_at_once_holds_up_no_true_isolation():
     scenario = murmured([offset("X", 110)], 200, HEALTHY[:4], 100, 39, control={"f": 3})
     assert attempt(scenario).promises["caught"] == "held"
+
+
+@miss("a mended neighbor's last reading and a new liar pass for more than f neighbors")
+def test_a_mended_neighbor_and_a_new_liar_vouch_for_no_share_on_a_thin_board():
+    bias = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": -0.008}
+    events = [
+        {"at": 100, "until": 399, "do": "cut", "nodes": "wAB"},
+        {"at": 120, "do": "trip", "nodes": "A"},
+        {"at": 390, "until": 400, "nodes": "A"} | bias,
+        hijack("L", 400, "byzantine", first={"share": 1.0, "relay": "none"}),
+    ]
+    scenario = island("wLABabcde", "wL wA wB La ab bc cd de", events, 600)
+    assert attempt(scenario).promises["range"] == "held"

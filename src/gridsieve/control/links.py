@@ -225,7 +225,8 @@ class Links:
             if left_out != board.entries[node].left_out:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
-            hijacked = excluded or bool(isolation.isolated[node])
+            # An order voids the proof at once, and the verdict only when it is on the disk.
+            hijacked = excluded or (bool(isolation.isolated[node]) and isolation.has_accused(node))
             board.note_standing(node, left_out, doubts.disputed[node], hijacked)
             neighbor = self._by_index[node]
             if neighbor is None:
