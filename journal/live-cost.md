@@ -1,5 +1,7 @@
 # A live round costs cache misses, not instructions
 
+[A later entry](round-in-place.md) replaces the prefetch and the figures here.
+
 A controller-round took about 25 µs in the virtual engine and 186 µs live, where a Python process that
 only wakes, receives and sends took 86. `perf` showed no hot spot: the time was spread thinly over
 whichever function touched something first. All figures are from a shared 32-core AMD EPYC virtual
@@ -24,7 +26,7 @@ An empty controller, with five datagrams in and five out:
 
 | option | µs a round |
 |---|---|
-| `time.sleep`, `recv` until it raises, `sendto` (`experiments/live_plain_udp.py`) | 86 |
+| `time.sleep`, `recv` until it raises, `sendto` (`experiments/live_plain_udp.py` at `199df50`) | 86 |
 | one C call that sleeps and calls `recvmmsg`, one for `sendmmsg` | **59** |
 | the same under `SCHED_BATCH` | 62 |
 | the same with don't-fragment, to skip the IP identifier | 63 |

@@ -1,5 +1,7 @@
 # Where and when controllers run
 
+[A later entry](round-in-place.md) traces the missed rounds of the present controller.
+
 ## Pinning lost, and then won
 
 Pinning made empty processes a fifth cheaper (87 µs against 108), so it was built first (commit `3960e72`).
