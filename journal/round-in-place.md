@@ -80,7 +80,7 @@ A node also waits within its round for an isolation that is queued behind anothe
 | after (`21e8a18`) | 2, 2, 2 | 7.5, 7.6, 6 | 8, 8, 6 | 0 |
 
 The network alone gives 1, 6.1 and 7 for seed 77. A median of 1 needs each neighbor to sync in the round in which it hears the lie. But a tenth of the
-nodes are 5 to 8 ms late in those rounds, and a third or more of the syncs end a round or more later. My guess was that the exits of the 100 killed
+nodes are 5 to 8 ms late in those rounds, and 30 to 50% of the syncs end a round or more later. My guess was that the exits of the 100 killed
 processes fill the cores. The same storm with no kills gave 2, 8.5 and 9, so that guess has no support. (Two more such runs were spoiled by the host.)
 
 ## The virtual engine, and the commands
