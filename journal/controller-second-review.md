@@ -24,7 +24,7 @@ lay in the time between two facts: an order and its write, an order and the next
 | Live: 1,500 sealed but malformed datagrams a round. | The victim was 4.0 ms late at the median, against 1.8 for unsealed ones, and ran 288 of 289 rounds. | Nothing more is done for a datagram whose sender is proven already. This was not timed again. |
 
 Seeds 7300000 to 7300299 of the fuzzer failed twice at 466bb20, and the same two with the first four mends on top. With all, at 0ff383d,
-one of the two failed; changes of the law had landed in between. All were of `agreement`.
+one of the two failed; changes of the law had landed in between. All were of `agreement`. The first 200 of those seeds passed both before and after 3c12b94.
 
 I first thought of shortening every wait to 50. But a kept test has a keeper that is deaf for 50 rounds, and a liar with long evidence
 gains from each round less. So the short wait applies only near a limit, and came with the bare record. A liar can claim to be near one.
