@@ -134,6 +134,22 @@ def test_a_write_that_lands_while_a_node_holds_does_not_move_it():
     assert a.disk.setpoint == held
 
 
+def test_such_a_write_counts_once_the_hold_ends_if_it_could_not_be_overwritten():
+    rig = Rig().settle()
+    a = rig["a"]
+    a.disk.delay = 50
+    while a.write is None:
+        rig.run(1)
+    late = a.write.setpoint
+    rig.cut(AROUND_A)
+    while a.disk.setpoint != late:
+        rig.run(1)
+    a.disk.full = True
+    assert rig.run(60)["a"].output.committed != late
+    rig.mend()
+    assert rig.run(60)["a"].output.committed == a.disk.setpoint == late
+
+
 @pytest.mark.parametrize("disk", [Disk(), Disk(setpoint=0.9)], ids=["empty", "old"])
 def test_a_node_that_starts_alone_stays_joining_and_moves_nothing(disk):
     rig = Rig(events=[LOAD_STEP]).settle()

@@ -22,6 +22,7 @@ class Commits:
     def __init__(self, setpoint: float | None, phase: i64) -> None:
         """``phase`` differs between nodes, so that a fleet does not sync all at once."""
         self.committed = nan if setpoint is None else setpoint
+        self._synced = self.committed  # the same, but for a commit that landed during a hold
         self.confirmed_at: i64 = -1  # in this life
         self.failing = False  # the last commit failed
         self._phase = phase
@@ -44,6 +45,10 @@ class Commits:
         """The node may soon fall back on the committed setpoint, so that should be a fresh one."""
         if not self.failing:
             self._due_at = round
+
+    def release(self) -> None:
+        """The node does not hold, so nothing keeps it from the setpoint that is on its disk."""
+        self.committed = self._synced
 
     def overdue(self, round: i64) -> bool:
         """Whether the disk has been failing for so long that the setpoint must not move."""
@@ -77,7 +82,7 @@ class Commits:
         """Returns the records that are now on disk.
 
         A ``holding`` node has fallen back on its committed setpoint and must not move. If a
-        commit from before lands only now, it is not adopted but overwritten.
+        commit from before lands only now, it is overwritten, and adopted only when the hold ends.
         """
         commit, records = self._out, self._out_records
         if commit is None:
@@ -90,7 +95,7 @@ class Commits:
             self._outdated = True
             self._due_at = self._out_at + _RETRY_ROUNDS
             return []
-        self.confirmed_at = round
+        self.confirmed_at, self._synced = round, commit.setpoint
         self._outdated = holding and not isnan(self.committed) and commit.setpoint != self.committed
         if self._outdated:
             self._due_at = round

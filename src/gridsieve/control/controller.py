@@ -123,6 +123,8 @@ class Controller:
         links.review(round)
         own.board.refresh(round)
         self.mode = mode = self._choose_mode()
+        if own.joined and links.relays > 0:
+            self.isolation.commits.release()
         message.steering = mode is STEER
         if mode is CATCHING_UP:
             self._abstain(message)
