@@ -1,5 +1,7 @@
 # One log per host, and faults that the run measures itself
 
+[real-machines.md](real-machines.md) has the later runs, which changed the rejoin, the witnesses and the slowdown.
+
 ## The problem
 
 At 199df50 the controllers did their part on real machines, and the simulator did not. Of 14 runs with a real fault, one held

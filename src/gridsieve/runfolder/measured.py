@@ -25,6 +25,8 @@ Mask = NDArray[np.bool_]
 _WITNESSED_ROUNDS = TIMELY_ROUNDS // 2  # a witness may see less of a stall than its victim does
 _HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
 _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
+# A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
+_DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 _LONGEST_THAW_ROUNDS = 40
@@ -290,9 +292,7 @@ class _Silence:
 
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
-        self.suspect = in_rounds(
-            lossy + [run for run in runs if run[1] - run[0] > _WITNESSED_ROUNDS]
-        )
+        self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
 
 
 def _with_thaw(span: Span) -> Span:

@@ -35,6 +35,7 @@ TICK_S = 0.05
 _WARM_UP_ROUND_S = 0.01
 _WARM_UP_WORKER_S = 250e-6  # more than a worker is likely to need in a round
 _LEAD_S = 0.1  # from opening a gate until the first round
+_REJOINING_LEAD_S = 0.3  # the same where nothing has been warmed up
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
 _ENDING_S = 1.0  # for the last round of a run that is cut short
 
@@ -187,7 +188,9 @@ class Launcher:
         else:
             self._call_roll(group, WARM)
             self._epoch = joined.epoch
-            now = (time.monotonic() + _LEAD_S - joined.epoch) / part.period(terms.slowdown)
+            now = (time.monotonic() + _REJOINING_LEAD_S - joined.epoch) / part.period(
+                terms.slowdown
+            )
             first = max(math.ceil(now) + 1, self._next_incarnation())
         self._interrupts.checks.clear()
         self._slowdown = terms.slowdown

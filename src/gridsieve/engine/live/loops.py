@@ -84,6 +84,7 @@ class ControllerLoop:
         self._phase = phase
         self._lines: i64 = lines
         self._inbox = Frame(UDP_LIMIT)
+        self._waiting = False  # whether that holds a datagram for the next round
         self._words: i64 = wires.frame_size(lines) // WORD_BYTES  # of a sample
         self._samples = vec[float]([0.0] * (2 * self._words))
         self._command = vec[float]([0.0] * (COMMAND_SIZE // WORD_BYTES))
@@ -109,6 +110,10 @@ class ControllerLoop:
         while round < end:
             clock.wait(float(round) + phase)
             skipped = max(0, i64(clock.reached - phase) - round)
+            inbox: list[bytes] | None = None
+            if skipped or not node.is_plain():
+                inbox = self._take_all()  # first, so that none is from after the round
+                skipped = max(0, i64(clock.position() - phase) - round)
             self._lag.note(skipped)
             round += skipped
             if round >= end or round >= clock.end:
@@ -116,9 +121,10 @@ class ControllerLoop:
             if clock.orders != obeyed:
                 obeyed = clock.orders
                 obey(obeyed)
+                if inbox is None:  # it may have been hijacked
+                    continue
             sample = self._newest(round, sample, node.is_plain())
-            if skipped or not node.is_plain():
-                inbox = self._port.receive()
+            if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
             else:
                 self._step_in_place(node, round, sample)
@@ -142,13 +148,23 @@ class ControllerLoop:
         return count
 
     def _step_in_place(self, node: Node, round: i64, sample: Sample | None) -> None:
+        """What is read after the round is over waits, or a verdict could predate its lie."""
         node.begin(round, sample)
-        inbox = self._inbox
+        inbox, clock = self._inbox, self._clock
+        over = clock.epoch + (float(round + 1) + self._phase) * clock.period
         count: i64 = 0
-        while count < _FLOOD and self._take(inbox.buffer):
+        while count < _FLOOD and (self._waiting or self._take(inbox.buffer)):
+            self._waiting = clock.now() >= over
+            if self._waiting:
+                break
             node.receive(inbox)
             count += 1
         node.end(round)
+
+    def _take_all(self) -> list[bytes]:
+        waiting, self._waiting = self._waiting, False
+        inbox = self._port.receive()
+        return [self._inbox.dump(), *inbox] if waiting else inbox
 
     def _newest(self, round: i64, last: Sample | None, reuse: bool) -> Sample | None:
         """The newest whole sample that is not from a later round."""

@@ -141,11 +141,14 @@ class ControllerConfig(NamedTuple):
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
         gc.freeze()
         if birth.restart is None:
+            port.receive()  # at a rejoin this is much, and takes long
             page.set(0, STAGE, WARM)
             _wait(birth.gate)
-        port.receive()  # what was sent while it was down is lost
         clock.read()
         first = clock.first + self.delay_rounds if birth.restart is None else birth.restart.round
+        if birth.restart is None and self.delay_rounds:
+            clock.wait(float(first - 1))
+        port.receive()  # what was sent while it was down is lost
         obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)
         loop.run(node, writer, obey, first, kit.scenario.rounds)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
