@@ -167,6 +167,30 @@ def test_stored_isolations_survive_a_slow_start_and_any_host_injects(part, write
         assert [f"isle-0/{record.accuser}" for record in records].count(node) == 1
 
 
+SLOW_TO_HAND_OVER = """
+import time
+from gridsieve.engine.cluster import messages, server
+answer, pauses = server.Server._answer, [4] * 4
+def slowly(self, host, request):
+    if isinstance(request, messages.Get) and pauses:
+        time.sleep(pauses.pop())
+        request = messages.Get(request.keys[:1] if pauses else request.keys)
+    return answer(self, host, request)
+server.Server._answer = slowly
+"""
+
+
+def test_hosts_stay_while_a_long_log_is_fetched_from_another(part, write, tmp_path):
+    """That takes 16 s, and host 2 waits for 12."""
+    write(scenario(100))
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_HAND_OVER)
+    slow = {1: {"PYTHONPATH": str(tmp_path)}}
+    commands = [part(index, 3, *SPREAD, "--wait", 12, env=slow.get(index)) for index in range(3)]
+    for command in commands:
+        command.ends(0)
+    assert commands[0].manifest["complete"]
+
+
 @pytest.mark.parametrize("count", [2, 3])
 def test_a_host_that_never_comes_back_is_lost_and_its_event_not_exercised(part, write, count):
     write(scenario(260, hijack(220, "isle-0/1")))

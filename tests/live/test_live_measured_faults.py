@@ -112,6 +112,12 @@ def test_old_samples_need_a_cause_or_the_plant_is_named(lives, covered):
     )
 
 
+@pytest.mark.parametrize(("overdue", "covered"), [(2, False), (3, True)])
+def test_a_stall_that_only_just_ages_a_sample_is_witnessed(overdue, covered):
+    found = derive(life(1, *missed(0, (100, 100 + overdue))), samples={B: [(110, 111)]})
+    assert (spans(found, "no_plant"), len(found.failures)) == ([(100, 111)] * covered, not covered)
+
+
 def test_a_restart_reaches_from_the_last_row_and_says_what_the_disk_held():
     seen = (
         Observation("disk", 0, detail="keep"),

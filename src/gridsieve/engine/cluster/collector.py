@@ -2,7 +2,8 @@
 
 import math
 import time
-from threading import Lock, Thread
+from contextlib import suppress
+from threading import Event, Thread
 
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal
 from gridsieve.engine.cluster.messages import (
@@ -39,10 +40,25 @@ class Collector:
         self._wait_s = wait_s
         self._headway = self._began = time.monotonic()
         self._reached: set[int] = set()
-        self._claims = Lock()
+        self._done = Event()
 
     def run(self, interrupts: Interrupts) -> None:
         """Afterwards ``trouble`` names the hosts that did not give all of their logs."""
+        for host in self.trouble:
+            Thread(target=self._keep, args=(host,), daemon=True).start()
+        try:
+            self._collect(interrupts)
+        finally:
+            self._done.set()
+
+    def _keep(self, host: int) -> None:
+        """A host that is not asked gives up, and it may hold the only copy of another's log."""
+        with Client(self._caller, host) as client:
+            while not self._done.wait(self._wait_s):  # a third of its own wait
+                with suppress(OSError):
+                    client.ask(List(), Keys)
+
+    def _collect(self, interrupts: Interrupts) -> None:
         for step in (self._fetch_own, self._fetch_rest, self._release):
             hosts = self.trouble if step == self._fetch_own else self._reached
             threads = [Thread(target=step, args=(host,), daemon=True) for host in sorted(hosts)]
@@ -55,9 +71,10 @@ class Collector:
             self._held.sync()
 
     def _fetch_own(self, host: int) -> None:
-        heard = time.monotonic()
+        heard = asked = time.monotonic()
         with Client(self._caller, host) as client:
-            while time.monotonic() < heard + self._wait_s:
+            while asked < heard + self._wait_s:  # so it asks again after a fetch, however long
+                asked = time.monotonic()
                 try:
                     welcome = client.ask(self._caller.hello(), Welcome)
                     self._reached.add(host)
