@@ -10,7 +10,7 @@ start one after another throughout the run, with `constant`, `offset`, `ramp`, `
 
 The faults came from outside the machines. A *power loss* kills every process and drops unsynced writes. An *empty disk* is the same, with the
 folder removed before the restart. A *destroyed* machine never answers again. *Loss* is 5% each way, with a 20 ms round trip and jitter.
-A *slow disk* does 200 operations a second. No machine was rebooted on its own disk, and none was started by ssh: these machines offered neither.
+A *slow disk* does 200 operations a second. No machine was rebooted on its own disk, and none was started by ssh: neither was available.
 
 ## Rehearsals
 
@@ -52,3 +52,124 @@ The two changes went in together, so what each gains alone is not known. Before 
 **Also mended.** With six of eight logs uncollected, `hold`, `stale` and `durable` were called wholly judged. A controller without records now leaves `judged`.
 Such a run still exits with 0, since a lost host counts as a crash, and it names the hosts. `inject` now works on any host, which passes the event to host 0 to be numbered.
 The independent check found two verdicts on one neighbor in one round, of which `gather` now keeps the last. Its three other complaints were its own mistakes.
+
+## The counted runs
+
+Ten groups of 8 machines ran side by side. Each five shared one random draw of kinds, times and places, with every kind once. Each run shuffled its
+own list of hosts, so host 0 was hit as often as any. So the 30 faulted runs have six schedules, not thirty. The destroyed hosts were drawn too, except that
+run 122's host 0 was chosen in place of three drawn ones, as there were no spare machines.
+
+| runs | commit | rounds | faults |
+|---|---|---|---|
+| 110 to 119 | 0ff383d | 11,000 | nine; and a host destroyed in 118 and 119, and in 111, where it was replaced |
+| 130 to 139 | 0ff383d | 3,000 | none |
+| 140 | 0ff383d | 1,500 | none; 10,000 controllers on 80 hosts |
+| 120 to 129 | 12e4172 | 10,000 | nine; and in 122 host 0 destroyed and replaced |
+| 150 to 159 | 12e4172 | 1,100 | none: they started out of step, so the planned fault was not sent |
+| 160 to 169 | 12e4172 | 5,500 | nine, and a partition over the end; and a host destroyed in 160 to 162 |
+| 173 to 179 | 12e4172 | 1,100 | as the liars began, one every 2 rounds: a pause (173, 174) or a power loss |
+| 183 to 189 | 12e4172 | 1,500 | the same liars, and two hosts destroyed; from 185 on under loss; 183 with `--watch` and `inject` on another host |
+
+The build called 12e4172 was made before a rebase: it is 1892cea with that one change. Runs 150 to 159 and 173 to 189 had `--slowdown 1.5`.
+
+| run | verdict | slowdown | rounds to isolation: median, most | `agreement` judged | rounds missed | CPU, µs | checker's findings |
+|---|---|---|---|---|---|---|---|
+| 110 | held | 1.4 | 1, 62 | 76% | 0.02% | 180 | none |
+| 111 | **inconclusive** | 1.4 | 1, 24 | 73% | 0.02% | 174 | yes |
+| 112 | **broken** | 1.3 | 1, 3 | 76% | 0.05% | 189 | yes |
+| 113 | held | 1.4 | 1, 22 | 76% | 0.02% | 167 | none |
+| 114 | held | 1.3 | 1, 2 | 75% | 0.03% | 172 | none |
+| 115 | held | 1.4 | 1, 2 | 75% | 0.01% | 166 | none |
+| 116 | held | 1.3 | 1, 3 | 73% | 0.02% | 161 | none |
+| 117 | **inconclusive** | 1.3 | 1, 9 | 31% | 0.48% | 187 | yes |
+| 118 | held | 1.3 | 1, 46 | 73% | 0.03% | 186 | none |
+| 119 | held | 1.4 | 1, 8 | 74% | 0.02% | 174 | none |
+| 130 | held | 1.3 | 1, 2 | 81% | 0.05% | 178 | none |
+| 131 | held | 1.4 | 1, 2 | 81% | 0.05% | 209 | none |
+| 132 | held | 1.3 | 1, 3 | 81% | 0.07% | 197 | none |
+| 133 | held | 1.3 | 1, 7 | 68% | 0.59% | 186 | none |
+| 134 | held | 1.4 | 1, 1 | 81% | 0.02% | 184 | none |
+| 135 | held | 1.3 | 1, 1 | 81% | 0.04% | 170 | none |
+| 136 | held | 1.3 | 1, 2 | 81% | 0.03% | 176 | none |
+| 137 | held | 1.3 | 1, 3 | 80% | 0.10% | 191 | none |
+| 138 | held | 1.3 | 1, 3 | 81% | 0.03% | 186 | none |
+| 139 | held | 1.3 | 1, 2 | 81% | 0.04% | 182 | none |
+| 140 | held | 1.4 | 1, 3 | 61% | 0.22% | 197 | none |
+| 120 | held | 1.4 | 1, 2 | 71% | 0.07% | 183 | none |
+| 121 | held | 1.3 | 1, 2 | 67% | 0.02% | 168 | none |
+| 122 | held | 1.3 | 1, 76 | 66% | 0.03% | 186 | none |
+| 123 | held | 1.4 | 1, 6 | 71% | 0.03% | 181 | none |
+| 124 | held | 1.4 | 1, 3 | 71% | 0.02% | 182 | none |
+| 125 | held | 1.3 | 1, 59 | 69% | 0.02% | 175 | none |
+| 126 | held | 1.4 | 1, 34 | 70% | 0.01% | 179 | none |
+| 127 | held | 1.4 | 1, 3 | 70% | 0.03% | 175 | none |
+| 128 | held | 1.4 | 1, 2 | 66% | 0.01% | 182 | none |
+| 129 | held | 1.3 | 1, 11 | 69% | 0.02% | 181 | none |
+| 150 | held | 1.5 | 1, 12 | 5% | 0.01% | 178 | none |
+| 151 | held | 1.5 | 1, 3 | 28% | 0.01% | 180 | none |
+| 152 | held | 1.5 | 1, 5 | 0% | 0.01% | 190 | none |
+| 153 | held | 1.5 | 1, 4 | 0% | 0.00% | 177 | none |
+| 154 | held | 1.5 | 1, 1 | 2% | 0.01% | 190 | none |
+| 155 | held | 1.5 | 1, 10 | 27% | 0.01% | 176 | none |
+| 156 | held | 1.5 | 1, 3 | 25% | 0.02% | 190 | none |
+| 157 | held | 1.5 | 1, 2 | 20% | 0.01% | 176 | none |
+| 158 | held | 1.5 | 1, 13 | 1% | 0.00% | 195 | none |
+| 159 | held | 1.5 | 1, 11 | 8% | 0.00% | 190 | none |
+| 160 | held | 1.3 | 1, 33 | 48% | 0.03% | 172 | none |
+| 161 | held | 1.3 | 1, 35 | 48% | 0.01% | 166 | none |
+| 162 | held | 1.4 | 1, 2 | 49% | 0.01% | 190 | yes |
+| 163 | held | 1.4 | 1, 2 | 52% | 0.01% | 169 | none |
+| 164 | held | 1.3 | 1, 8 | 51% | 0.03% | 184 | none |
+| 165 | held | 1.3 | 1, 78 | 46% | 0.03% | 177 | none |
+| 166 | held | 1.3 | 1, 2 | 45% | 0.02% | 166 | none |
+| 167 | held | 1.3 | 1, 63 | 46% | 0.06% | 173 | none |
+| 168 | held | 1.3 | 1, 19 | 46% | 0.01% | 177 | none |
+| 169 | held | 1.5 | 1, 18 | 48% | 0.20% | 187 | none |
+| 173 | held | 1.5 | 1, 2 | 15% | 0.04% | 187 | none |
+| 174 | held | 1.5 | 1, 3 | 28% | 0.05% | 201 | none |
+| 175 | held | 1.5 | 1, 1 | 30% | 0.01% | 179 | none |
+| 176 | held | 1.5 | 1, 1 | 36% | 0.00% | 168 | none |
+| 177 | held | 1.5 | 1, 2 | 25% | 0.04% | 188 | none |
+| 178 | held | 1.5 | 1, 1 | 19% | 0.01% | 190 | none |
+| 179 | held | 1.5 | 1, 2 | 34% | 0.07% | 197 | none |
+| 183 | held | 1.5 | 1, 2 | 48% | 0.01% | 183 | none |
+| 184 | held | 1.5 | 1, 1 | 48% | 0.02% | 191 | none |
+| 185 | held | 1.5 | 2, 3 | 49% | 0.05% | 184 | none |
+| 186 | held | 1.5 | 2, 3 | 46% | 0.00% | 169 | none |
+| 187 | held | 1.5 | 2, 3 | 47% | 0.01% | 179 | none |
+| 188 | held | 1.5 | 2, 4 | 48% | 0.00% | 183 | none |
+| 189 | held | 1.5 | 2, 4 | 49% | 0.00% | 177 | none |
+
+**The first ten faulted runs failed three times,** so that campaign was stopped, the kinds were mended, and twenty fresh seeds were run.
+
+- **112: a verdict before its lie.** Two controllers, late after a pause, fixed their round as 2131 and 2132, and then read a lie sent in 2133. They rightly accused
+  the liar, but by the records it was still honest. With a quicker disk that would have been a false isolation. A round now hears only what was read before it was over.
+  No test on one machine reproduces it: the stall must fall between two system calls, and an attempt through a slow policy passed on the old code too.
+- **111: a gap of 12 rounds on a fresh replacement.** Most likely all its controllers were dropping, at once, the datagrams that had queued during the start.
+  They now do that before they report ready, and the host allows 0.3 s instead of 0.1. Run 122, the only replacement since, held.
+- **117: one sample was 11 rounds old.** The network had stalled for about 10 rounds, which makes only 4 heartbeats overdue, and the rule wanted 6. The threshold
+  had been copied from the other witnesses. Derived, it is 3.
+
+**162: the checker disagrees, and this is open.** Host 0 lost its disk, and 26 s later its backup was destroyed, so its first 1,552 rounds are gone. The next
+53 survived. The judge leaves them out, as the verdicts that they follow from are lost. The checker judges them, and finds `hold` and `caught` broken there.
+That explanation fits its findings, but was not checked row by row. Fetching the old log back after an empty disk would have saved the rows.
+
+**187 counts one liar as uncaught.** Three neighbors isolated it within 2 rounds. The fourth's host was destroyed, and its log ends 2 rounds after the lie.
+`caught` held. That liar began 24 rounds before the host died, and so is not among those below.
+
+**A failure at the moment of attack.** 158 liars with a neighbor in reach began within 20 rounds of a host's last heartbeat, or of its pause: 117 on a clean network (median 1, worst 2),
+and 41 under loss (median 2, worst 4). In 183, 184 and 186 the fault came too late for any.
+
+**133** had no ordered fault, but 16 measured ones, and so `agreement` was judged in 68% against the virtual engine's 81%. That misses the aim of 3 points, and is the truth about those machines.
+
+## Thirty minutes
+
+Run 58, at eb2da0c before a rebase, with `--slowdown 1.5`: 120,000 rounds and 25 faults, of which ten were power losses, one with an empty disk. The last came after 23 minutes.
+Host 0's folder was on a disk whose unsynced writes a power loss does not drop. It held, with rounds to isolation of 1 (median) and 3 (worst), and 0.01% of rounds missed.
+The 134 other processes of a host held 2,138 MB, or up to 2,246 after a restart, and did not grow. A launcher grew from 57 to at most 94 MB, probably by its index of the segments.
+
+**Its first verdict lacked 8 minutes of one host.** Collecting took over 60 s. Host 7, done early, was asked nothing more and gave up. It held the only copy
+of the log that host 6 had lost with its disk. Three more hosts were called "still running", since the deadline passed during a long fetch and nobody asked again.
+`gather --hosts` then found everything, and the run held again, with `durable` judged in 99.5% instead of 96%. The checker, given one island at a time because it cannot load
+120 million rows, found nothing in that second folder; its comparisons with the summary were not run, and it ran out of memory on the first. The collector now keeps asking every host.
+That mend is tested on one machine only.
