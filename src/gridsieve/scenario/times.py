@@ -146,6 +146,8 @@ class Times:
     def _parse(self, text: str) -> datetime | None:
         text, days = _MIDNIGHT.subn("00", text)
         format = self._reading.format
+        if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
+            text, format = f"{text} 1900", f"{format} %Y"
         try:
             moment = datetime.strptime(text, format) if format else datetime.fromisoformat(text)
             return moment + timedelta(days)
