@@ -1,0 +1,40 @@
+# The campaigns on the new law
+
+## The problem
+
+Each repair of the law was checked on the seeds that had shown the fault. Only seeds that nobody had seen could say what is left.
+docs/fuzz.md has the table of the last campaigns. This entry has the one before, and what each showed.
+
+## The first 5,000
+
+`gridsieve fuzz --start 61000000 --seeds 5000` at 0ff383d failed 33 times: 23 in `agreement`, 6 at a bus, 4 in `caught` and 1 in `durable`.
+
+The break of `durable`, seed 61000645, needed three things at once. A commit on a 50-round disk landed while the node held its setpoint, so the node
+did not adopt it and meant to overwrite it. The disk was full by then. From there on the node reported a `committed` that its store no longer had.
+The missing invariant was that `committed` is what the disk holds whenever promise 3 does not forbid the move. The node now adopts such a commit when
+its hold ends (62e0985). A node that holds to the end on such a disk still reports the older value, since it may not move.
+
+## The second 5,000
+
+I expected fresh seeds to be clean in the four gravest promises after that. They were not. From 71000000, 40 failed, and two are of kinds that the
+first 5,000 did not have. Both are strict `xfail`s in `tests/fuzz/cases`, and neither is mended.
+
+- Seed 71004526 has no fault and no liar, and a lag of two rounds. 29 rounds after one load grows fivefold, a healthy node doubts its own sensors, and is
+  `faulty` for 103 rounds. Its voltage is turning from falling to rising then. I suspect the test for a step in the mean residual, and did not confirm that.
+  The soak has the same lag and no false alarm in 1.25 × 10⁹ link-rounds, but its loads only step by 0.4 to 1.6.
+- Seed 71001017 sends one round of `garbage` at 10% loss. Three neighbors isolate the liar at once, and the fourth only leaves it out, 8 rounds later.
+  `garbage` sends several datagrams, and `lies.parquet` counts the lie as delivered if any arrives, even one without a valid tag. That would make this
+  a fault of the record. I did not confirm which datagrams arrived.
+
+So a kind that shows once in 10,000 scenarios can hide from any one campaign.
+
+## What the released version's scenarios show
+
+22 of them fail, against 18 under the census and its looser judge, and a target of 10. The new law is no better there. Its gain is under liars that
+know it, and on real converters (small-law.md).
+
+## A choice that is still open
+
+The interval that neighbors vouch for (law-repairs.md) mended three regressions of `agreement`. The second review then broke `range` through it,
+with a mended sensor and a new liar. I kept it, because four other attacks break `range` without it, most through the same gap: who is
+compromised changes within a reading's life. One rule for that gap is what is needed.
