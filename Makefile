@@ -42,7 +42,7 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED) $(VENV)/group-test
 	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 16 --dist loadfile
-	$(BIN)/python -m pytest -q -m serial -n $$(($(JOBS) / 6))
+	$(BIN)/python -m pytest -q -m serial
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 
