@@ -4,10 +4,14 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
+import machine_share
 import pytest
 from hypothesis import settings
+
+from gridsieve.engine.live import limits
 
 # A loaded machine must not fail a property, and a run must not depend on the ones before it.
 settings.register_profile("gridsieve", deadline=None, derandomize=True, database=None)
@@ -72,6 +76,17 @@ def module_shell(tmp_path_factory) -> Shell:
 def pytest_configure():
     """A background job inherits an ignored SIGINT, and would hand it on to the Ctrl-C tests."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_xdist_auto_num_workers(config):
+    cores = limits.cores()
+    return machine_share.room(cores) if config.option.markexpr == "serial" else max(1, int(cores))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    with machine_share.own_cores() if item.get_closest_marker("serial") else nullcontext():
+        return (yield)
 
 
 @pytest.fixture(scope="module")

@@ -3,7 +3,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from live_rigs import NAMES, Command, free_port
+from live_rigs import NAMES, Command
+from machine_share import free_port
 
 
 @pytest.fixture

@@ -3,13 +3,11 @@
 import json
 import math
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -48,16 +46,6 @@ def during(clock: "Command", rounds: int, begin, end) -> set[int]:
     clock.reach(first + rounds)
     end()
     return set(range(first + 3, first + rounds - 3))
-
-
-def free_port() -> int:
-    """Below the range from which the system gives ports to outgoing connections."""
-    while True:
-        port = random.SystemRandom().randrange(10_000, 30_000)
-        with suppress(OSError), ExitStack() as probes:
-            for name in NAMES:
-                probes.enter_context(socket.create_server((name, port)))
-            return port
 
 
 def alive(processes: list[psutil.Process]) -> list[psutil.Process]:

@@ -10,7 +10,8 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, NAMES, SECRET, alive, during, free_port, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, SECRET, alive, during, hijack, scenario, wait_for
+from machine_share import free_port
 
 import gridsieve
 from gridsieve.control.records import Record

@@ -10,7 +10,8 @@ import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from live_rigs import NAMES, free_port, wait_for
+from live_rigs import NAMES, wait_for
+from machine_share import free_port
 
 from gridsieve.engine.cluster.backup import Backup
 from gridsieve.engine.cluster.channel import Channel, WrongSecret

@@ -7,6 +7,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
+from machine_share import free_port
 from outside_folder import STALE, Folder
 from outside_rigs import alive, running, wait_for
 from outside_store import isolations_in
@@ -66,9 +67,7 @@ def test_no_controller_strays_from_the_cores_of_its_command(shell):
 
 def test_every_kind_of_event_on_three_hosts(shell, monkeypatch):
     monkeypatch.setenv("GRIDSIEVE_SECRET", "known to these three hosts alone")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    hosts = "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--spread", "--port", port
+    hosts = "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--spread", "--port", free_port()
     with ExitStack() as stack:
         first, *others = (
             stack.enter_context(
