@@ -136,6 +136,22 @@ def test_progress_lists_only_what_honest_nodes_decide(shell, capsys):
     ]
 
 
+def test_progress_follows_a_reinstatement_in_the_file(capsys):
+    lie = {"do": "hijack", "nodes": ["isle/2"], "attack": "random"}
+    order = {"at": 300, "do": "reinstate", "nodes": ["isle/2"]}
+    events = [lie | {"at": 500}, lie | {"at": 200, "until": 300}, order]
+    bar = RunBar(gridsieve.build({"island": [{"name": "isle"}], "event": events}), "virtual")
+    bar.isolated(201, "isle/1", "isle/2", "first")
+    bar.isolated(400, "isle/2", "isle/4", "honest again")
+    bar.isolated(501, "isle/1", "isle/2", "second")
+    bar.isolated(502, "isle/3", "isle/2", "known")
+    assert capsys.readouterr().err.splitlines() == [
+        "round 201: isle/2 isolated by isle/1 (first)",
+        "round 400: isle/4 isolated by isle/2 (honest again), but it is honest",
+        "round 501: isle/2 isolated by isle/1 (second)",
+    ]
+
+
 def test_a_closed_pipe_leaves_the_status_alone(module_shell, first):
     reader, writer = os.pipe()
     os.close(reader)

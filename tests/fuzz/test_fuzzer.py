@@ -9,7 +9,7 @@ import pytest
 
 from gridsieve import api, scenario
 from gridsieve.errors import InputError
-from gridsieve.scenario import events
+from gridsieve.scenario import events, kinds
 from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz import bounds, campaign
 from gridsieve.tools.fuzz.shrink import shrink
@@ -51,7 +51,7 @@ def test_scenarios_cover_every_kind_of_event_and_island(many):
     assert {event.do for event in happened} == set(events.KINDS)
     assert {event.attack for event in happened} == {None, *events.ATTACKS}
     assert {event.disk for event in happened} == set(events.CRASH_DISKS)
-    assert {event.fault for event in happened} == {None, *events.SENSOR_FAULTS, *events.DISK_FAULTS}
+    assert {event.fault for event in happened} == {None, *kinds.SENSOR_FAULTS, *kinds.DISK_FAULTS}
     sizes = Counter(len(case.islands[0].nodes) for case in many)
     assert min(sizes) == 4
     assert 56 <= max(sizes) <= 64

@@ -12,7 +12,7 @@ from gridsieve.errors import InputError
 from gridsieve.scenario.model import Meter
 from gridsieve.tools.study import harm, purchases
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import Hijack, Site, ranked
+from gridsieve.tools.study.result import Design, WorstHijack, ranked
 
 RING = "=ring <b>"
 PRICES = f"purchase,from,to,price\n{RING},diesel,roof,900\n"
@@ -91,12 +91,12 @@ def test_a_driven_converter_overloads_the_others():
 def test_a_purchase_is_not_worth_its_price_if_a_cheaper_one_does_as_much():
     def site(name, price, *by_seed):
         figures = dict.fromkeys(("amperes_over", "seconds_over", "seconds_outside", "kwh"), 0.0)
-        done = harm.Harm(percent=0, by_seed=by_seed, volts={}, unsafe=0, named=[], **figures)
-        return Site(
+        done = harm.AddedHarm(percent=0, by_seed=by_seed, volts={}, unsafe=0, named=[], **figures)
+        return Design(
             purchase=Purchase(name=name, price=price),
             largest_f=0,
             voltage_named=0,
-            lies=[Hijack(node="a", event=None, harm=done)],
+            lies=[WorstHijack(node="a", event=None, harm=done)],
             harm=sum(by_seed) / len(by_seed),
         )
 

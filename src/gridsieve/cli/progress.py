@@ -2,12 +2,15 @@
 
 import sys
 import time
+from bisect import insort
+from collections import defaultdict
 from typing import Self
 
 from rich import progress
 
 from gridsieve.cli import terminal
 from gridsieve.cli.verdict import pace
+from gridsieve.grammar import counted
 from gridsieve.scenario.model import Event, Scenario
 
 REDRAW_SECONDS = 0.1
@@ -67,14 +70,13 @@ class RunBar(Bar):
         self._rounds = scenario.rounds
         self._name = scenario.name
         self._engine = engine
-        self._hijacked_from: dict[str, int] = {}
-        for event in sorted(scenario.events, key=lambda event: event.at, reverse=True):
-            if event.do == "hijack":
-                self._hijacked_from |= dict.fromkeys(event.nodes, event.at)
-        self._isolated: set[str] = set()
+        self._turns: dict[str, list[Event]] = defaultdict(list)  # hijacks and reinstatements
+        self._named: dict[str, int] = {}  # by isolated node: its reinstatements until then
+        for event in scenario.events:
+            self._learn(event)
 
     def started(self, controllers: int, slowdown: float) -> None:
-        fleet = terminal.count(controllers, "controller")
+        fleet = counted(controllers, "controller")
         # Only the verdict can say that a run kept real time.
         live = self._engine == "live"
         how = f"live at slowdown {slowdown:g}" if live else pace(self._engine, slowdown)
@@ -85,21 +87,27 @@ class RunBar(Bar):
 
     def injected(self, event: Event) -> None:
         self.note(f"round {event.at}: {event.do} {', '.join(event.named)} (injected)")
-        for node in event.nodes:
-            if event.do == "hijack":
-                self._hijacked_from[node] = min(event.at, self._hijacked_from.get(node, event.at))
-            elif event.do == "reinstate":
-                self._isolated.discard(node)
+        self._learn(event)
 
     def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
-        if subject not in self._isolated and self._honest(observer, round):
-            self._isolated.add(subject)
-            self.remark = f", {terminal.count(len(self._isolated), 'node')} isolated"
-            words = f"round {round}: {subject} isolated by {observer} ({reason})"
-            if self._honest(subject, round):
-                self.note(f"{words}, but it is honest", "red")
-            else:
-                self.note(words, "yellow")
+        hijacks = self._hijacks(subject, round)
+        reinstatements = hijacks.count(False)
+        told = reinstatements <= self._named.get(subject, -1)
+        if told or self._hijacks(observer, round)[-1:] == [True]:
+            return
+        self._named[subject] = reinstatements
+        self.remark = f", {counted(len(self._named), 'node')} isolated"
+        words = f"round {round}: {subject} isolated by {observer} ({reason})"
+        if any(hijacks):  # even if reinstated since: a restarted observer reloads old isolations
+            self.note(words, "yellow")
+        else:
+            self.note(f"{words}, but it is honest", "red")
 
-    def _honest(self, node: str, round: int) -> bool:
-        return round < self._hijacked_from.get(node, round + 1)
+    def _learn(self, event: Event) -> None:
+        if event.kind.changes_honesty:
+            for node in event.nodes:
+                insort(self._turns[node], event, key=lambda turn: (turn.at, turn.kind.compromises))
+
+    def _hijacks(self, node: str, round: int) -> list[bool]:
+        """Its past so far: True for each hijack, and False for each reinstatement."""
+        return [turn.kind.compromises for turn in self._turns[node] if turn.at <= round]

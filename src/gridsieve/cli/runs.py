@@ -7,9 +7,10 @@ import click
 import msgspec
 
 from gridsieve import api
-from gridsieve.cli import gating, hosts, shell, terminal, verdict
+from gridsieve.cli import hosts, junit, shell, terminal, verdict
 from gridsieve.cli.progress import RunBar
 from gridsieve.cli.shell import INCONCLUSIVE, Answer
+from gridsieve.cli.timeout import deadline, timeout_option
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, manifest
 
@@ -55,8 +56,8 @@ report_option = click.option(
     is_flag=True,
     help="Allow writing setpoints to the device in the scenario's [rig].",
 )
-@gating.timeout_option
-@gating.junit
+@timeout_option
+@junit.option
 @hosts.options
 def run(
     source: str,
@@ -83,7 +84,7 @@ def run(
     )
     stop: BaseException | None = None
     try:
-        with gating.deadline(timeout), RunBar(scenario, engine) as bar:
+        with deadline(timeout), RunBar(scenario, engine) as bar:
             api.record(
                 scenario,
                 out,
@@ -195,7 +196,7 @@ def _report(result: api.Run, workers: int | None) -> list[str]:
     help="Faults that hit the run from outside the program. DIR keeps them, and the new verdict.",
 )
 @shell.workers_option
-@gating.junit
+@junit.option
 def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     """Judge a run folder again, from its files alone."""
     result = api.open_run(folder, outside=outside, workers=workers)

@@ -1,6 +1,7 @@
 """The commands that search among attacks: ``fuzz``, ``attack`` and ``study``."""
 
 import itertools
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,15 @@ SEEDS = 100
 TRIALS = 160
 STUDY_TRIALS = 48
 STUDY_SEEDS = 8
+
+_out_option = click.option(
+    "--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder."
+)
+
+
+def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[..., Answer]], Any]:
+    words = f"{words}  [default: {default}]"
+    return click.option(flag, type=shell.COUNT, default=default, metavar="N", help=words)
 
 
 @shell.command
@@ -50,14 +60,8 @@ def fuzz(
 
 @shell.command
 @shell.scenario_argument
-@click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder.")
-@click.option(
-    "--trials",
-    type=shell.COUNT,
-    default=TRIALS,
-    metavar="N",
-    help=f"How many attacks to try.  [default: {TRIALS}]",
-)
+@_out_option
+@_count_option("--trials", TRIALS, "How many attacks to try.")
 @click.option(
     "--liars", type=shell.COUNT, metavar="N", help="How many lie.  [default: any number allowed]"
 )
@@ -78,7 +82,7 @@ def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) 
 
 @shell.command
 @click.argument("source", metavar="SITE")
-@click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new folder.")
+@_out_option
 @click.option(
     "--prices",
     type=shell.PATH,
@@ -86,20 +90,8 @@ def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) 
     help="A table of links and meters that could be bought.  [default: what check offers]",
 )
 @click.option("--decimal", type=click.Choice([".", ","]), help="That table's decimal mark.")
-@click.option(
-    "--trials",
-    type=shell.COUNT,
-    default=STUDY_TRIALS,
-    metavar="N",
-    help=f"Attacks to try for each node and purchase.  [default: {STUDY_TRIALS}]",
-)
-@click.option(
-    "--seeds",
-    type=shell.COUNT,
-    default=STUDY_SEEDS,
-    metavar="N",
-    help=f"Fresh seeds to measure the worst on.  [default: {STUDY_SEEDS}]",
-)
+@_count_option("--trials", STUDY_TRIALS, "Attacks to try for each node and purchase.")
+@_count_option("--seeds", STUDY_SEEDS, "Fresh seeds to measure the worst on.")
 @click.option("--island", metavar="NAME", help="The site, if there are several islands.")
 @shell.overrides
 @shell.workers_option

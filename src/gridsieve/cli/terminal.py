@@ -92,10 +92,6 @@ def command_line(name: str, *words: object) -> str:
     return shlex.join(["gridsieve", name, *fence, *map(str, words)])
 
 
-def count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
-
-
 def show(words: RenderableType) -> None:
     """Print a result. Lines of text are left for the terminal to wrap, so that they copy whole."""
     out = console(sys.stdout)

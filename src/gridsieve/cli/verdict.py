@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING
 from rich.console import Group, RenderableType
 
 from gridsieve.cli import terminal
-from gridsieve.cli.terminal import command_line, count, text
+from gridsieve.cli.terminal import command_line, text
+from gridsieve.grammar import counted
 
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Finding, Gate, Margin, Verdict, Violation
@@ -39,8 +40,9 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
     ]
     return Group(
         text(f"{verdict.name}: policy {verdict.policy}, seed {verdict.seed}", "bold"),
-        f"{count(verdict.controllers, 'controller')} in {count(len(verdict.islands), 'island')}, "
-        f"{count(verdict.rounds_run, 'round')}, {_pace(verdict)}",
+        f"{counted(verdict.controllers, 'controller')} "
+        f"in {counted(len(verdict.islands), 'island')}, "
+        f"{counted(verdict.rounds_run, 'round')}, {_pace(verdict)}",
         *verdict.notes,
         "",
         terminal.table(("promise", "verdict", "judged in", "closest to its limit"), rows),
@@ -171,7 +173,7 @@ def _break(promise: str, finding: Finding, folder: Path) -> Iterator[RenderableT
     yield text(f"{promise} broke at {_where(first)}{when}{others}", terminal.STYLES["broken"])
     yield f"  {first.words}"
     if attacked and attacked is not first:
-        before = count(finding.unattacked_count, "time")
+        before = counted(finding.unattacked_count, "time")
         yield f"  It broke {before} before any attack. After one, first at {_where(attacked)}:"
         yield f"  {attacked.words}"
     culprit = (attacked or first).culprit

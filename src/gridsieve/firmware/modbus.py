@@ -11,12 +11,12 @@ from pymodbus import ModbusException
 from pymodbus.client import ModbusTcpClient
 from pymodbus.pdu import ModbusPdu, PDUexception
 
-from gridsieve.scenario.model import Cell, Register, Rig
+from gridsieve.scenario.model import Register, Rig, WordAddress
 
 _MOST_WORDS: Final = 123  # in one request
 _CODES: Final = {"int16": "h", "uint16": "H", "int32": "i", "uint32": "I", "float32": "f"}
 
-Words = dict[Cell, int]
+Words = dict[WordAddress, int]
 
 
 class Lost(Exception):
@@ -31,7 +31,7 @@ class Device:
         self.name = f"the rig at {rig.host}:{rig.port}"
         self._client = ModbusTcpClient(rig.host, port=rig.port, timeout=rig.timeout_s, retries=0)
 
-    def read(self, wanted: Iterable[list[Cell]]) -> Words:
+    def read(self, wanted: Iterable[list[WordAddress]]) -> Words:
         words: Words = {}
         client = self._client
         for block in wanted:
@@ -42,7 +42,7 @@ class Device:
                 words.update(zip(block, answer.registers, strict=True))
         return words
 
-    def write(self, wanted: Iterable[list[Cell]], words: Mapping[Cell, int]) -> None:
+    def write(self, wanted: Iterable[list[WordAddress]], words: Mapping[WordAddress, int]) -> None:
         for block in wanted:
             unit, _, address = block[0]
             with self._request(block):
@@ -53,7 +53,7 @@ class Device:
         self._client.close()
 
     @contextmanager
-    def _request(self, block: list[Cell]) -> Iterator[None]:
+    def _request(self, block: list[WordAddress]) -> Iterator[None]:
         """After a failure the connection is closed, or a late answer could pass for the next."""
         try:
             yield
@@ -70,9 +70,9 @@ def _accepted(answer: ModbusPdu) -> ModbusPdu:
     return answer
 
 
-def blocks(registers: Iterable[Register]) -> list[list[Cell]]:
+def blocks(registers: Iterable[Register]) -> list[list[WordAddress]]:
     """Runs of consecutive addresses. None splits a value, or takes in an address not asked for."""
-    found: list[list[Cell]] = []
+    found: list[list[WordAddress]] = []
     for cells in sorted({tuple(register.cells) for register in registers}):
         before = cells[0]._replace(address=cells[0].address - 1)
         if found and found[-1][-1] == before and len(found[-1]) + len(cells) <= _MOST_WORDS:
@@ -92,7 +92,7 @@ class Codec:
         self._value = struct.Struct(f">{_CODES[register.type]}")
         self._words = struct.Struct(f">{len(self.cells)}H")
 
-    def decode(self, words: Mapping[Cell, int]) -> float:
+    def decode(self, words: Mapping[WordAddress, int]) -> float:
         """What is not a number reads 0, as a dead sensor does."""
         (counts,) = self._value.unpack(self._words.pack(*[words[cell] for cell in self.cells]))
         return self._scale * float(counts) if math.isfinite(counts) else 0.0

@@ -25,9 +25,9 @@ class MaskedEvent(NamedTuple):
     links: tuple[graph.Edge, ...] = ()
 
     def compromises(self, round: int) -> bool:
-        if self.event.do == "hijack":
-            return self.event.at <= round
-        return self.event.do == "sensor" and self.event.active(round)
+        event, kind = self.event, self.event.kind
+        in_force = event.at <= round if kind.changes_honesty else event.active(round)
+        return kind.compromises and in_force
 
 
 class Strain(NamedTuple):
@@ -84,7 +84,7 @@ class Standing:
         for hit in hits:
             if not hit.event.active(round):
                 continue
-            if hit.event.kind.target == "process":
+            if hit.event.kind.stops:
                 running &= ~hit.nodes
             for a, b in self._severed(hit):
                 links[a] &= ~(1 << b)
@@ -112,7 +112,7 @@ def compromised(hits: Sequence[MaskedEvent], round: int) -> int:
     for hit in hits:
         if hit.compromises(round):
             cleaned = graph.union(order.nodes for order in orders if order.event.at > hit.event.at)
-            nodes |= hit.nodes & ~cleaned if hit.event.do == "hijack" else hit.nodes
+            nodes |= hit.nodes & ~cleaned if hit.event.kind.changes_honesty else hit.nodes
     return nodes
 
 
@@ -125,16 +125,14 @@ class Calendar:
     def __init__(self, hits: Sequence[MaskedEvent], coming: Sequence[Event] = ()) -> None:
         self.rounds = turning_points([*hits, *(MaskedEvent(event, 0) for event in coming)])
         self.active: list[list[MaskedEvent]] = [[] for _ in self.rounds]
-        self.lasting: list[
-            MaskedEvent
-        ] = []  # hijacks and reinstatements, which count after their end
+        self.lasting: list[MaskedEvent] = []  # those that count after their end too
         for hit in hits:
             self.add(hit)
 
     def add(self, hit: MaskedEvent) -> None:
         for stretch in self.span(hit.event):
             self.active[stretch].append(hit)
-        if hit.event.kind.target in ("malware", "operator"):
+        if hit.event.kind.changes_honesty:
             self.lasting.append(hit)
 
     def span(self, event: Event) -> range:

@@ -32,14 +32,6 @@ ATTACKS: dict[str, tuple[str, ...]] = {
 }
 _PLUG_IN_KEYS = (*_VALUES, "age", "direction")
 SENSORS = ("voltage", "current", "line")
-SENSOR_FAULTS: dict[str, tuple[str, ...]] = {
-    "stuck": (),
-    "bias": ("size",),
-    "drift": ("size",),
-    "noise": ("size",),
-    "dead": (),
-}
-DISK_FAULTS: dict[str, tuple[str, ...]] = {"slow": ("delay_ms",), "full": ()}
 CRASH_DISKS = ("keep", "unsynced", "old", "empty", "damaged")
 SLOW_DISK_MS = 500.0
 
@@ -87,13 +79,12 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
 def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple[str, ...]]:
     """What to call the event in a message, and the keys that its kind and variety take."""
     keys = event.kind.keys
-    if event.do == "hijack":
+    if "attack" in keys:
         event.attack = built_in_or_plug_in("attack", event.attack, ATTACKS, base, place / "attack")
         if event.attack == "drive":
             keys = tuple(key for key in keys if key != "every")
         return f"the {event.attack} attack", keys + ATTACKS.get(event.attack, _PLUG_IN_KEYS)
-    if event.do in ("sensor", "disk"):
-        faults = SENSOR_FAULTS if event.do == "sensor" else DISK_FAULTS
+    if faults := event.kind.faults:
         fault = (place / "fault").choose("fault", event.fault, faults)
         return f"the {event.do} fault {fault!r}", keys + faults[fault]
     return f"a {event.do} event", keys
@@ -103,7 +94,7 @@ def _complete(
     event: Event, table: Mapping[str, Any], own: tuple[str, ...], what: str, place: Place
 ) -> None:
     """Require the keys that have no default, fill in the others, and check their values."""
-    if event.do != "hijack" or event.attack in ATTACKS:
+    if event.attack is None or event.attack in ATTACKS:  # a plug-in needs none of its keys
         for group in (_VALUES, ("age",), ("size",), ("scale",), ("max_kw", "min_kw")):
             if group[0] in own and all(table.get(key) is None for key in group):
                 raise (place / group[0]).error(f"missing; {what} needs {' or '.join(group)}")
@@ -111,7 +102,7 @@ def _complete(
             event.direction = 1
     if event.fault == "slow" and not event.delay_ms:
         event.delay_ms = SLOW_DISK_MS
-    if event.do == "sensor":
+    if "sensor" in own:
         (place / "sensor").choose("sensor", event.sensor, SENSORS)
     (place / "disk").choose("disk", event.disk, CRASH_DISKS)
     if event.direction not in (None, 1, -1):

@@ -17,11 +17,10 @@ from gridsieve.errors import InputError
 from gridsieve.scenario import graphml
 from gridsieve.scenario.model import Bus, Line, Positive
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import Table, find, listed, plain, speller, tidy
+from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller, tidy
 
 T = TypeVar("T")
 
-_KW_IN = {"w": 0.001, "kw": 1.0, "mw": 1000.0}
 _POWERS = ("rating", "load", "generation", "min", "max")
 _STATE = {
     "in_service": ("status", "state", "active", "closed", "enabled", "br_status"),
@@ -36,7 +35,7 @@ _LAST_RESORT = {"from": "a", "to": "b"}  # B is also a line's susceptance
 _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
     "buses": {
         "name": ("bus", "bus_name"),
-        **{f"{what}_{unit}": () for what in _POWERS for unit in _KW_IN},
+        **{f"{what}_{unit}": () for what in _POWERS for unit in KW_IN},
         "load_ohm": ("load_ohms",),
         "load_a": (),
         "scaling": (),
@@ -285,8 +284,8 @@ def _bus(sheet: _Sheet, row: int) -> dict[str, Any]:
         # Spreadsheets often hold 0 where they mean that there is no such thing.
         if value is None or not (value or (what in ("min", "max") and "rating_kw" in bus)):
             continue
-        if unit in _KW_IN:
-            kw = value * _KW_IN[unit] * (-1 if what == "generation" else 1)
+        if unit in KW_IN:
+            kw = value * KW_IN[unit] * (-1 if what == "generation" else 1)
             key, value = "load_kw" if what == "generation" else f"{what}_kw", float(f"{kw:.15g}")
         if key in ("load_kw", "load_a") and scaling is not None:
             value *= scaling

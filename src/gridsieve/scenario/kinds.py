@@ -1,8 +1,19 @@
 """The kinds of event and their effects. What several kinds share is asked of this table."""
 
+from collections.abc import Mapping
 from typing import Final, Literal, NamedTuple
 
 Target = Literal["process", "malware", "plant", "network", "disk", "operator"]
+
+# Each fault, with the keys that it adds.
+SENSOR_FAULTS: Final = {
+    "stuck": (),
+    "bias": ("size",),
+    "drift": ("size",),
+    "noise": ("size",),
+    "dead": (),
+}
+DISK_FAULTS: Final = {"slow": ("delay_ms",), "full": ()}
 
 
 class Kind(NamedTuple):
@@ -12,6 +23,7 @@ class Kind(NamedTuple):
     any_bus: bool = False  # it may name a bus that has no converter
     compromises: bool = False  # its nodes are not healthy while it lasts
     ends_quiet: bool = True
+    faults: Mapping[str, tuple[str, ...]] = {}  # the choices for its key ``fault``
 
     @property
     def lasts(self) -> bool:
@@ -19,9 +31,19 @@ class Kind(NamedTuple):
         return "until" in self.keys
 
     @property
+    def stops(self) -> bool:
+        """Whether its controllers do not run while it lasts."""
+        return self.target == "process"
+
+    @property
     def disrupts(self) -> bool:
         """Whether it can keep controllers from hearing each other."""
-        return self.target in ("process", "network")
+        return self.stops or self.target == "network"
+
+    @property
+    def changes_honesty(self) -> bool:
+        """A node is honest unless the latest such event of it `compromises`, ended or not."""
+        return self.target in ("malware", "operator")
 
     @property
     def moves_grid(self) -> bool:
@@ -31,12 +53,12 @@ class Kind(NamedTuple):
     @property
     def bears_on_trust(self) -> bool:
         """Whether it changes who is healthy, or who can reach whom."""
-        return self.compromises or self.disrupts or self.target == "operator"
+        return self.compromises or self.disrupts or self.changes_honesty
 
 
 KINDS: Final = {
     "hijack": Kind("malware", ("until", "attack", "every", "options"), compromises=True),
-    "sensor": Kind("plant", ("until", "sensor", "fault"), compromises=True),
+    "sensor": Kind("plant", ("until", "sensor", "fault"), compromises=True, faults=SENSOR_FAULTS),
     "load": Kind("plant", ("scale",), any_bus=True, ends_quiet=False),
     "limit": Kind("plant", ("until", "min_kw", "max_kw"), ends_quiet=False),
     "trip": Kind("plant", ("until",)),
@@ -45,6 +67,6 @@ KINDS: Final = {
     "pause": Kind("process", ("until",)),
     "cut": Kind("network", ("until", "one_way")),
     "link": Kind("network", ("until", "loss", "delay_ms"), names=("nodes", "island", "links")),
-    "disk": Kind("disk", ("until", "fault")),
+    "disk": Kind("disk", ("until", "fault"), faults=DISK_FAULTS),
     "reinstate": Kind("operator", (), names=("nodes",)),
 }

@@ -207,7 +207,7 @@ class Event(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
     @property
     def variant(self) -> str | None:
         """Its attack, fault or disk: ``kind`` in ``events.parquet``."""
-        return self.disk if self.do == "crash" else self.attack or self.fault
+        return self.disk if "disk" in self.kind.keys else self.attack or self.fault
 
     @property
     def can_hit_a_meter(self) -> bool:
@@ -285,7 +285,7 @@ class Program(Struct, kw_only=True, forbid_unknown_fields=True):
     timeout_s: Annotated[float, Meta(ge=0.01, le=86_400)] = 5.0  # for each answer
 
 
-class Cell(NamedTuple):
+class WordAddress(NamedTuple):
     """Where one word lies in a Modbus server."""
 
     unit: int
@@ -305,10 +305,10 @@ class Register(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=T
     unit: Annotated[int, Meta(ge=0, le=255)] = 1
 
     @property
-    def cells(self) -> list[Cell]:
+    def cells(self) -> list[WordAddress]:
         table = self.table or ("holding" if self.signal == "setpoint" else "input")
         words = 2 if self.type.endswith("32") else 1
-        return [Cell(self.unit, table, self.address + word) for word in range(words)]
+        return [WordAddress(self.unit, table, self.address + word) for word in range(words)]
 
     @property
     def most_counts(self) -> int:

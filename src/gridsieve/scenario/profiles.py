@@ -15,12 +15,11 @@ from gridsieve.scenario import draw, limits, times
 from gridsieve.scenario.generate import nominal_kw
 from gridsieve.scenario.model import Island, Profile, Series, Settings
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import Table, find, listed, plain, speller
+from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller
 
 Numbers = NDArray[np.float64]
 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
-_KW_IN = {"w": 0.001, "kw": 1.0, "mw": 1000.0}
 _EVERY_BUS = "all"
 _THREADS = 8
 # What loggers write for a reading that they missed.
@@ -67,10 +66,10 @@ class _Reader:
         self._profile, self._settings, self._place = profile, settings, place
         self._drives = (place / "drives").choose("quantity", profile.drives or "load", _DRIVES)
         self._limit = self._drives in ("max_kw", "min_kw")
-        units = {"generation": [*_KW_IN], "load_factor": ["scale"]}.get(self._drives)
+        units = {"generation": [*KW_IN], "load_factor": ["scale"]}.get(self._drives)
         usual = "scale" if self._drives in ("load", "load_factor") else "kw"
         unit = (profile.unit or usual).lower()
-        self._unit = (place / "unit").choose("unit", unit, units or ["scale", *_KW_IN])
+        self._unit = (place / "unit").choose("unit", unit, units or ["scale", *KW_IN])
         self._islands = draw.matching(profile.island, islands, place / "island")
         self._base_kw: dict[str, float] = {}  # what a scale of 1 is, by bus
         self._by_name: dict[str, list[str]] = {}
@@ -326,7 +325,7 @@ class _Reader:
             )
 
     def _converted(self, column: _Column, when: bytes, values: Numbers) -> Iterator[Series]:
-        factor = self._profile.multiply * _KW_IN.get(self._unit, 1.0)
+        factor = self._profile.multiply * KW_IN.get(self._unit, 1.0)
         by_factor = {-factor if self._drives == "generation" else factor: column.nodes}
         drives = "scale" if self._unit == "scale" else "load_kw"
         if self._drives == "load_factor":

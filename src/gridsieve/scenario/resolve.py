@@ -177,8 +177,8 @@ def extended(scenario: Scenario, event: Event) -> Scenario:
     listed, rest = [], []
     for old in scenario.events:
         cleaned = [node for node in old.nodes if node in event.nodes]
-        malware = old.kind.target == "malware" and event.kind.target == "operator"
-        if malware and cleaned and old.at < event.at and old.active(event.at):
+        ended = old.do == "hijack" and event.do == "reinstate"
+        if ended and cleaned and old.at < event.at and old.active(event.at):
             if others := [node for node in old.nodes if node not in cleaned]:
                 rest.append(structs.replace(old, at=event.at, nodes=others))
             old = structs.replace(old, until=event.at)

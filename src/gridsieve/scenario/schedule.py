@@ -19,9 +19,8 @@ if TYPE_CHECKING:
 CURRENT_LIMIT: Final = 1.5  # the share that no converter passes, either way
 _NEVER: Final = 1 << 62
 
-_DRIVES: Final = ("scale", "load_kw", "factor", "min_kw", "max_kw")
+DRIVES: Final = ("scale", "load_kw", "factor", "min_kw", "max_kw")
 _SCALE: Final = 0
-_LOAD_KW: Final = 1
 _FACTOR: Final = 2
 _MIN_KW: Final = 3
 
@@ -31,7 +30,7 @@ class _Cursor:
     """A place in one series."""
 
     def __init__(self, series: Series, buses: list[int]) -> None:
-        self.drives: i64 = _DRIVES.index(series.drives)
+        self.drives: i64 = DRIVES.index(series.drives)
         self.buses = vec[i64](buses)
         self._rounds = series.rounds
         self._values = series.values

@@ -19,8 +19,8 @@ from msgspec import Meta, Struct
 from gridsieve.scenario import events, limits
 from gridsieve.scenario.model import Event, Island, Number, Round, Series
 from gridsieve.scenario.place import Place
+from gridsieve.scenario.schedule import DRIVES
 
-DRIVES = ("scale", "load_kw", "factor", "min_kw", "max_kw")
 INLINE_VALUES = 10_000  # in all; a scenario with more keeps its series in tables
 TABLES = "profile-*.parquet"
 

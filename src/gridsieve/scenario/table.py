@@ -29,6 +29,7 @@ from gridsieve.scenario.place import Place, decoded, read_bytes, shown
 if TYPE_CHECKING:
     from _csv import Reader
 
+KW_IN = {"w": 0.001, "kw": 1.0, "mw": 1000.0}
 BLANK = ("", "-", "none")  # there is no such thing
 UNKNOWN = ("n/a", "#n/a", "na", "nan", "null", "?")  # there is, but nobody knows its size
 

@@ -10,6 +10,8 @@ import msgspec
 from jinja2 import Environment, FunctionLoader, StrictUndefined
 from markupsafe import Markup
 
+from gridsieve.grammar import counted
+
 # A page may open another one from memory, which inherits its policy. So they share one list.
 _SCRIPTS = (
     "charts/vega.js",
@@ -55,7 +57,3 @@ def render(template: str, **values: object) -> bytes:
     templates.filters["counted"] = counted
     page = templates.get_template(template).render(asset=asset, policy=_policy(), **values)
     return page.encode(errors="replace")
-
-
-def counted(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"

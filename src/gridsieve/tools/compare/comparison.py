@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from gridsieve import api, notebook
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.grammar import counted
 from gridsieve.judge.case import Case
 from gridsieve.judge.verdict import PROMISES, Harm
 from gridsieve.runfolder import folders, manifest
@@ -22,7 +23,6 @@ from gridsieve.tools.report.section import Drawing
 from gridsieve.workers import each
 
 _TWINS: Final = ["with the attacks", "without them"]
-_ATTACKS: Final = ("hijack", "reinstate")
 
 Side = tuple[Case, Dossier]
 
@@ -105,7 +105,7 @@ def _opened(given: object, workers: int | None) -> api.Run:
 
 def _without_attacks(scenario: Scenario, run: api.Run | None) -> Scenario:
     rounds = run.verdict.rounds_run if run else scenario.rounds
-    events = [event for event in scenario.events if event.do not in _ATTACKS]
+    events = [event for event in scenario.events if not event.kind.changes_honesty]
     if len(events) == len(scenario.events):
         raise InputError(f"{scenario.name} has no attack to leave out. Name a second run.")
     return api.resolve(msgspec.structs.replace(scenario, events=events), rounds=rounds)
@@ -173,7 +173,7 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
     verdict = run.verdict
     unsafe_s = verdict.harm.unsafe_rounds * scenario.round_ms / 1000
     extremes = fleet.extremes(verdict.harm, scenario.islands)
-    incidents = pages.counted(len(verdict.incidents), "incident")
+    incidents = counted(len(verdict.incidents), "incident")
     isolated = sum(liar.fate == "isolated" for liar in verdict.liars)
     return Summary(
         title=title,

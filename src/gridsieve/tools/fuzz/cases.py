@@ -10,8 +10,9 @@ from typing import Any
 from msgspec import structs
 
 from gridsieve.scenario.assumptions import Standing
-from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSOR_FAULTS, SENSORS
+from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSORS
 from gridsieve.scenario.generate import rounded
+from gridsieve.scenario.kinds import SENSOR_FAULTS
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
 from gridsieve.tools.fuzz import bounds, gangs, grids, lies, metering, profiles
 

@@ -13,6 +13,7 @@ from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import TRUSTED, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Dossier, Hit, Wiretap
+from gridsieve.scenario.kinds import KINDS
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.thinning import Band, Columns
 from gridsieve.tools.report.traces import HEALTH, Domains, Rows, rated_amperes
@@ -104,7 +105,7 @@ class Timelines:
             lasting = [hit for hit in hits if hit.do != "load"][:_MOST_SPANS]
             loads |= {int(self._columns.of(hit.round)): hit for hit in hits if hit.do == "load"}
             for hit, room in zip(lasting, [*(hit.round for hit in lasting[1:]), end], strict=False):
-                until = hit.round + 1 if hit.do == "reinstate" else hit.until or end
+                until = (hit.until or end) if KINDS[hit.do].lasts else hit.round + 1
                 yield {
                     "node": name,
                     "cause": ring.cause(hit.do),

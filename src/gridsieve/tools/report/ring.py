@@ -11,6 +11,7 @@ from typing import Any, Final
 
 import numpy as np
 
+from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Island
 from gridsieve.tools.charts import Spec
 from gridsieve.tools.charts.figure import INK, SOFT, styled
@@ -36,8 +37,10 @@ _MOST_LABELS: Final = 64
 
 def cause(do: str) -> str:
     """How an event of this kind shows on its node."""
-    named = {"hijack": "malware", "sensor": "broken sensor", "crash": "down", "pause": "down"}
-    return named.get(do, do if do in ("load", "reinstate") else "other fault")
+    kind = KINDS[do]
+    if kind.compromises:
+        return "malware" if kind.changes_honesty else "broken sensor"
+    return "down" if kind.stops else "other fault" if kind.lasts else do
 
 
 def held(observer: str, subject: str, verdict: str) -> dict[str, Any]:

@@ -19,9 +19,9 @@ from gridsieve.tools.check.survey import analyse_island
 from gridsieve.tools.export.sheets import write_csv
 from gridsieve.tools.fuzz.trial import keep
 from gridsieve.tools.study import harm, purchases, siege, words
-from gridsieve.tools.study.harm import Harm
+from gridsieve.tools.study.harm import AddedHarm
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import Hijack, Site, Study, ranked
+from gridsieve.tools.study.result import Design, Study, WorstHijack, ranked
 from gridsieve.tools.study.siege import Siege
 from gridsieve.workers import each
 
@@ -150,17 +150,19 @@ def _best(found: list[list[AttackPlan]], each_gives: int = siege.FINALISTS) -> l
     return list(islice(by_rank, _SHARED))
 
 
-def _hijacks(worst: list[tuple[Event, Harm]]) -> list[Hijack]:
+def _hijacks(worst: list[tuple[Event, AddedHarm]]) -> list[WorstHijack]:
     found = (
-        Hijack(node=event.nodes[0].partition("/")[2], event=event, harm=done)
+        WorstHijack(node=event.nodes[0].partition("/")[2], event=event, harm=done)
         for event, done in worst
     )
     return sorted(found, key=lambda hijack: -hijack.harm.percent)
 
 
-def _site(peace: Scenario, purchase: Purchase | None, worst: list[tuple[Event, Harm]]) -> Site:
+def _site(
+    peace: Scenario, purchase: Purchase | None, worst: list[tuple[Event, AddedHarm]]
+) -> Design:
     analysis, converters = analyse_island(peace), len(peace.islands[0].converters)
-    return Site(
+    return Design(
         purchase=purchase,
         largest_f=analysis.largest_f,
         voltage_named=sum(each.voltage for each in analysis.naming[:converters]),

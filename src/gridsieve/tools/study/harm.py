@@ -15,7 +15,7 @@ from gridsieve.judge.verdict import Verdict
 from gridsieve.scenario.model import Event, Scenario
 
 
-class Harm(Struct, kw_only=True):
+class AddedHarm(Struct, kw_only=True):
     """Means over seeds, after start-up. A hijacked converter's own current is not counted."""
 
     # How far the worst-hit bus or converter is from where it would have been, as a percentage of
@@ -68,7 +68,7 @@ def attacked(peace: Scenario, hijack: Event) -> Scenario:
     return structs.replace(peace, events=[*peace.events, hijack])
 
 
-def between(scenario: Scenario, calm: Trace, hit: Trace) -> Harm:
+def between(scenario: Scenario, calm: Trace, hit: Trace) -> AddedHarm:
     """The scenario's last event is the hijack. `calm` is its run without that."""
     (island,), limits = scenario.islands, scenario.limits
     (low, high), seconds = limits.voltage, scenario.round_ms / 1000
@@ -93,7 +93,7 @@ def between(scenario: Scenario, calm: Trace, hit: Trace) -> Harm:
     over, anyway = excess_amperes(hit), excess_amperes(calm)
     safe = [run.verdict.promises["safe"] != "broken" for run in (calm, hit)]
     named = [liar.rounds_to_left_out for liar in hit.verdict.liars]
-    return Harm(
+    return AddedHarm(
         percent=percent,
         by_seed=[percent],
         volts={bus.name: most for bus, most in zip(island.bus_order, volts, strict=True)},
@@ -107,8 +107,8 @@ def between(scenario: Scenario, calm: Trace, hit: Trace) -> Harm:
     )
 
 
-def mean(harms: list[Harm]) -> Harm:
-    return Harm(
+def mean(harms: list[AddedHarm]) -> AddedHarm:
+    return AddedHarm(
         percent=fmean(each.percent for each in harms),
         by_seed=[each.percent for each in harms],
         volts={bus: fmean(each.volts[bus] for each in harms) for bus in harms[0].volts},

@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from gridsieve.scenario.model import Event
-from gridsieve.tools.study.harm import Harm
+from gridsieve.tools.study.harm import AddedHarm
 from gridsieve.tools.study.purchases import Purchase
 
 # A second search finds other attacks, so no difference under this part of the site's harm counts.
@@ -16,20 +16,20 @@ SEARCH_LUCK = 0.05
 Advice = Literal["helps", "dearer", "useless"]
 
 
-class Hijack(Struct, kw_only=True):
+class WorstHijack(Struct, kw_only=True):
     node: str
     event: Event  # the worst that was found
-    harm: Harm
+    harm: AddedHarm
     file: str = ""  # a scenario that replays it
 
 
-class Site(Struct, kw_only=True):
+class Design(Struct, kw_only=True):
     """The site as it is, or with one purchase."""
 
     purchase: Purchase | None
     largest_f: int
     voltage_named: int  # the converters at which a false voltage in signed readings would be
-    lies: list[Hijack]  # one for each node, the most harmful first
+    lies: list[WorstHijack]  # one for each node, the most harmful first
     harm: float = 0.0  # the sum of theirs
     removed: float = 0.0  # the fraction of the present site's that is gone
     removed_by_seed: list[float] = []  # an attack may work with one seed's lines and not another's
@@ -66,28 +66,28 @@ class Study(Struct, kw_only=True):
     trials: int
     seeds: list[int]
     unsafe_anyway: bool  # `safe` breaks on the site's own seed even without an attack
-    now: Site
-    takeovers: list[Hijack]  # malware that also drives the converter, the most harmful first
-    purchases: list[Site]  # the best first
+    now: Design
+    takeovers: list[WorstHijack]  # malware that also drives the converter, the most harmful first
+    purchases: list[Design]  # the best first
     page: str = ""
     table: str = ""
 
     @property
-    def best(self) -> Site | None:
+    def best(self) -> Design | None:
         return next((site for site in self.purchases if site.advice == "helps"), None)
 
     @property
-    def best_value(self) -> Site | None:
+    def best_value(self) -> Design | None:
         """The purchase that removes the most for its price."""
         helpful = (site for site in self.purchases if site.advice == "helps")
         priced = (site for site in helpful if site.purchase and site.purchase.price is not None)
         return min(priced, key=lambda site: site.price / site.removed, default=None)
 
 
-def ranked(now: Site, bought: list[Site]) -> list[Site]:
+def ranked(now: Design, bought: list[Design]) -> list[Design]:
     """By the harm removed; but a purchase comes after a cheaper one that removes as much."""
 
-    def better(one: Site, other: Site) -> bool:
+    def better(one: Design, other: Design) -> bool:
         gains = [b - a for a, b in zip(one.by_seed, other.by_seed, strict=True)]
         error = stdev(gains) / sqrt(len(gains)) if len(gains) > 1 else 0.0
         return fmean(gains) > max(2 * error, SEARCH_LUCK * now.harm)

@@ -10,7 +10,7 @@ from gridsieve.tools.attack.climb import climb
 from gridsieve.tools.attack.plans import AttackPlan, Space, Target
 from gridsieve.tools.fuzz.trial import Trial, trial_of
 from gridsieve.tools.study import harm
-from gridsieve.tools.study.harm import Harm
+from gridsieve.tools.study.harm import AddedHarm
 
 FINALISTS = 3  # of a node's attacks; the worst on one seed may be caught on the next
 
@@ -47,7 +47,7 @@ def search(trials: int, siege: Siege) -> list[AttackPlan]:
     return [result.plan for result in ranked if result.trial is not peaceful][:FINALISTS]
 
 
-def worst(seeds: range, siege: Siege) -> tuple[Event, Harm]:
+def worst(seeds: range, siege: Siege) -> tuple[Event, AddedHarm]:
     """The most harmful of the plans on those seeds. The site's own seed picks the finalists."""
     space = siege.space()
     scenarios = [space.scenario(plan) for plan in siege.turned()]
@@ -61,7 +61,7 @@ def worst(seeds: range, siege: Siege) -> tuple[Event, Harm]:
     return max(zip(hijacks, means, strict=True), key=lambda pair: pair[1].percent)
 
 
-def _harms(peace: Scenario, scenarios: list[Scenario], seed: int) -> list[Harm]:
+def _harms(peace: Scenario, scenarios: list[Scenario], seed: int) -> list[AddedHarm]:
     calm = harm.trace(structs.replace(peace, seed=seed))
     seeded = [structs.replace(scenario, seed=seed) for scenario in scenarios]
     return [harm.between(scenario, calm, harm.trace(scenario)) for scenario in seeded]

@@ -2,11 +2,11 @@
 
 import pyarrow as pa
 
+from gridsieve.grammar import counted
 from gridsieve.tools.charts import pages
-from gridsieve.tools.charts.pages import counted
-from gridsieve.tools.study.harm import Harm
+from gridsieve.tools.study.harm import AddedHarm
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import Hijack, Site, Study
+from gridsieve.tools.study.result import Design, Study, WorstHijack
 
 
 def price(purchase: Purchase, per: float = 1.0) -> str:
@@ -23,7 +23,7 @@ def parts(purchase: Purchase) -> str:
     return meters + counted(len(purchase.links), "link")
 
 
-def advice(study: Study, site: Site) -> str:
+def advice(study: Study, site: Design) -> str:
     if site.advice == "useless":
         return "Not worth buying: it removes no harm that could be measured"
     if site.advice == "dearer":
@@ -33,7 +33,7 @@ def advice(study: Study, site: Site) -> str:
     return "The best value" if site is study.best_value else "Helps"
 
 
-def named(harm: Harm) -> str:
+def named(harm: AddedHarm) -> str:
     if harm.rounds_to_named is None:
         return "never"
     seeds = len(harm.by_seed)
@@ -41,7 +41,7 @@ def named(harm: Harm) -> str:
     return f"after {counted(round(harm.rounds_to_named), 'round')}{only}"
 
 
-def _effect(harm: Harm, seconds: float) -> str:
+def _effect(harm: AddedHarm, seconds: float) -> str:
     bus = max(harm.volts, key=harm.volts.__getitem__)
     effects = [f"bus {bus} moves by up to {harm.volts[bus]:.1f} V"]
     for lasting, what in (
@@ -56,7 +56,7 @@ def _effect(harm: Harm, seconds: float) -> str:
     return "; ".join(effects)
 
 
-def _gain(site: Site, now: Site) -> str:
+def _gain(site: Design, now: Design) -> str:
     assert site.purchase
     cost = f" for {price(site.purchase)}" if price(site.purchase) else ""
     safe = ", and no lie that was found is then unsafe" if now.unsafe and not site.unsafe else ""
@@ -114,7 +114,7 @@ def page(study: Study) -> bytes:
 def table(study: Study) -> pa.Table:
     """A row for each hijack: of the site as it is, and then with each purchase."""
 
-    def row(site: Site, hijack: Hijack) -> dict[str, object]:
+    def row(site: Design, hijack: WorstHijack) -> dict[str, object]:
         harm = hijack.harm
         return {
             "purchase": site.name,

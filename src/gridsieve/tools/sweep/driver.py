@@ -16,7 +16,7 @@ from gridsieve.tools.charts import Figure
 from gridsieve.tools.sweep import pools
 from gridsieve.tools.sweep.ledger import open_ledger
 from gridsieve.tools.sweep.plan import Cell, SweepPlan
-from gridsieve.tools.sweep.trial import Outcome
+from gridsieve.tools.sweep.trial import RunFigures
 from gridsieve.workers import cores
 
 if TYPE_CHECKING:
@@ -104,7 +104,7 @@ def run(
 
 
 def _finish(
-    plan: SweepPlan, outcomes: dict[Cell, Outcome], folder: Path, reused: int, draw: bool
+    plan: SweepPlan, outcomes: dict[Cell, RunFigures], folder: Path, reused: int, draw: bool
 ) -> Sweep:
     from gridsieve.tools.sweep import figures, tables
 
@@ -118,10 +118,12 @@ def _finish(
     return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 
-def _work(plan: SweepPlan, cells: list[Cell], pool: pools.Pool) -> Iterator[tuple[Cell, Outcome]]:
+def _work(
+    plan: SweepPlan, cells: list[Cell], pool: pools.Pool
+) -> Iterator[tuple[Cell, RunFigures]]:
     """Keep the pool busy with few jobs in hand, however long the sweep is."""
     waiting = deque(cells)
-    running: dict[Future[Outcome], Cell] = {}
+    running: dict[Future[RunFigures], Cell] = {}
     while waiting or running:
         room = 2 * pool.size() + 1
         while waiting and len(running) < room:
@@ -129,7 +131,7 @@ def _work(plan: SweepPlan, cells: list[Cell], pool: pools.Pool) -> Iterator[tupl
             try:
                 running[pool.submit(plan.job(cell))] = cell
             except InputError as error:  # this seed draws a scenario that cannot be run
-                yield cell, Outcome(error=str(error))
+                yield cell, RunFigures(error=str(error))
         for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")

@@ -12,6 +12,7 @@ from typing import Final, NamedTuple
 
 import pyarrow as pa
 
+from gridsieve.grammar import counted
 from gridsieve.judge.terms import VERDICTS
 from gridsieve.tools.charts import FORMATS, Figure, Spec, can_save, pages
 from gridsieve.tools.charts.figure import INK, SOFT, styled
@@ -88,7 +89,7 @@ class Arrangement:
 def build(layout: Arrangement, roc: pa.Table, confusion: pa.Table) -> dict[str, Figure]:
     panels = {panel.file: _panel(layout, panel) for panel in PANELS}
     caption = (
-        f"Means over {pages.counted(layout.means[0]['runs'], 'seed')}, with {CONFIDENCE:.0%} "
+        f"Means over {counted(layout.means[0]['runs'], 'seed')}, with {CONFIDENCE:.0%} "
         "bootstrap intervals. n: runs that gave a value, where not all did."
     )
     specs = {

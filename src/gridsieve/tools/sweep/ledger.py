@@ -12,7 +12,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
 from gridsieve.tools.sweep.plan import Cell, Identity
-from gridsieve.tools.sweep.trial import Outcome
+from gridsieve.tools.sweep.trial import RunFigures
 
 IDENTITY = "sweep.json"
 LEDGER = "finished.jsonl"
@@ -20,12 +20,12 @@ LEDGER = "finished.jsonl"
 
 class _Entry(msgspec.Struct):
     cell: Cell
-    outcome: Outcome
+    outcome: RunFigures
 
 
 class FinishedRuns:
     def __init__(self, path: Path, files: ExitStack) -> None:
-        self.finished: dict[Cell, Outcome] = {}
+        self.finished: dict[Cell, RunFigures] = {}
         self._path = path
         self._files = files
         self._file: BinaryIO | None = None
@@ -34,7 +34,7 @@ class FinishedRuns:
                 entry = msgspec.json.decode(line, type=_Entry)
                 self.finished[entry.cell] = entry.outcome
 
-    def add(self, cell: Cell, outcome: Outcome) -> None:
+    def add(self, cell: Cell, outcome: RunFigures) -> None:
         if self._file is None:
             self._file = self._files.enter_context(self._path.open("ab"))
             folders.sync_path(self._path.parent)

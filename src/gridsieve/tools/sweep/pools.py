@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from gridsieve import workers
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.tools.sweep import trial
-from gridsieve.tools.sweep.trial import Outcome, SweepJob
+from gridsieve.tools.sweep.trial import RunFigures, SweepJob
 
 if TYPE_CHECKING:
     from distributed import Client
@@ -25,7 +25,7 @@ WORKERLESS_SECONDS = 120
 
 
 class Pool(NamedTuple):
-    submit: Callable[[SweepJob], Future[Outcome]]
+    submit: Callable[[SweepJob], Future[RunFigures]]
     size: Callable[[], int]  # how many runs it can do at once, now
 
 
@@ -117,7 +117,7 @@ def _connect(address: str) -> "Client":
     return made.result()
 
 
-def _on_worker(job: SweepJob) -> Outcome:
+def _on_worker(job: SweepJob) -> RunFigures:
     import distributed
 
     return trial.attempt_elsewhere(job, Path(distributed.get_worker().local_directory))

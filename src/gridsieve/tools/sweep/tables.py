@@ -15,12 +15,12 @@ from gridsieve.tools import export
 from gridsieve.tools.sweep import curves, intervals
 from gridsieve.tools.sweep.detection import Detection
 from gridsieve.tools.sweep.plan import Cell, SweepPlan
-from gridsieve.tools.sweep.trial import Outcome
+from gridsieve.tools.sweep.trial import RunFigures
 
 _ARROW = {int | None: pa.int64(), float | None: pa.float64()}
 _MEASURED = {
     field.name: _ARROW[field.type]
-    for field in msgspec.structs.fields(Outcome)
+    for field in msgspec.structs.fields(RunFigures)
     if field.type in _ARROW
 }
 FIGURES = [*(f"judged_{promise}" for promise in PROMISES), *_MEASURED]
@@ -38,7 +38,7 @@ _CONFUSION = {"cause": pa.string(), "verdict": pa.string(), "nodes": pa.int64()}
 )
 
 
-def runs(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def runs(plan: SweepPlan, outcomes: dict[Cell, RunFigures]) -> pa.Table:
     """A row for each run, by variant and then by seed."""
     cells = sorted(outcomes)
     rows = [outcomes[cell] for cell in cells]
@@ -80,11 +80,11 @@ def means(plan: SweepPlan, table: pa.Table) -> pa.Table:
     return pa.table(columns)
 
 
-def roc(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def roc(plan: SweepPlan, outcomes: dict[Cell, RunFigures]) -> pa.Table:
     return _pooled(plan, outcomes, curves.roc, _ROC)
 
 
-def confusion(plan: SweepPlan, outcomes: dict[Cell, Outcome]) -> pa.Table:
+def confusion(plan: SweepPlan, outcomes: dict[Cell, RunFigures]) -> pa.Table:
     return _pooled(plan, outcomes, curves.confusion, _CONFUSION)
 
 
@@ -98,7 +98,7 @@ def save(table: pa.Table, stem: Path) -> None:
 
 def _pooled(
     plan: SweepPlan,
-    outcomes: dict[Cell, Outcome],
+    outcomes: dict[Cell, RunFigures],
     pool: Callable[[list[Detection]], Iterator[curves.Row]],
     schema: dict[str, pa.DataType],
 ) -> pa.Table:

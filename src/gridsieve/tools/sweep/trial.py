@@ -28,7 +28,7 @@ class SweepJob(NamedTuple):
     programs: dict[str, str]  # their `program_digests` where the sweep was started
 
 
-class Outcome(Struct, kw_only=True):
+class RunFigures(Struct, kw_only=True):
     """A row of the table. The figures are None where the run gave nothing to measure."""
 
     status: str = "inconclusive"
@@ -61,7 +61,7 @@ class Outcome(Struct, kw_only=True):
     detection: Detection | None = None
 
     @classmethod
-    def of(cls, verdict: "Verdict", scenario: Scenario, detection: Detection) -> "Outcome":
+    def of(cls, verdict: "Verdict", scenario: Scenario, detection: Detection) -> "RunFigures":
         def seconds(rounds: float | None) -> float | None:
             return None if rounds is None else rounds * scenario.round_ms / 1000
 
@@ -131,7 +131,7 @@ def program_digests(scenario: Scenario) -> dict[str, str]:
     return {str(file): hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
 
 
-def attempt(job: SweepJob, scratch: Path) -> Outcome:
+def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     from gridsieve.tools.sweep.labelling import measure
 
@@ -140,19 +140,19 @@ def attempt(job: SweepJob, scratch: Path) -> Outcome:
             api.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)
             run = api.open_run(folder, workers=1)
         except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
-            return Outcome(error=str(error))
+            return RunFigures(error=str(error))
         if run.verdict.inconclusive:
             words = "; ".join(run.verdict.inconclusive)
-            return Outcome(
+            return RunFigures(
                 status=run.verdict.status,
                 gate=run.verdict.gate.status if run.verdict.gate else None,
                 promises=dict(run.verdict.promises),
                 error=words,
             )
-        return Outcome.of(run.verdict, job.scenario, measure(run))
+        return RunFigures.of(run.verdict, job.scenario, measure(run))
 
 
-def attempt_elsewhere(job: SweepJob, scratch: Path) -> Outcome:
+def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")

@@ -6,12 +6,12 @@ from typing import Any, Final
 import numpy as np
 from msgspec import Struct
 
+from gridsieve.grammar import counted
 from gridsieve.judge.terms import QUIET, VERDICTS, Array
 from gridsieve.runfolder.archive import describe
 from gridsieve.runfolder.raw import PLANT_COLUMNS, ROW_SIZE, plant_size
 from gridsieve.runfolder.segment import Rows
 from gridsieve.scenario import model
-from gridsieve.tools.charts.pages import counted
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.thinning import Band, Columns
 from gridsieve.tools.report.traces import FIGURES, HEALTH, UNITS, Traces, lanes, rated_amperes
@@ -207,7 +207,7 @@ class IslandView:
                 hijacked.add(self._names.index(name))
             elif event.do == "reinstate":
                 hijacked.discard(self._names.index(name))
-            elif event.kind.target == "process" and event.active(round - 1):
+            elif event.kind.stops and event.active(round - 1):
                 down.add(self._names.index(name))
             elif event.do == "crash" and before <= (event.until or 0):
                 self._forget(self._names.index(name), event.until or 0)
@@ -325,10 +325,10 @@ class IslandView:
         broken, hijacked = np.zeros((2, count, len(self._names)), bool)
         for name, event in self.events:
             start = max(event.at - first, 0)
-            if event.do == "sensor":
+            if event.kind.changes_honesty:
+                hijacked[start:, self._names.index(name)] = event.kind.compromises
+            elif event.kind.compromises:
                 stop = event.until and max(event.until - first, 0)
                 broken[start:stop, self._names.index(name)] = True
-            elif event.do in ("hijack", "reinstate"):
-                hijacked[start:, self._names.index(name)] = event.do == "hijack"
         plain = np.arange(len(self._names)) >= self._size
         return np.select(np.broadcast_arrays(plain, hijacked, broken), [3, 2, 1])

@@ -19,7 +19,7 @@ LOOPBACK: Final = "127.0.0.1"
 _FAREWELL_S: Final = 10  # for an open page to fetch the verdict and the report
 
 
-class Brief(msgspec.Struct):
+class ServerConfig(msgspec.Struct):
     """The first line on the server's standard input. Other users can read a command line."""
 
     folder: str
@@ -57,7 +57,7 @@ class Page:
             Ending(verdict.status, headline(verdict), lines, dict(verdict.promises), verdict.judged)
         )
 
-    def tell(self, message: Brief | Ending) -> None:
+    def tell(self, message: ServerConfig | Ending) -> None:
         with suppress(BrokenPipeError):  # a run outlives its page
             self._pipe.write(msgspec.json.encode(message) + b"\n")
 
@@ -69,8 +69,8 @@ def serving(folder: Path, port: int) -> Iterator[Page]:
     except OSError as error:
         raise InputError(f"--watch-port {port}: {error.strerror}") from None
     with listener:
-        brief = Brief(str(folder.absolute()), secrets.token_urlsafe(24), listener.fileno())
-        address = f"http://{LOOPBACK}:{listener.getsockname()[1]}/#{brief.token}"
+        config = ServerConfig(str(folder.absolute()), secrets.token_urlsafe(24), listener.fileno())
+        address = f"http://{LOOPBACK}:{listener.getsockname()[1]}/#{config.token}"
         server = subprocess.Popen(
             [sys.executable, "-P", "-m", "gridsieve.tools.watch.server"],
             stdin=subprocess.PIPE,
@@ -82,7 +82,7 @@ def serving(folder: Path, port: int) -> Iterator[Page]:
     assert server.stdin is not None
     page = Page(address, server.stdin)
     try:
-        page.tell(brief)
+        page.tell(config)
         yield page
     finally:
         server.stdin.close()

@@ -26,7 +26,7 @@ from gridsieve.scenario import read_resolved
 from gridsieve.tools.charts import pages
 from gridsieve.tools.explain import explain
 from gridsieve.tools.watch.fleet import FleetView
-from gridsieve.tools.watch.process import LOOPBACK, Brief, Ending
+from gridsieve.tools.watch.process import LOOPBACK, Ending, ServerConfig
 
 _POLL_S: Final = 0.05
 _LONGEST_WAIT_S: Final = 1.0  # of a request for news
@@ -151,14 +151,14 @@ class PageServer:
         return PlainTextResponse("stopping")
 
 
-async def _serve(brief: Brief) -> None:
-    server = PageServer(Path(brief.folder), brief.token)
+async def _serve(config: ServerConfig) -> None:
+    server = PageServer(Path(config.folder), config.token)
     options = uvicorn.Config(
         server.app, log_level="error", ws="none", lifespan="off", timeout_graceful_shutdown=3
     )
     web = uvicorn.Server(options)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(web.serve([socket.socket(fileno=brief.listener)]))
+        tasks.create_task(web.serve([socket.socket(fileno=config.listener)]))
         following = tasks.create_task(server.follow())
         await server.listen()
         following.cancel()
@@ -166,4 +166,4 @@ async def _serve(brief: Brief) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(_serve(msgspec.json.decode(sys.stdin.buffer.readline(), type=Brief)))
+    asyncio.run(_serve(msgspec.json.decode(sys.stdin.buffer.readline(), type=ServerConfig)))

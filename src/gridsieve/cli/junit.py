@@ -1,34 +1,24 @@
-"""What a CI job needs of a command that gives a verdict: ``--junit`` and ``--timeout``."""
+"""``--junit``: a verdict as test cases, for a CI job."""
 
 import functools
 import re
-import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from xml.etree import ElementTree
 
 import click
+import msgspec
 
 from gridsieve.cli import shell, terminal
 from gridsieve.cli.shell import Answer
-from gridsieve.errors import InputError
 
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
 
-_LONGEST_S = 1e8
 _NOT_IN_XML = re.compile("[^\t\n\x20-\ud7ff\ue000-\ufffd\U00010000-\U0010ffff]")
 _TAGS = {"broken": "failure", "inconclusive": "skipped", "not_exercised": "skipped"}
-
-timeout_option = click.option(
-    "--timeout",
-    type=float,
-    metavar="S",
-    help="Stop the run after S seconds, as Ctrl-C does, and judge it as far as it went.",
-)
 
 
 class JunitCase(NamedTuple):
@@ -37,33 +27,7 @@ class JunitCase(NamedTuple):
     message: str = ""
 
 
-@contextmanager
-def deadline(seconds: float | None) -> Iterator[None]:
-    if seconds is None:
-        yield
-        return
-    if not 0 < seconds < _LONGEST_S:
-        raise InputError(f"--timeout must be a positive number of seconds, not {seconds:g}")
-    expired = False
-
-    def expire(*_: object) -> None:
-        nonlocal expired
-        expired = True
-        signal.raise_signal(signal.SIGTERM)
-
-    signal.signal(signal.SIGALRM, expire)
-    signal.setitimer(signal.ITIMER_REAL, seconds)
-    try:
-        yield
-    except KeyboardInterrupt as error:
-        if expired:
-            error.add_note(f"The --timeout of {seconds:g} s ran out.")
-        raise
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-
-
-def junit(body: Callable[..., Answer]) -> Callable[..., Answer]:
+def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     """Add ``--junit``. The file has a failure or an error whenever the exit status is not 0."""
 
     @click.option(
@@ -96,8 +60,6 @@ def _error(message: str) -> JunitCase:
 
 
 def _cases(answer: Answer) -> tuple[str, list[JunitCase]]:
-    import msgspec
-
     from gridsieve.judge.verdict import Verdict
 
     data = msgspec.to_builtins(answer.data)

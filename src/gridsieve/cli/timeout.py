@@ -1,0 +1,44 @@
+"""``--timeout``: stop a run after so many seconds, as Ctrl-C does."""
+
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import click
+
+from gridsieve.errors import InputError
+
+_LONGEST_S = 1e8
+
+timeout_option = click.option(
+    "--timeout",
+    type=float,
+    metavar="S",
+    help="Stop the run after S seconds, as Ctrl-C does, and judge it as far as it went.",
+)
+
+
+@contextmanager
+def deadline(seconds: float | None) -> Iterator[None]:
+    if seconds is None:
+        yield
+        return
+    if not 0 < seconds < _LONGEST_S:
+        raise InputError(f"--timeout must be a positive number of seconds, not {seconds:g}")
+    expired = False
+
+    def expire(*_: object) -> None:
+        nonlocal expired
+        expired = True
+        signal.raise_signal(signal.SIGTERM)
+
+    signal.signal(signal.SIGALRM, expire)
+    signal.setitimer(signal.ITIMER_REAL, seconds)
+    try:
+        yield
+    except KeyboardInterrupt as error:
+        if expired:
+            error.add_note(f"The --timeout of {seconds:g} s ran out.")
+        raise
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
