@@ -20,6 +20,14 @@ D = -121665 * pow(121666, -1, P) % P
 NEUTRAL = 0, 1
 
 
+@pytest.fixture(autouse=True, params=[False, True], ids=["in turn", "in lanes"])
+def either_arithmetic(request):
+    if curve.allow_lanes(request.param) != request.param:
+        pytest.skip("this processor has no AVX-512 IFMA")
+    yield
+    curve.allow_lanes(True)
+
+
 def add(p, q):
     twist = D * p[0] * q[0] * p[1] * q[1]
     return (

@@ -80,7 +80,7 @@ static __attribute__((noinline)) Number raised(Number a, int doublings, Number b
 
 static Number product(Number a, Number b) { return raised(a, 0, b); }
 
-/* a^((p - 5) / 8), which is a^(2^252 - 3). Inverses and roots follow from it. */
+/* a^((p - 5) / 8), which is a^(2^252 - 3). Roots follow from it. */
 static Number eighth_power(Number a) {
     Number power = a; /* its exponent is a run of ones, as long as the leading bits of 250 say */
     for (int bit = 6; bit >= 0; bit--) {
@@ -89,8 +89,6 @@ static Number eighth_power(Number a) {
     }
     return raised(power, 2, a);
 }
-
-static Number inverse(Number a) { return raised(eighth_power(a), 3, raised(a, 1, a)); }
 
 /* The one form that is below p. */
 static Number least(Number a) {
@@ -115,31 +113,65 @@ static int is_odd(Number a) { return least(a).limb[0] & 1; }
 
 static Number negated(Number a) { return shortened(minus(ZERO, a)); }
 
-/* Points of -x^2 + y^2 = 1 + d x^2 y^2. The formulas hold for all of them, with no special case. */
+/* Inverses by Bernstein and Yang's division steps, which take a third of the time of a power.
+ * Here the last limb of a number has a sign, and the others are below 2^51. */
 
-typedef struct { Number x, y, z, t; } Point; /* (x/z, y/z), with t = xy/z; all short */
-typedef struct { Number sum, difference, twist; } Addend; /* y + x, y - x and 2dxy */
+typedef struct { int64_t limb[LIMBS]; } Signed;
+typedef struct { int64_t of_f, of_g; } Mix;
+
+/* The next 51 steps of (f, g) follow from their low bits. Gives the mixes that take them. */
+static int64_t plan_steps(int64_t delta, uint64_t f, uint64_t g, Mix mixes[2]) {
+    uint64_t u = 1, v = 0, q = 0, r = 1;
+    for (int left = LIMB_BITS;;) {
+        int zeros = __builtin_ctzll(g | UINT64_C(1) << left);
+        g >>= zeros, u <<= zeros, v <<= zeros, delta += zeros, left -= zeros;
+        if (left == 0) break;
+        uint64_t swap = -(uint64_t)(delta > 0), was_g = g, was_q = q, was_r = r;
+        g += (f ^ swap) - swap, q += (u ^ swap) - swap, r += (v ^ swap) - swap;
+        f ^= (f ^ was_g) & swap, u ^= (u ^ was_q) & swap, v ^= (v ^ was_r) & swap;
+        delta = (delta ^ swap) - swap;
+    }
+    mixes[0] = (Mix){u, v}, mixes[1] = (Mix){q, r};
+    return delta;
+}
+
+/* The mix of two numbers, over 2^51 modulo p. Where that division is exact, no p is added. */
+INLINE Signed mixed(Mix mix, Signed f, Signed g) {
+    const uint64_t nineteenth = 0x86bca1af286bca1b; /* modulo 2^64 */
+    __int128 sum = (__int128)mix.of_f * f.limb[0] + (__int128)mix.of_g * g.limb[0];
+    int64_t count_of_p = (uint64_t)sum * nineteenth & MASK;
+    sum = (sum - 19 * count_of_p) >> LIMB_BITS;
+    for (int i = 1; i < LIMBS; i++, sum >>= LIMB_BITS) {
+        sum += (__int128)mix.of_f * f.limb[i] + (__int128)mix.of_g * g.limb[i];
+        f.limb[i - 1] = (uint64_t)sum & MASK;
+    }
+    f.limb[LIMBS - 1] = (int64_t)sum + count_of_p;
+    return f;
+}
+
+/* Throughout, f = a s and g = a t modulo p. It ends within 15 turns, with f = 1 or -1, and each
+ * turn adds at most p to the size of s and t. The inverse of 0 is 0. */
+static Number inverse(Number a) {
+    Signed f = {{MASK - 18, MASK, MASK, MASK, MASK}}, g, s = {{0}}, t = {{1}};
+    a = least(a);
+    memcpy(&g, &a, sizeof g);
+    for (int64_t delta = 1; memcmp(&g, &ZERO, sizeof g);) {
+        Mix mixes[2];
+        delta = plan_steps(delta, f.limb[0], g.limb[0], mixes);
+        Signed next_f = mixed(mixes[0], f, g), next_s = mixed(mixes[0], s, t);
+        g = mixed(mixes[1], f, g), t = mixed(mixes[1], s, t);
+        f = next_f, s = next_s;
+    }
+    int64_t sign = f.limb[LIMBS - 1] < 0 ? -1 : 1;
+    for (int i = 0; i < LIMBS; i++) a.limb[i] = 32 * (i ? MASK : MASK - 18) + sign * s.limb[i];
+    return shortened(a);
+}
+
+#define LANES
+#include "edwards.h"
 
 static const Point NEUTRAL = {.y = {{1}}, .z = {{1}}};
 static Number d, root_of_minus_one;
-
-/* The last step of both a sum and a doubling. The letters are those of RFC 8032, 5.1.4. */
-static __attribute__((noinline)) void complete(Point *p, const Number efgh[4]) {
-    Number e = efgh[0], f = efgh[1], g = efgh[2], h = efgh[3];
-    *p = (Point){times(e, f), times(g, h), times(f, g), times(e, h)};
-}
-
-static void add(Point *p, const Addend *q) {
-    Number a = times(minus(p->y, p->x), q->difference), b = times(plus(p->y, p->x), q->sum);
-    Number c = times(p->t, q->twist), twice_z = plus(p->z, p->z);
-    complete(p, (Number[]){minus(b, a), minus(twice_z, c), plus(twice_z, c), plus(b, a)});
-}
-
-static void twice(Point *p) {
-    Number a = squared(p->x), b = squared(p->y), c = squared(p->z);
-    Number h = plus(a, b), g = minus(a, b);
-    complete(p, (Number[]){minus(h, squared(plus(p->x, p->y))), plus(plus(c, c), g), g, h});
-}
 
 /* The eight points whose order divides 8 are those with x = 0, y = 0 or x^2 + y^2 = 0. */
 static int has_small_order(const Point *p) {
@@ -214,7 +246,8 @@ static int read_scalar(uint32_t *words, const uint8_t *bytes, int size) {
 
 enum {
     TEETH = 8,
-    COMBS = 2,
+    COMBS = 4,
+    ALL_COMBS = 2 * COMBS, /* of the base point and of a key */
     GAP = 8 * BYTES / (TEETH * COMBS),
     PATTERNS = 1 << TEETH,
     CACHE_LINE = 64,
@@ -236,7 +269,8 @@ static void enter(Entry *entries, const Point *points, int count) {
     for (int i = count - 1; i >= 0; i--) {
         Number scale = product(undo, before[i]);
         Number x = product(points[i].x, scale), y = product(points[i].y, scale);
-        entries[i] = (Entry){{plus(y, x), minus(y, x), product(product(x, y), twice_d)}, 0};
+        Number twist = product(product(x, y), twice_d);
+        entries[i] = (Entry){{shortened(plus(y, x)), shortened(minus(y, x)), twist}, 0};
         undo = product(undo, points[i].z);
     }
 }
@@ -259,37 +293,48 @@ static void fill(Table *table, Point point) {
     }
 }
 
-/* What each comb picks at each step. Tables are cold, so all of it is fetched ahead. */
-static void pick(const Addend *picks[GAP][COMBS], const Table *table, const uint32_t *scalar) {
+/* What each comb picks at each step: a bit from each of eight bytes, which a product gathers.
+ * Tables are cold, so all of it is fetched ahead. */
+static void pick(const Addend *picks[GAP][ALL_COMBS], int first, const Table *table,
+                 const uint32_t *scalar) {
     for (int step = GAP - 1; step >= 0; step--) {
         for (int comb = 0; comb < COMBS; comb++) {
-            int pattern = 0;
-            for (int tooth = 0; tooth < TEETH; tooth++) {
-                int bit = (comb * TEETH + tooth) * GAP + step;
-                pattern |= (scalar[bit / 32] >> bit % 32 & 1) << tooth;
-            }
-            picks[step][comb] = &table->comb[comb][pattern].addend;
-            __builtin_prefetch(picks[step][comb]);
-            __builtin_prefetch((const char *)picks[step][comb] + CACHE_LINE);
+            uint64_t bits = ((uint64_t)scalar[2 * comb + 1] << 32 | scalar[2 * comb]) >> step;
+            int pattern = (bits & 0x0101010101010101) * 0x0102040810204080 >> 56;
+            const Addend *picked = picks[step][first + comb] = &table->comb[comb][pattern].addend;
+            __builtin_prefetch(picked);
+            __builtin_prefetch((const char *)picked + CACHE_LINE);
         }
     }
 }
 
-static int holds(const Table *key, const uint8_t *signature, const uint8_t *digest) {
-    uint32_t s[WORDS + 1] = {0}, k[2 * WORDS + 1] = {0};
-    if (!read_scalar(s, signature + BYTES, BYTES)) return 0;
-    read_scalar(k, digest, 2 * BYTES);
-    const Addend *of_base[GAP][COMBS], *of_key[GAP][COMBS];
-    pick(of_base, &base, s);
-    pick(of_key, key, k);
+static Point sum_in_turn(const Addend *picks[GAP][ALL_COMBS]) {
     Point r = NEUTRAL;
     for (int step = GAP - 1; step >= 0; step--) {
-        for (int comb = 0; comb < COMBS; comb++) {
-            add(&r, of_base[step][comb]);
-            add(&r, of_key[step][comb]);
-        }
+        for (int comb = 0; comb < ALL_COMBS; comb++) add(&r, picks[step][comb]);
         if (step) twice(&r);
     }
+    return r;
+}
+
+#if defined(__x86_64__) && !defined(__clang__)
+#include "lanes.h"
+#define HAS_LANES __builtin_cpu_supports("avx512ifma")
+#else
+#define sum_in_lanes sum_in_turn
+#define HAS_LANES 0
+#endif
+
+static Point (*sum_of)(const Addend *picks[GAP][ALL_COMBS]);
+
+static int holds(const Table *key, const uint8_t *signature, const uint8_t *digest) {
+    uint32_t s[WORDS + 1] = {0}, k[2 * WORDS + 1] = {0};
+    const Addend *picks[GAP][ALL_COMBS];
+    if (!read_scalar(s, signature + BYTES, BYTES)) return 0;
+    pick(picks, 0, &base, s);
+    read_scalar(k, digest, 2 * BYTES);
+    pick(picks, COMBS, key, k);
+    Point r = sum_of(picks);
     return is_written_as(&r, signature) && !has_small_order(&r);
 }
 
@@ -403,7 +448,14 @@ static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count
     return verdict(args[0], text, digest);
 }
 
+static PyObject *allow_lanes(PyObject *module, PyObject *allowed) {
+    int used = allowed == Py_True && HAS_LANES;
+    sum_of = used ? sum_in_lanes : sum_in_turn;
+    return PyBool_FromLong(used);
+}
+
 static PyMethodDef functions[] = {
+    {"allow_lanes", allow_lanes, METH_O, NULL},
     {"tabulate", tabulate, METH_O, NULL},
     {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
     {"verify", (PyCFunction)(void (*)(void))verify, METH_FASTCALL, NULL},
@@ -414,6 +466,7 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "curve", NULL, -1
 
 PyMODINIT_FUNC PyInit_curve(void) {
     derive_hash_constants();
+    Py_DECREF(allow_lanes(NULL, Py_True));
     Number two = {{2}};
     d = negated(product((Number){{121665}}, inverse((Number){{121666}})));
     root_of_minus_one = raised(eighth_power(two), 1, two);

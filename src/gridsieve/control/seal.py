@@ -15,7 +15,7 @@ _seal: Final = siphash.seal
 _unseal: Final = siphash.unseal
 _check: Final = curve.check
 
-# A check needs a table of its key's multiples, which takes as long to make as a dozen checks.
+# A check needs a table of its key's multiples, which takes as long to make as a hundred checks.
 # A process keeps enough of them for the largest island and its operator.
 _lent_tables: Final[dict[bytes, memoryview]] = {}
 _own_table: Final = lru_cache(maxsize=257)(curve.tabulate)
