@@ -3,6 +3,7 @@
 import itertools
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 from attack_bench import LIAR, Bench, island_with
@@ -14,6 +15,7 @@ from gridsieve.control.frame import Malformed
 from gridsieve.control.packet import sender_of
 from gridsieve.control.reading import drop_at
 from gridsieve.control.seal import unseal
+from gridsieve.engine.node.weather import NO_LIE
 from gridsieve.errors import InputError
 from gridsieve.scenario.model import Event
 
@@ -346,6 +348,18 @@ def test_garbage_always_holds_an_authentic_malformed_datagram():
         assert len(bench.sent) > 6
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
     assert bench.slandered() == []
+
+
+def test_each_datagram_of_garbage_that_counts_as_a_lie_is_proof_by_itself():
+    bench = Bench(island_with({"attack": "garbage"}))
+    for _ in bench.rounds(60, 260):
+        lies = [(slot, datagram) for slot, datagram, event in bench.sent if event != NO_LIE]
+        assert len(lies) == 3 * 4
+        for slot, datagram in lies:
+            assert unseal(bench.liar.keyring.links[slot], datagram) is not None
+            assert sender_of(datagram) == LIAR
+            with suppress(Malformed):
+                assert screen.wrong_result(bench.read(slot, datagram).message, bench.liar.policy)
 
 
 def test_a_users_attack_sees_the_inbox_and_sends_raw_datagrams(tmp_path):

@@ -1,7 +1,7 @@
 """The attack on the parser."""
 
 import struct
-from math import inf, nan
+from math import inf, nan, nextafter
 
 from gridsieve.attacks.attack import Attack
 from gridsieve.control.frame import LARGEST_BODY, WORD_BYTES
@@ -14,15 +14,25 @@ _SIZES = (LARGEST_BODY + 1, 2500, 2500, 9000, 9000, 65000)
 _EXTRAS = 4  # datagrams for each neighbor and round, beside the one with the estimates
 
 
+def _falsified(packet: Packet) -> bytes:
+    message = packet.message
+    message.est_voltage = nextafter(message.est_voltage, inf)
+    message.est_share = nextafter(message.est_share, inf)
+    return encode_packet(packet)
+
+
 class Garbage(Attack):
     """One authentic datagram whose estimates are no numbers, hidden among other rubbish.
 
     A body starts with its sender, which is left alone so that the receiver tries the link's key.
+    The rubbish has estimates that are wrong in their last bit. Much of it could otherwise have come
+    from an honest node, and a neighbor that got only that part would have been told no lie.
     """
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes]:
         draw, message = self.random, packet.message
         body = encode_packet(packet)
+        wrong = _falsified(decode_packet(body, self.site.grid))
         makers = (
             self.wild_round,
             self.cut_short,
@@ -32,7 +42,7 @@ class Garbage(Attack):
             self.bad_tail,
             self.noise,
         )
-        datagrams = [self.seal(slot, make(body)) for make in draw.sample(makers, _EXTRAS - 1)]
+        datagrams = [self.seal(slot, make(wrong)) for make in draw.sample(makers, _EXTRAS - 1)]
         datagrams.append(draw.choice((b"", body[:1], body, self.noise(body))))  # without a MAC
         worst = Message(message.sender, message.incarnation, message.serial, message.round)
         worst.est_voltage, worst.est_share = draw.choices(_NUMBERS, k=2)
@@ -41,10 +51,10 @@ class Garbage(Attack):
 
     def wild_round(self, body: bytes) -> bytes:
         round = self.random.choice((*_ROUNDS, self.round + 6, self.round + 1000))
-        return encode_packet(Packet(Message(self.site.index, 1, 0, round)))
+        return _falsified(Packet(Message(self.site.index, 1, 0, round)))
 
     def cut_short(self, body: bytes) -> bytes:
-        return body[: self.random.randrange(1, len(body))]
+        return body[: self.random.randrange(WORD_BYTES, len(body))]
 
     def oversized(self, body: bytes) -> bytes:
         return body.ljust(self.random.choice(_SIZES), b"\xff")
@@ -61,7 +71,7 @@ class Garbage(Attack):
         return body[:at] + word + body[at + WORD_BYTES :]
 
     def bad_tail(self, body: bytes) -> bytes:
-        """A good message, with records that are noise."""
+        """A well-formed message, with records that are noise."""
         packet = decode_packet(body, self.site.grid)
         packet.records = self.random.randbytes(self.random.randrange(1, 300))
         return encode_packet(packet)
