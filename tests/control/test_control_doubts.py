@@ -72,6 +72,45 @@ def test_sensors_at_each_corner_of_the_data_sheet_are_sound(corner):
         assert sensors.sound, sample.round
 
 
+@pytest.mark.parametrize("seed", range(120))
+def test_no_step_of_load_or_setpoint_makes_healthy_sensors_unsound(seed):
+    """Any data sheet, mostly at its corners, and readings that jump, swing, creep and rest."""
+    draw = random.Random(seed)
+    sheet = {
+        "voltage_noise": draw.choice([0.0, 0.0005, 0.002]),
+        "current_noise": draw.choice([0.0, 0.001, 0.02]),
+        "voltage_error": draw.choice([0.0, 0.001, 0.01]),
+        "current_error": draw.choice([0.0, 0.005, 0.03]),
+    }
+    converters = {"droop_error": draw.choice([0.0, 0.1, 0.3]), "lag_ms": draw.choice([0, 5, 20])}
+    site = Rig(2, sensors=sheet, converters=converters)["a"].site
+    grid = site.grid
+    grid.droop = draw.choice([0.01, 0.02, 0.05, 0.1])
+    voltage_gain, current_gain, droop_gain = (
+        1 + most * draw.choice([-1, 1, draw.uniform(-1, 1)])
+        for most in (sheet["voltage_error"], sheet["current_error"], grid.droop_error)
+    )
+    sensors, lag = Sensors(site), grid.lag * draw.choice([0, 1, draw.random()])
+    reference = setpoint = wanted = 1.0
+    current = load = 0.0
+    for round in range(3000):
+        if round % 150 == 0:
+            pace, size = draw.choice([1, 0.3, 0.03, 0.0]), draw.choice([0.5, 0.05, 0.002])
+            ease = draw.choice([1, 1, 0.01])
+        if draw.random() < pace:
+            wanted, load = 1 + size * draw.uniform(-1, 1), draw.choice([-1.5, 0, 0.3, 1.5])
+        setpoint += ease * (wanted - setpoint)
+        current += ease * (load - current)
+        reference = setpoint + lag * (reference - setpoint)
+        noise = [max(-4.0, min(4.0, draw.gauss())) for _ in range(2)]
+        voltage = voltage_gain * (reference - droop_gain * grid.droop * current)
+        voltage += sheet["voltage_noise"] * noise[0]
+        share = current_gain * current + sheet["current_noise"] * noise[1]
+        if draw.random() > 0.005:
+            sensors.sense(Sample(round, voltage, share, 0.0, setpoint, [0.0]))
+            assert sensors.sound, round
+
+
 @pytest.mark.parametrize("sign", [-1, 1])
 def test_a_bias_that_one_sample_hides_shows_in_the_mean(sign):
     site = Rig()["a"].site
@@ -169,6 +208,30 @@ def test_a_reading_that_is_ahead_of_the_witnesses_samples_is_still_checked():
     doubts.watch_reading(0, rig.round, 1.04, ())
     assert doubts.mine(rig.round) == ()
     assert rig.run(1) and doubts.mine(rig.round) == (0,)
+
+
+@pytest.mark.parametrize(
+    ("first", "outvoted"),
+    [([(0.04, ())], True), ([(0.04, ()), (0.0, ())], False), ([(0.04, ()), (0.04, (0,))], False)],
+    ids=["at once", "one is mended", "one has owned up"],
+)
+def test_a_node_doubts_itself_only_if_its_far_ends_contradict_it_at_one_time(first, outvoted):
+    rig = Rig(6, None, RING).settle()
+    doubts, date = rig["b"].controller.links.doubts, rig.round - 1
+    for origin, (off, signed) in [*((0, each) for each in first), (2, (0.04, ()))]:
+        doubts.watch_reading(origin, date, rig.plant.voltage[origin] + off, signed)
+        mine = doubts.mine(rig.round)
+    assert mine == ((1,) if outvoted else (0, 2))
+
+
+def test_a_neighbors_jumping_setpoint_says_nothing_about_a_nodes_own_voltmeter():
+    def afresh(packet):
+        packet.message.steering = False
+        packet.message.setpoint_after += 1e-9
+
+    rig = Rig(6, None, RING).settle()
+    rig.lie("ab cb", afresh)
+    assert rig.run(10)["b"].controller.links.doubts.mine(rig.round) == (0, 2)
 
 
 def test_a_setpoint_that_jumps_between_two_messages_is_named():

@@ -11,8 +11,6 @@ from gridsieve.tools.fuzz.trial import attempt
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
-    "a-healthy-node-doubts-itself-after-a-load-step": "a false alarm with a lag of two rounds",
-    "one-round-of-garbage-on-a-lossy-link": "one neighbor gets some of it, but no proof",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",

@@ -87,7 +87,8 @@ class Doubts:
         self._until: dict[int, int] = {}  # this node's doubts of others
         self._mine: tuple[int, ...] = ()
         self._mine_until: i64 = _NOT_YET
-        self._outvoted = False  # its voltage is at odds with more far ends than can be wrong
+        self._at_odds: set[int] = set()  # far ends whose newest reading breaks Ohm's law
+        self._outvoted = False  # more of them did so at once than can be wrong
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
@@ -115,6 +116,8 @@ class Doubts:
             self.disregard(origin)
         if not doubts or origin not in doubts:
             self._watch_lines(origin, date, voltage)
+        else:
+            self._at_odds.discard(origin)
 
     def disregard(self, origin: i64) -> None:
         """Its entry on the board is void, and with it its doubts."""
@@ -132,6 +135,7 @@ class Doubts:
         for other in self._grid.witnessed[self._me] if node == self._me else [int(node)]:
             self._until.pop(other, None)
             self._early.pop(other, None)
+            self._at_odds.discard(other)
         self._mine_until = self._signed_until = NEVER
 
     def mine(self, round: i64) -> tuple[int, ...]:
@@ -143,12 +147,14 @@ class Doubts:
         if round >= self._mine_until:
             self._until = {node: until for node, until in self._until.items() if round < until}
             self._mine_until = min(self._until.values(), default=_NOT_YET)
-            doubted = tuple(sorted(self._until))
-            if doubted != self._mine:
-                self._mine = doubted
-                far_ends = set(doubted).intersection(self._grid.wired[self._me])
-                self._outvoted = refuted(self._grid, self._me, far_ends)
-                self._distrust_lines(far_ends)
+            self._mine = tuple(sorted(self._until))
+            far_ends = set(self._mine).intersection(self._grid.wired[self._me])
+            self._at_odds &= far_ends
+            # A doubt outlasts its cause, so two of them need not mean two faults at one time.
+            self._outvoted = refuted(
+                self._grid, self._me, far_ends if self._outvoted else self._at_odds
+            )
+            self._distrust_lines(far_ends)
         return self._myself if self.doubts_itself() else self._mine
 
     def doubts_itself(self) -> bool:
@@ -209,7 +215,7 @@ class Doubts:
 
     def _watch_lines(self, origin: i64, date: i64, voltage: float) -> None:
         """Ohm's law. A line without current may be open, and shows nothing."""
-        sensors = self._sensors
+        sensors, at_odds = self._sensors, False
         for place, line in self._lines_to[origin]:
             if date > sensors.round:
                 self._early[origin] = date, voltage
@@ -219,3 +225,9 @@ class Doubts:
                 flows = abs(current) > self._grid.accuracy.current_tolerance(current)
                 if flows and abs(near - line.resistance * current - voltage) > room:
                     self._doubt(date, origin)
+                    at_odds = True
+        if at_odds:
+            self._at_odds.add(origin)
+            self._mine_until = NEVER
+        elif self._at_odds:
+            self._at_odds.discard(origin)

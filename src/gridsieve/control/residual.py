@@ -4,9 +4,13 @@ That mean must stay within the data sheet's fixed errors. But one sensor's error
 fault, so the mean must not *change* either, by more than those errors add as the readings move. A
 step may be a repair, so it is flagged once and then becomes the usual. A creep is no repair, and is
 flagged for as long as it lasts.
+
+A healthy miss is ``a * voltage + b * current`` plus noise, with ``a`` and ``b`` fixed and within
+the data sheet. So is any mean of it, with the same weights. The lag only widens the interval in
+which the miss is known. So no load, however it moves, can fail a test.
 """
 
-from math import sqrt
+from math import hypot, sqrt
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -36,16 +40,18 @@ class Means:
 class Residual:
     def __init__(self, grid: Grid) -> None:
         accuracy = grid.accuracy
-        noise = sqrt(accuracy.voltage_noise**2 + (grid.droop * accuracy.current_noise) ** 2)
-        # Rounding is all that a perfect sensor has.
-        self._most_noise = BIAS_SIGMAS * _MEAN_NOISE * noise + 1e-8
-        self._step = max(STEP_SHARE * grid.droop, sqrt(2.0) * self._most_noise)
         # The most that the fixed errors add to the miss, for each unit of the two readings.
         self._voltage_slope = accuracy.voltage_error / (1.0 - accuracy.voltage_error)
         error = accuracy.current_error + grid.droop_error
         self._current_slope = grid.droop * error / (1.0 - accuracy.current_error)
-        self._rounding = (1.0 + self._voltage_slope) * accuracy.voltage_rounding
-        self._rounding += (grid.droop + self._current_slope) * accuracy.current_rounding
+        # Noise and rounding are in the readings, so those errors scale them too.
+        voltage_gain, current_gain = 1.0 + self._voltage_slope, grid.droop + self._current_slope
+        self._rounding = voltage_gain * accuracy.voltage_rounding
+        self._rounding += current_gain * accuracy.current_rounding
+        noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
+        # The rounding of doubles is all that a perfect sensor has.
+        self._most_noise = BIAS_SIGMAS * _MEAN_NOISE * noise + 1e-8
+        self._step = max(STEP_SHARE * grid.droop, sqrt(2.0) * self._most_noise)
         self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
         self._round: i64 = NEVER
         self._count: i64 = 0
