@@ -183,12 +183,16 @@ def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk
     unbroken(island("wLabc", "wL La ab bc ca", events, 700))
 
 
-@miss("promise 4 wants a silent neighbor stale, and promise 6 wants this one suspect")
 def test_a_liar_that_is_left_out_and_falls_silent_stays_caught():
     events = [
         hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01},
         hijack("a", 150, "byzantine", first={"talk": False}),
     ]
+    assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
+
+
+def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_messages():
+    events = [hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01}, reinstate("b", 200)]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
 
 

@@ -167,6 +167,8 @@ def stale(isle: Island) -> Iterator[str]:
     due = silent & watching[:, :, None] & ~lately(~isle.healthy, SETTLE)[:, None, :]
     due[:20] = False
     wrong = due & (isle.holds != STALE) & (isle.holds != HIJACKED)
+    accusable = lately(~isle.honest, 20).astype(int) @ isle.linked > isle.f
+    wrong &= ~(accusable[:, None, :] & (isle.holds == SUSPECT))  # then it is not only silent
     yield from first(isle, wrong, "silent but not stale")
 
 

@@ -81,6 +81,10 @@ class Stale(Check):
         plain = chunk.healthy[:, graph.subject] & ~self.timeline.pending[chunk.stretch]
         only_silent = windows.streak(plain) > NOTICE
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
+        # One that over f liars may have accused looks like one that promise 6 wants suspect.
+        liars = windows.lately(~chunk.honest, NOTICE).astype(np.float32) @ (graph.edge >= 0)
+        outnumbered = liars > self.setting.case.settings.control.f
+        unmarked &= ~(outnumbered[:, graph.subject] & (held == SUSPECT))
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
             observer, subject = graph.ends(edge)
