@@ -6,6 +6,7 @@ The heavy libraries are imported where they are first needed, so that bad input 
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
@@ -20,6 +21,7 @@ from gridsieve.runfolder import folders
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place
 
 if TYPE_CHECKING:
     import pandas
@@ -70,10 +72,10 @@ class Run:
                 raise InputError(f"{self.folder}: there is no island {island!r} in this run")
             node = _NODE_COLUMNS.get(name, "node")
             rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
-        wanted = None if columns is None else list(columns)
-        return pq.read_table(
-            self.folder.absolute() / f"{name}.parquet", columns=wanted, filters=rows
-        )
+        dataset = pq.ParquetDataset(self.folder.absolute() / f"{name}.parquet", filters=rows)
+        known = dataset.schema.names
+        wanted = known if columns is None else [columns] if isinstance(columns, str) else columns
+        return dataset.read([Place(name).choose("column", column, known) for column in wanted])
 
     def frame(
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
@@ -94,7 +96,7 @@ class Run:
         """Write ``report.html``, and the figures as files of their own if a folder is named."""
         from gridsieve.tools import report
 
-        target = None if figures is None else Path(figures)
+        target = None if figures is None else Path(figures).expanduser()
         return report.write(
             self.folder, self.verdict, target, format, island=island, workers=workers
         )
@@ -116,11 +118,13 @@ class Run:
 
 def load(source: str | Path, **options: Unpack[Options]) -> Scenario:
     """Read a scenario file, or a bundled scenario by name."""
+    if not isinstance(source, str | os.PathLike):
+        raise InputError("load takes a file or a bundled name; for a dictionary, call build")
     return scenarios.load(source, **notebook.with_files(options))
 
 
 def build(
-    data: Mapping[str, Any], *, base: Path | None = None, **options: Unpack[Options]
+    data: Mapping[str, Any], *, base: str | Path | None = None, **options: Unpack[Options]
 ) -> Scenario:
     """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
     return scenarios.from_dict(notebook.with_files(data), base=base, **notebook.with_files(options))
@@ -134,14 +138,17 @@ def resolve(source: Source, **options: Unpack[Options]) -> Scenario:
     return build(tables, **options)
 
 
-def save(scenario: Scenario, path: str | Path) -> None:
+def save(scenario: Source, path: str | Path) -> None:
     """Write a scenario to a new file, with every island and every drawn node spelled out.
 
     Long profiles go into tables beside it, which it names.
     """
-    folders.write_new(Path(path), scenarios.dumps(scenario))
+    path = Path(path).expanduser()
+    if not isinstance(scenario, Scenario):
+        scenario = resolve(scenario)
+    folders.write_new(path, scenarios.dumps(scenario))
     for name, content in scenarios.attachments(scenario):
-        folders.publish(Path(path).with_name(name), content)
+        folders.publish(path.with_name(name), content)
 
 
 def run(
@@ -310,6 +317,6 @@ def open_run(
     """Judge an existing run folder from its files alone. This writes nothing."""
     from gridsieve import judge
 
-    faults = None if outside is None else Path(outside)
+    faults = None if outside is None else Path(outside).expanduser()
     folder = Path(folder).expanduser()
     return Run(folder, judge.judge(folder, outside=faults, workers=workers))

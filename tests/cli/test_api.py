@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import gridsieve
+from gridsieve import sweep
 
 FLEET = {"rounds": 60, "island": [{"name": "isle", "count": 11, "controllers": 4}]}
 
@@ -59,6 +60,46 @@ def test_wrong_names_are_input_errors(run, tmp_path):
         run.table("plant", island="atoll")
     with pytest.raises(gridsieve.InputError, match="steam"):
         gridsieve.run(run.scenario, tmp_path, engine="steam")
+
+
+@pytest.mark.parametrize(
+    "call, words",
+    [
+        (
+            lambda run: gridsieve.load("ladder", sed=3),
+            "unknown argument 'sed'; did you mean 'seed'",
+        ),
+        (lambda run: gridsieve.load("ladder", overrides=["seed=3"]), "overrides: expected a table"),
+        (lambda run: gridsieve.load(FLEET), "for a dictionary, call build"),
+        (lambda run: gridsieve.run([FLEET]), "scenario: expected a table"),
+        (lambda run: run.table("rounds", columns=["est_shar"]), "did you mean 'est_share'"),
+        (lambda run: sweep.run(FLEET, seeds=[1, 2]), "seeds says how many"),
+    ],
+)
+def test_a_wrong_argument_is_named(run, call, words):
+    with pytest.raises(gridsieve.InputError, match=words):
+        call(run)
+
+
+def test_one_column_needs_no_list(run):
+    assert run.table("rounds", island="isle-1", columns="round").column_names == ["round"]
+
+
+def test_a_tilde_means_home_and_a_path_may_be_text(run, tmp_path, monkeypatch):
+    home = tmp_path / "home"
+    home.mkdir()
+    monkeypatch.setenv("HOME", str(home))
+    monkeypatch.chdir(tmp_path)
+    gridsieve.save(FLEET, "~/fleet.toml")
+    assert gridsieve.load("~/fleet.toml") == run.scenario
+    (home / "buses.csv").write_text("name,rating_kw\nquay,50\n")
+    assert gridsieve.build({"island": [{"buses": "buses.csv"}]}, base="~").islands[0].size == 1
+    run.report("~/figures", island="isle-1", workers=1)
+    assert (home / "figures/isle-1-grid.svg").exists()
+    assert run.figure().save("~/new/grid.svg") == home / "new/grid.svg"
+    (home / "run").symlink_to(run.folder)
+    assert gridsieve.compare("~/run", "~/run", workers=1).added_unsafe_s == 0
+    assert list(tmp_path.iterdir()) == [home]
 
 
 def test_a_scenario_edited_by_hand_is_checked_before_it_runs(tmp_path):

@@ -204,6 +204,16 @@ def test_an_injected_event_cannot_name_one():
             gridsieve.scenario.read_event(event, scenario, 5)
 
 
+@pytest.mark.parametrize(
+    ("script", "status", "words"),
+    [(b"#!/bin/sh\r\necho ready\r\n", 2, "Windows line ends"), (b"echo ready\n", 3, "with #!")],
+)
+def test_a_script_that_cannot_start_is_told_why(shell, script, status, words):
+    attach(shell, ":")
+    (shell.folder / "fw.sh").write_bytes(script)
+    assert words in run(shell, "small.toml", "virtual", expect=status)["error"]
+
+
 def test_a_sweep_notices_that_it_was_rebuilt(shell):
     words = "sweep", "gate.toml", "--seeds", 1, "--out", "sweep", "--no-figures"
     build(shell.folder)
@@ -222,6 +232,7 @@ def test_a_sweep_notices_that_it_was_rebuilt(shell):
         ('command=["no-such-program"]', "nor on the PATH"),
         ('command=["small.toml"]', "is not executable"),
         ("command=fw.sh", "expected a list"),
+        ('command=["sh fw.sh"]', "each word as an entry of its own"),
     ],
 )
 def test_a_wrong_table_is_refused(shell, change, words):

@@ -223,6 +223,23 @@ def test_tables_in_pandapower_s_layout(tmp_path):
     assert island.lines == [Line(start="0", end="1", ohm=0.0321)]
 
 
+def test_a_limit_of_zero_counts_though_another_table_has_the_rating(tmp_path):
+    files = {"limits.csv": "name,min_kw,max_kw\nquay,0,12\nschool,0,0\n"}
+    island = island_of(
+        tmp_path, CLEAN | files, buses=["buses.csv", "limits.csv"], lines="lines.csv"
+    )
+    assert island.buses[0] == Bus(name="quay", rating_kw=50, min_kw=0, max_kw=12, load_kw=20.5)
+    assert island.buses[1:] == BUSES[1:]
+
+
+def test_a_name_is_found_however_its_accents_and_spaces_are_encoded(load):
+    name = "caf\u00e9 2"
+    spellings = {"buses.csv": name, "lines.csv": "cafe\u0301 2", "links.csv": "caf\u00e9\u00a02"}
+    files = {file: CLEAN[file].replace("mill", word) for file, word in spellings.items()}
+    (island,) = load(files).islands
+    assert (island.lines[0].end, island.links) == (name, [("quay", name)])
+
+
 def graph(body, keys="", default="undirected"):
     top = '<graphml xmlns="http://graphml.graphdrawing.org/xmlns">'
     return {"k.graphml": f'{top}{keys}<graph edgedefault="{default}">{body}</graph></graphml>'}

@@ -71,6 +71,7 @@ REFUSED = [
     ("", "island: a scenario needs at least one"),
     ("[island]", "write [[island]]"),
     ("rounds = ", "not valid TOML"),
+    ("seed = 1\r\nrounds =\u00a05\r\n", r"(at line 2, column 9): 'rounds =\xa05'"),
     ("x = " + "[" * 5000, "not valid TOML"),
     ("round = 5" + ISLANDS, "round: unknown key 'round'; did you mean 'rounds'?"),
     ("[network]\nlos = 0.1" + ISLANDS, "network.los: unknown key 'los'; did you mean 'loss'?"),

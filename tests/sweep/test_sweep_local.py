@@ -62,6 +62,13 @@ def test_a_row_can_be_replayed(module_shell, whole):
     assert summary["promises"] == {promise: row[promise] for promise in summary["promises"]}
 
 
+def test_a_file_whose_name_is_like_an_option_can_be_replayed(shell):
+    (shell.folder / "small.toml").rename(shell.folder / "-small.toml")
+    words = "sweep --seeds 1 --rounds 20 --no-figures --json --out o -- -small.toml"
+    (row,) = json.loads(shell(*words.split()).stdout)["runs"]
+    shell(*shlex.split(row["replay"])[1:], "--no-report")
+
+
 def test_without_the_extra_the_figures_are_a_page(shell, monkeypatch, visit):
     monkeypatch.setattr(figure, "find_spec", lambda name: None)
     options = {"vary": {"control.policy": ["screened", "trim"]}, "overrides": {"rounds": 240}}

@@ -13,6 +13,7 @@ import msgspec
 
 from gridsieve.cli import shell, terminal
 from gridsieve.cli.shell import Answer
+from gridsieve.errors import InputError
 
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
@@ -40,6 +41,7 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     def reporting(junit: Path | None, **options: Any) -> Answer:
         if junit is None:
             return body(**options)
+        _check_replaceable(junit)
         began = time.monotonic()
         try:
             answer = body(**options)
@@ -53,6 +55,14 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
         return answer
 
     return reporting
+
+
+def _check_replaceable(path: Path) -> None:
+    """A CI job writes the same file again and again, but no other file may be lost to it."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if file.read(1) not in (b"", b"<"):
+                raise InputError(f"--junit {path}: this file exists, and is no XML to replace")
 
 
 def _error(message: str) -> JunitCase:

@@ -75,6 +75,8 @@ def run(
     **host_options: Any,
 ) -> Answer:
     """Run a scenario file, or a bundled one by name, and judge it."""
+    if watch_port and not watch:
+        raise InputError("--watch-port is the port of --watch; give that too")
     if open_ended:
         overrides["open_ended"] = True
     scenario = api.load(source, overrides=overrides, notify=terminal.note)

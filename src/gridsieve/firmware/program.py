@@ -1,7 +1,9 @@
 """A user's program that chooses a node's setpoint, by the protocol in docs/firmware.md."""
 
+import errno
 import math
 import os
+import re
 import select
 import signal
 import subprocess
@@ -22,6 +24,7 @@ from gridsieve.scenario.place import shown
 
 PROTOCOL: Final = 1
 _LONGEST_ANSWER_BYTES: Final = 256
+_LONGEST_SHEBANG_BYTES: Final = 256  # that Linux reads
 # A wait is counted in slices, so that a pause of the node or the machine uses up only one.
 _SLICES: Final = 10
 _EXIT_S: Final = 1.0  # between closing its output and ending, as a core dump may take
@@ -40,6 +43,12 @@ def check(scenario: Scenario) -> None:
             raise InputError(f"program[{number}].command: there is no file {path}; is it built?")
         if not os.access(path, os.X_OK):
             raise InputError(f"program[{number}].command: {path} is not executable")
+        with suppress(PermissionError), open(path, "rb") as file:
+            if re.match(rb"#!.*\r\n", file.read(_LONGEST_SHEBANG_BYTES)):
+                raise InputError(
+                    f"program[{number}].command: {path} has Windows line ends, so its #! line "
+                    "names no interpreter; save it with Unix ones"
+                )
 
 
 def start(scenario: Scenario, site: Site) -> "ProgramProcess | None":
@@ -68,7 +77,10 @@ class ProgramProcess:
                 process_group=keeper.pid,
             )
         except OSError as error:
-            raise self._failure(f"could not be run: {error.strerror}") from None
+            cause = f"could not be run: {error.strerror}"
+            if error.errno in (errno.ENOENT, errno.ENOEXEC):
+                cause += ". A script must begin with #! and the path of an installed interpreter"
+            raise self._failure(cause) from None
         group.append(self._process)
         assert self._process.stdin is not None and self._process.stdout is not None
         self._input, self._output = self._process.stdin.fileno(), self._process.stdout.fileno()

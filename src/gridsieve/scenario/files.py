@@ -1,6 +1,7 @@
 """Scenarios to and from TOML."""
 
 import os
+import re
 import tomllib
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -10,7 +11,7 @@ import msgspec
 
 from gridsieve.scenario import series
 from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
-from gridsieve.scenario.place import Place, read_text
+from gridsieve.scenario.place import Place, read_text, shown
 from gridsieve.scenario.resolve import check_resolved, injected, resolve
 
 _BUNDLED = Path(__file__).parent / "bundled"
@@ -38,9 +39,10 @@ def starter() -> str:
 
 def locate(source: str | Path) -> Path:
     """The file that `source` means: itself if it exists, or else a bundled scenario."""
-    is_folder = os.path.isdir(source)
-    if os.path.exists(source) and not is_folder:
-        return Path(source)
+    path = os.path.expanduser(source)
+    is_folder = os.path.isdir(path)
+    if os.path.exists(path) and not is_folder:
+        return Path(path)
     if str(source) in bundled():
         return _BUNDLED / f"{source}.toml"
     found = "a folder, not a scenario file" if is_folder else "no such file"
@@ -60,10 +62,12 @@ def loads(text: str, *, base: Path | None = None, **options: Unpack[Options]) ->
 
 
 def from_dict(
-    data: Mapping[str, Any], *, base: Path | None = None, **options: Unpack[Options]
+    data: Mapping[str, Any], *, base: str | Path | None = None, **options: Unpack[Options]
 ) -> Scenario:
     """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
-    return _resolve(_plain(data), base or Path.cwd(), Place("scenario"), options)
+    place = Place("scenario")
+    tables = place.convert(_plain(data), dict[str, Any])
+    return _resolve(tables, Path(base).expanduser() if base else Path.cwd(), place, options)
 
 
 def read_resolved(path: str | Path) -> Scenario:
@@ -138,15 +142,22 @@ def _parse(text: str, place: Place) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise place.error(f"not valid TOML: {error}") from None
+        cause = f"not valid TOML: {error}"
+        # Quoted, a line shows its no-break spaces, and its backslashes and curly quotes stand out.
+        if at := re.search(r"\(at line (\d+)", cause):
+            cause += ": " + shown(text.split("\n")[int(at[1]) - 1].rstrip("\r"))
+        raise place.error(cause) from None
 
 
 def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options) -> Scenario:
+    for key in options:
+        Place("").choose("argument", key, Options.__annotations__)
     short = {
         "seed": options.get("seed"),
         "rounds": options.get("rounds"),
         "control.policy": options.get("policy"),
     }
-    changes = dict(options.get("overrides") or {})
+    given = _plain(options.get("overrides") or {})
+    changes = Place("overrides").convert(given, dict[str, Any])
     changes |= {key: value for key, value in short.items() if value is not None}
     return resolve(data, base, place, _plain(changes), options.get("notify") or (lambda _: None))

@@ -227,6 +227,10 @@ class GridFiles:
             spelled = speller(by_name)
             for place, part in found:
                 _add(by_name[place.choose("bus", spelled(part.pop("name")), by_name)], part, place)
+        for _, bus in rows:
+            for key in ("min_kw", "max_kw"):
+                if bus.get(key) == 0 and "rating_kw" not in bus:
+                    del bus[key]
         self.places["buses"] = [place for place, _ in rows]
         return [place.convert(bus, Bus) for place, bus in rows]
 
@@ -278,11 +282,13 @@ class GridFiles:
 def _bus(sheet: _Sheet, row: int) -> dict[str, Any]:
     bus: dict[str, Any] = {"name": sheet.text(row, "name")}
     scaling = sheet.number(row, "scaling")
+    ratings = [sheet.number(row, key) for key in _RATINGS if key in sheet.columns]
+    may_have_converter = any(ratings) or not ratings  # another table may rate it
     for key in sheet.columns:
         what, _, unit = key.partition("_")
         value = sheet.number(row, key) if what in _POWERS else None
         # Spreadsheets often hold 0 where they mean that there is no such thing.
-        if value is None or not (value or (what in ("min", "max") and "rating_kw" in bus)):
+        if value is None or not (value or (what in ("min", "max") and may_have_converter)):
             continue
         if unit in KW_IN:
             kw = value * KW_IN[unit] * (-1 if what == "generation" else 1)

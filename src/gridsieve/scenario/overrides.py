@@ -50,6 +50,9 @@ def _with(holder: Any, steps: list[str], value: object, place: Place) -> Any:
         return [*holder[:chosen], *([] if entry is None else [entry]), *holder[chosen + 1 :]]
     # No entry is named: set the key where it is written, or everywhere if it is written nowhere.
     written = [isinstance(item, dict) and step in item for item in holder]
+    names = [str(item["name"]) for item in holder if isinstance(item, dict) and "name" in item]
+    if names and rest and not any(written) and step != "options":  # no other key holds a table
+        raise place.unknown("name", step, names)
     return [
         _with(item, steps, value, place) if has or not any(written) else item
         for item, has in zip(holder, written, strict=True)

@@ -19,6 +19,7 @@ def locate(program: Program, base: Path, place: Place) -> None:
         elif at == 0:
             if (found := shutil.which(word)) is None:
                 cause = f"{shown(word)} is neither beside the scenario nor on the PATH"
+                cause += "; give each word as an entry of its own" * (" " in word)
                 raise (place / "command").error(cause)
             program.command[at] = os.path.abspath(found)
 

@@ -10,6 +10,7 @@ import csv
 import io
 import math
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cache, cached_property
@@ -282,9 +283,14 @@ def find(heading: str, headings: Sequence[str]) -> list[int]:
 
 def speller(known: Collection[str]) -> Callable[[str], str]:
     """Gives the one known name that a name is, whatever its letter case; or else the name."""
-    counts = Counter(name.casefold() for name in known)
-    by_fold = {name.casefold(): name for name in known if counts[name.casefold()] == 1}
-    return lambda name: name if name in known else by_fold.get(name.casefold(), name)
+    counts = Counter(map(_folded, known))
+    by_fold = {_folded(name): name for name in known if counts[_folded(name)] == 1}
+    return lambda name: name if name in known else by_fold.get(_folded(name), name)
+
+
+def _folded(name: str) -> str:
+    """Programs differ in how they encode an accent, and a pasted space may be a no-break one."""
+    return unicodedata.normalize("NFKC", name).casefold()
 
 
 def listed(words: Sequence[str]) -> str:

@@ -75,6 +75,7 @@ class Figure:
             content = vl_convert.svg_to_pdf(self._svg)
         else:
             content = vl_convert.svg_to_png(self._svg, ppi=_PNG_PPI)
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(content)
         return path
 

@@ -93,7 +93,9 @@ def compare(
 
 
 def _is_run(given: object) -> bool:
-    return isinstance(given, api.Run) or (isinstance(given, str | Path) and os.path.isdir(given))
+    if isinstance(given, str | Path):
+        return os.path.isdir(os.path.expanduser(given))
+    return isinstance(given, api.Run)
 
 
 def _opened(given: object, workers: int | None) -> api.Run:

@@ -7,6 +7,7 @@ import os
 import shlex
 import tomllib
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from numbers import Integral
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -117,7 +118,9 @@ class SweepPlan:
         """The command that makes this run again, and keeps its folder."""
         if not self._is_file:
             return None
-        words = ["gridsieve", "run", str(self._source), "--engine", "virtual"]
+        source = os.path.expanduser(str(self._source))  # once quoted, a shell would not
+        source = f"./{source}" if source.startswith("-") else source
+        words = ["gridsieve", "run", source, "--engine", "virtual"]
         for key, value in (self._overrides | self.variants[cell.variant]).items():
             if key != "seed":
                 words += ["--set", f"{key}={settings.spell(value)}"]
@@ -227,6 +230,8 @@ def _choices(key: str, values: Iterable[object]) -> list[object]:
 
 def _check_size(seeds: int, vary: dict[str, list[object]], overrides: Mapping[str, object]) -> None:
     variants = math.prod(map(len, vary.values()))
+    if not isinstance(seeds, Integral):
+        raise InputError('seeds says how many; give the first as overrides={"seed": N}')
     if seeds < 1:
         raise InputError(f"--seeds must be at least 1, not {seeds}")
     if variants > MOST_VARIANTS:
