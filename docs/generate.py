@@ -4,7 +4,6 @@ A table stands between ``<!-- NAME -->`` and ``<!-- end -->``. A test keeps each
 """
 
 import re
-from collections import defaultdict
 from pathlib import Path
 
 import click
@@ -29,19 +28,6 @@ def commands():
     return table(["command", "does"], rows)
 
 
-def options():
-    """Each option once, with the commands that take it."""
-    takers = defaultdict(list)
-    for name, command in cli.gridsieve.commands.items():
-        for option in command.params:
-            if isinstance(option, click.Option) and option.name not in ("json", "out"):
-                usage, meaning = option.get_help_record(click.Context(command))
-                meaning = re.sub(r"\s*\[[^]]*x[<>]=[^]]*]", "", meaning)
-                takers[usage.replace("|", r"\|"), " ".join(meaning.split())].append(name)
-    rows = [[f"`{usage}`", ", ".join(names), text] for (usage, text), names in takers.items()]
-    return table(["option", "of", "meaning"], rows)
-
-
 def free_parameters():
     """The name, value and origin of each."""
     source = (Path(__file__).parents[1] / "src/gridsieve/control/params.py").read_text()
@@ -54,7 +40,7 @@ def parameters():
     return table(["parameter", "value", "origin"], free_parameters())
 
 
-TABLES = {make.__name__: make for make in (commands, options, parameters)}
+TABLES = {make.__name__: make for make in (commands, parameters)}
 
 
 def fresh(text):
