@@ -320,3 +320,21 @@ def test_no_load_of_tarnvale_rests_and_most_islands_have_little_stir(seed):
         stir = spans.max(axis=1) / min(bus.rating_kw for bus in island.converters)
         calm += np.mean(stir <= 0.01) > 0.75
     assert calm == 32
+
+
+@pytest.mark.parametrize(
+    "first, second, formats",
+    [
+        ("14.03.2026 00:30:00", "14.03.2026 01:30:00", ["%d.%m.%Y %H:%M:%S"]),
+        ("3/12/2026 11:30 PM", "3/13/2026 12:30 AM", ["%m/%d/%Y %I:%M %p"]),
+        ("01/02/2026 00:00", "01/02/2026 01:00", ["%d/%m/%Y %H:%M", "%m/%d/%Y %H:%M"]),
+    ],
+)
+def test_the_time_formats_that_a_refusal_offers_read_the_table(build, first, second, formats):
+    text = f"time,quay\n{first},1\n{second},2\n"
+    with pytest.raises(InputError) as refusal:
+        build(text)
+    assert str(refusal.value).split('"')[1::2] == formats
+    for format in formats:
+        (series,) = build(text, time_format=format).series
+        assert np.frombuffer(series.rounds, np.int32).tolist() == [0, 100]

@@ -136,6 +136,8 @@ def test_prices_are_read_as_a_spreadsheet_saves_them(tmp_path):
         ("a,,,diesel,,5", "to: missing"),
         (",,,diesel,roof,5", "purchase: missing"),
         ("a,,,diesel,roof,", "no price"),
+        ("a,,,diesel,roof,900\na,eye,north,eye,roof,TBD", "expected a number, got 'TBD'"),
+        ("a,,,diesel,roof,#DIV/0!", "got '#DIV/0!'"),
         ("a,,,diesel,roof,n/a", "0 or more"),
         ('a,,,diesel,roof,"1,200"', "--decimal"),
         ("a,,,diesel,roof,$5\nb,,,battery,roof,5 EUR", "use one"),

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
@@ -26,6 +26,9 @@ _NUMBER = re.compile(r"[+-]?[\d ]*[.,]?\d+(?:[eE][+-]?\d+)?")
 _CLOCK = re.compile(r"(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?")
 _MIDNIGHT = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![:\d]))")  # the end of a day
 _DATE_DIGITS = re.compile(r"((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(\d\d){0,3})")
+_USUAL_DATES = ("%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%d-%m-%Y", "%Y/%m/%d", "%d %b %Y")
+_USUAL_CLOCKS = ("", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p")
+_SAMPLE_TIMES = 1000  # that a suggested format is tried on
 _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
 _EPOCH_MS = 1e11  # as seconds, this would be the year 5138
 
@@ -59,7 +62,7 @@ class Times:
         first = "" if reading.format else self.texts[0]
         counted = _NUMBER.fullmatch(first) and not own[1:]
         self.kind = "count" if counted else "clock" if _CLOCK.fullmatch(first) else "date"
-        self._moment = cache(self._parse)
+        self._moment = cache(partial(_parse, reading.format))
         self._counts = np.zeros(0)
         if self.kind == "count":
             self._counts = table.numbers(self._column)
@@ -130,7 +133,7 @@ class Times:
                 f"the time_format {self._reading.format!r}"
                 if self._reading.format
                 else "a number, 13:45 or 2026-01-31 13:45; for other dates give the profile a "
-                'time_format such as "%d/%m/%Y %H:%M"'
+                f"time_format such as {self._likely_formats()}"
             )
             raise where().error(f"got {shown(text)}, expected {wanted}")
         zone = self._reading.zone
@@ -143,13 +146,20 @@ class Times:
         # When the clocks go back, an hour comes twice.
         return time if time > before else moment.replace(tzinfo=zone or UTC, fold=1).timestamp()
 
-    def _parse(self, text: str) -> datetime | None:
-        text, days = _MIDNIGHT.subn("00", text)
-        format = self._reading.format
-        if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
-            text, format = f"{text} 1900", f"{format} %Y"
-        try:
-            moment = datetime.strptime(text, format) if format else datetime.fromisoformat(text)
-            return moment + timedelta(days)
-        except (ValueError, OverflowError, re.error):
-            return None
+    def _likely_formats(self) -> str:
+        """The usual formats that fit the table, to paste. Only the user can choose among them."""
+        sample = self.texts[:: len(self.texts) // _SAMPLE_TIMES + 1]
+        formats = (date + clock for date in _USUAL_DATES for clock in _USUAL_CLOCKS)
+        fitting = [format for format in formats if all(_parse(format, text) for text in sample)]
+        return " or ".join(f'"{format}"' for format in fitting or ["%d/%m/%Y %H:%M"])
+
+
+def _parse(format: str | None, text: str) -> datetime | None:
+    text, days = _MIDNIGHT.subn("00", text)
+    if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
+        text, format = f"{text} 1900", f"{format} %Y"
+    try:
+        moment = datetime.strptime(text, format) if format else datetime.fromisoformat(text)
+        return moment + timedelta(days)
+    except (ValueError, OverflowError, re.error):
+        return None

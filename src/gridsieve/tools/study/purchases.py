@@ -26,7 +26,7 @@ _HEADINGS = {
     "price": "(price|cost).*",
 }
 _SUMS = ("total", "sum", "grandtotal")
-_CURRENCY_CODE = re.compile(r"\b[A-Z]{3}\b")
+_CURRENCY_CODE = re.compile(r"^[A-Z]{3}(?=\s*-?\d)|(?<=[\d\s])[A-Z]{3}$")  # beside a number
 
 
 class Purchase(Struct, kw_only=True):
