@@ -37,13 +37,16 @@ def cases(shell, tag):
         ('held = ["stale"]', ["--set", "limits.share=0.3"], ["safe is not broken"]),
     ],
 )
-def test_the_gate_decides_the_status_of_run_and_verify(shell, text, more, failures):
+def test_a_gate_fails_a_run_but_only_its_own_command_passes_a_break(shell, text, more, failures):
     expecting(shell, text)
-    said = shell(*VIRTUAL, *more, expect=int(bool(failures))).stdout
+    gate = 4 if failures else 0
+    status = 1 if "limits.share=0.3" in more else gate
+    said = shell(*VIRTUAL, *more, expect=status).stdout
+    shell("gate", "out", expect=gate)
     assert (cases(shell, "failure"), cases(shell, "error")) == (failures, [])
     assert all(f"expected: {failure}" in said for failure in failures)
     (shell.folder / "ci/junit.xml").unlink()
-    again = shell("verify", "out", "--junit", "ci/junit.xml", expect=int(bool(failures)))
+    again = shell("verify", "out", "--junit", "ci/junit.xml", expect=status)
     assert "matches the saved" in again.stdout
     assert cases(shell, "failure") == failures
 
@@ -51,6 +54,7 @@ def test_the_gate_decides_the_status_of_run_and_verify(shell, text, more, failur
 def test_without_expectations_the_promises_decide(shell):
     assert "gate" not in json.loads(shell(*VIRTUAL, "--rounds", 205, "--json").stdout)
     assert "caught" in cases(shell, "skipped")
+    assert "has no [expect]" in shell("gate", "out", expect=2).stderr
     shell(*VIRTUAL, "--out", "unsafe", "--set", "limits.share=0.3", expect=1)
     assert cases(shell, "failure") == ["safe"]
 
@@ -59,6 +63,7 @@ def test_damaged_records_neither_pass_nor_fail_a_gate(shell):
     expecting(shell, "at_most.uncaught = 0")
     shell(*VIRTUAL)
     (shell.folder / "out/events.parquet").write_bytes(b"")
+    shell("gate", "out", expect=3)
     shell("verify", "out", "--junit", "ci/junit.xml", expect=3)
     assert (cases(shell, "error"), cases(shell, "failure")) == (["the run gives a verdict"], [])
 
@@ -97,5 +102,5 @@ def test_a_sweep_holds_each_run_against_the_gate(shell):
     expecting(shell, 'held = ["caught"]')
     words = "sweep", "small.toml", "--seeds", 1, "--no-figures", "--out"
     shell(*words, "whole")
-    said = shell(*words, "both", "--vary", "rounds=205,420", expect=1).stdout
+    said = shell(*words, "both", "--vary", "rounds=205,420", expect=4).stdout
     assert "1 of 2 runs failed the gate" in said

@@ -103,6 +103,24 @@ def test_a_one_way_cut_connects_neither_way_and_silences_one():
     assert found.timeline.heard_until[1, [sent, received]].tolist() == [100, NEVER]
 
 
+@pytest.mark.parametrize("round", [459, 460])
+def test_range_binds_60_rounds_after_the_assumptions_return(still, round):
+    still.add_event(300, "sensor", "i/0", "i/1", until=400, sensor="line", fault="dead")
+    still.set("rounds", f"node == 'i/4' and round == {round}", est_share=2.0)
+    verdict = still.judge()
+    assert verdict.promises["range"] == ("broken" if round == 460 else "held")
+    assert verdict.judged["range"] == 700 / 800
+
+
+def test_start_up_is_no_reason_to_lean_toward_nominal(still):
+    still.add_event(50, "sensor", "i/0", sensor="line", fault="dead")
+    still.set("plant", "round >= 0", sensed_voltage=0.98)
+    still.set("rounds", "round >= 0", est_voltage=0.98)
+    assert still.judge().promises["range"] == "held"
+    still.set("rounds", "node == 'i/4' and round == 100", est_voltage=0.99)
+    assert still.judge().promises["range"] == "broken"
+
+
 def test_outside_the_assumptions_the_figures_are_given_and_nothing_breaks(tmp_path):
     events = [liar(210, "i/0", "i/1")]
     run = record(tmp_path / "run", {"rounds": 430, "island": [island("i")], "event": events})
@@ -158,20 +176,14 @@ def test_a_lone_converter_must_be_safe(tmp_path, droop):
 
 
 @pytest.mark.parametrize(
-    ("at", "other", "excused"),
-    [
-        (200, None, True),
-        (201, None, False),
-        (300, {"at": 400, "do": "hijack", "attack": "stealth"}, False),
-        (300, {"at": 500, "do": "load", "scale": 1.1}, True),
-        (300, {"at": 150, "do": "load", "scale": 1.1}, True),
-        (300, {"at": 250, "do": "link", "until": 350}, True),
-    ],
+    ("offsets", "excused"),
+    [([0.0], False), ([0.006], False), ([0.014], True), ([-0.014], True), ([0.0, 0.004], True)],
 )
-def test_a_full_disk_excuses_nothing_while_the_setpoint_is_still_right(still, at, other, excused):
-    still.add_event(at, "disk", "i/0", fault="full")
-    if keys := dict(other or {}):
-        still.add_event(keys.pop("at"), keys.pop("do"), "i/4", **keys)
+def test_a_full_disk_excuses_only_setpoints_that_the_others_cannot_suit(still, offsets, excused):
+    for node, offset in zip(("i/0", "i/4"), offsets, strict=False):
+        still.add_event(300, "disk", node, fault="full")
+        where = f"node == '{node}' and round == 790"
+        still.set("plant", where, setpoint=lambda old, offset=offset: old + offset)
     still.set("plant", "node == 'i/0' and round == 790", share=0.6)
     assert broken(still.judge()) == (set() if excused else {("agreement", "true shares apart")})
 
@@ -192,20 +204,19 @@ def test_the_others_make_up_for_a_full_disk_while_they_can(tmp_path, where, valu
     full = event(0, "disk", "i/0", fault="full")
     run = record(tmp_path / "run", {"rounds": 220, "island": [island("i")], "event": [full]})
     run.set("plant", "round >= 200", share=0.5, voltage=1.0)
+    run.set("plant", "round >= 200 and node == 'i/0'", setpoint=1.05)
     run.set("plant", f"round == 210 and {where}", **values)
     assert {clause for _, clause in broken(run.judge())} == clauses
 
 
-@pytest.mark.parametrize(
-    ("fault", "round", "waived"), [("full", 290, False), ("slow", 290, True), ("slow", 340, False)]
-)
-def test_only_a_late_write_may_part_a_held_setpoint_from_the_disk(tmp_path, fault, round, waived):
+@pytest.mark.parametrize(("fault", "round"), [("full", 290), ("slow", 290), ("slow", 340)])
+def test_no_disk_fault_may_part_a_held_setpoint_from_the_committed_one(tmp_path, fault, round):
     disk = event(230, "disk", "i/0", until=300, fault=fault)
     disk |= {"delay_ms": 100} if fault == "slow" else {}
     events = [event(210, "cut", "i/0"), disk]
     run = record(tmp_path / "run", {"rounds": 350, "island": [island("i")], "event": events})
     run.set("rounds", f"node == 'i/0' and round == {round}", committed=lambda old: old + 1e-9)
-    assert (("hold", "the setpoint is committed") not in broken(run.judge())) == waived
+    assert ("hold", "the setpoint is committed") in broken(run.judge())
 
 
 @pytest.mark.parametrize(("delay_ms", "due"), [(50, 80), (150, 92)])

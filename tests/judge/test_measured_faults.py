@@ -120,15 +120,25 @@ def test_a_slow_sync_delays_an_isolation_by_as_much(run):
     fails(run, "caught", "rounds until a liar is isolated")
 
 
-def test_and_a_commit(run):
+def test_but_a_commit_only_as_a_slow_disk_would(run):
     run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
     own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint
     for commit in (230, 345, 400):
         run.set("rounds", rows("isle/5", commit, 480), committed=own[commit])
-    run.measure("slow_sync", 320, 334, "isle/5")
+    run.measure("slow_sync", 295, 345, "isle/5")
     fails(run, "durable", "rounds between commits")
-    run.set("faults", "round == 320", until=335)
+    run.set("faults", "round == 295", round=294)  # now it cannot commit, so it must not move
+    fails(run, "durable", "rounds between commits")
+    run.set("rounds", rows("isle/5", 325, 344), setpoint=own[325])
     holds(run)
+
+
+@pytest.mark.parametrize("until", [1045, 1046])
+def test_a_fault_in_the_middle_of_a_gap_excuses_only_its_own_rounds(run, until):
+    run.info(engine="live")
+    run.drop("rounds", rows("isle/5", 1005, until - 1))
+    run.measure("skipped", 1010, 1040, "isle/5")
+    inconclusive(run, "isle/5 are missing from round 1005") if until > 1045 else holds(run)
 
 
 @pytest.fixture

@@ -228,6 +228,15 @@ def test_nor_hold_it_stale_once_their_link_has_been_back_for_10_rounds(run, agai
         assert fails(run, "caught", ISLAND_WIDE).round == 531
 
 
+@pytest.mark.parametrize("lapse", [470, 471])
+def test_an_earlier_isolation_counts_only_if_it_lasts_until_the_deadline(run, lapse):
+    run.drop("verdicts", f"{pair('isle/6', 'isle/0')} and round >= 440")
+    run.mark(440, "isle/6", "isle/0", "hijacked")
+    run.mark(lapse, "isle/6", "isle/0", "suspect")
+    clauses = [one.clause for one in run.judge().findings["caught"].violations]
+    assert (CLAUSE in clauses) == (lapse == 470)
+
+
 def spoof(run, **options):
     def change(plan):
         plan.events[1] = replace(plan.events[1], attack="spoof", options=options)

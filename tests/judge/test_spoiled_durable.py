@@ -49,11 +49,18 @@ def test_an_order_lifts_it(run):
     fails(run, "durable", "rounds until a reinstatement", also=["caught"])
 
 
+def test_a_pause_is_no_reason_for_an_isolation_without_a_sync(run):
+    run.measure("skipped", 430, 445, "isle/6")
+    run.set("verdicts", ISOLATION, synced_round=float("nan"))
+    fails(run, "durable", "synced before it takes effect")
+
+
 def test_and_a_restart_does_not_undo_that(run):
     run.drop("verdicts", f"{pair('holm/4', 'holm/3')} and round >= 880")
     run.mark(880, "holm/4", "holm/3", "hijacked")
     run.mark(881, "holm/4", "holm/3", "trusted")
-    fails(run, "durable", "a reinstatement stays")
+    fails(run, "durable", "a reinstatement stays", also=["stale"])
+    assert run.judge().false_isolations == 1
 
 
 @pytest.mark.parametrize("gap", [100, 101])

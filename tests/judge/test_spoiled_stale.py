@@ -23,6 +23,13 @@ def test_no_honest_node_is_isolated(run, round, observer, subject):
     assert run.judge().false_isolations == 1
 
 
+@pytest.mark.parametrize("fault", ["skipped", "slow_sync"])
+def test_nor_one_that_was_reinstated_whatever_ails_its_observer(run, fault):
+    run.measure(fault, 960, 995, "holm/2")
+    run.mark(1000, "holm/2", "holm/3", "hijacked")
+    assert run.judge().false_isolations == 1
+
+
 def test_a_liars_verdicts_do_not_count(run):
     run.mark(500, "isle/0", "isle/1", "hijacked")
     holds(run)

@@ -128,6 +128,8 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
 def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> list[str]:
     """Everything wrong with a run that ended with this exit status. A baseline need not hold."""
     folder = Folder(path)
+    if not folder.rounds:
+        return [f"no round was run: {folder.summary['inconclusive']}"]
     if any(island.get("meters") for island in folder.scenario["island"]):
         return ["not checked: this check does not know meters"]
     said, wrong = folder.summary["promises"], list(form(folder))

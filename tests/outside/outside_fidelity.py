@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
-from outside_folder import JOINING, OK, Island, lately
+from outside_folder import JOINING, OK, Island, lately, spans
 from outside_grid import window
 from outside_promises import first, moved
 
@@ -30,8 +30,10 @@ def missing(isle: Island) -> Iterator[str]:
     gap = isle.running & ~isle.ran
     no_plant = np.isnan(isle.voltage).any(axis=1)
     if not isle.folder.virtual:
-        gap = ~lately(~gap, 10)
-        gap[:10] = False
+        absent = ~isle.ran & isle.alive
+        for i in np.flatnonzero(gap.any(axis=0)):
+            for start, stop in spans(absent[:, i]):  # what no fault covers of it counts together
+                gap[start:stop, i] &= gap[start:stop, i].sum() > 10
         no_plant &= (isle.running == isle.alive).all(axis=1)
     yield from first(isle, gap, "rows are missing")
     yield from first(isle, no_plant, "plant rows are missing")

@@ -61,8 +61,8 @@ def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
 
 
 def in_range(isle: Island) -> Iterator[str]:
-    unknown = ~isle.assumed | np.isnan(isle.voltage).any(axis=1)
-    judged = isle.honest & ~lately(~isle.sound, 60) & ~lately(unknown, SETTLE)[:, None]
+    unknown = lately(~isle.assumed, 60) | lately(np.isnan(isle.voltage).any(axis=1), SETTLE)
+    judged = isle.honest & ~lately(~isle.sound, 60) & ~unknown[:, None]
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]
     toward_nominal = compromised & lately(~isle.majority, SETTLE)
     for name in FAR:
@@ -120,10 +120,23 @@ def agreement(isle: Island) -> Iterator[str]:
     steers = isle.commits & (n > 1)  # promises 3 and 5 forbid the others to move
     wrong = judged & (steers & isle.healthy).any(axis=1) & (off > 0.01 + 0.1 * hidden + slack)
     yield from first(isle, wrong, "mean voltage off", off)
+    limit = 2 * isle.scenario["sensors"]["current_error"] + 0.01
+    steers |= could_be_suited(isle, isle.healthy & ~steers, limit)[:, None]
     at_floor, at_ceiling = grid.at_limit(share, 0.01)
     gap = spread(share, isle.healthy & steers & ~at_floor, isle.healthy & steers & ~at_ceiling)
-    limit = 2 * isle.scenario["sensors"]["current_error"] + 0.01
     yield from first(isle, judged & (gap > limit + slack), "true shares apart", gap)
+
+
+def could_be_suited(isle: Island, frozen: np.ndarray, limit: float) -> np.ndarray:
+    """Whether some setpoints of the other converters would set the grid right around these."""
+    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
+    if not frozen.any():
+        return np.ones(isle.rounds, bool)
+    voltage = grid.voltages_if_shared(isle.healthy, share)
+    equal = grid.shared_equally(isle.healthy, share, voltage)[1]
+    off = isle.column["followed"] - droop * equal - voltage[:, : len(isle.nodes)]
+    near = ~(frozen & (abs(off) > 0.01)).any(axis=1) & (spread(off, frozen) <= droop * limit)
+    return near & (isle.healthy & ~frozen).any(axis=1)
 
 
 def hold(isle: Island) -> Iterator[str]:
@@ -136,21 +149,17 @@ def hold(isle: Island) -> Iterator[str]:
     yield from first(isle, judged & alone & (isle.status == OK), "alone but ok")
     holding = judged & (alone | (isle.status == DEGRADED))
     yield from stirs(isle, holding, "a holding")
-    unsaved = (setpoint != committed) & (isle.status != JOINING) & ~lately(~isle.prompt, 20)
+    unwritten = lately(~isle.prompt & np.isnan(committed), 20)
+    unsaved = (setpoint != committed) & (isle.status != JOINING) & ~unwritten
     yield from first(isle, holding & unsaved, "setpoint is not the committed one")
 
 
 def false_isolations(isle: Island) -> list[dict]:
-    """A reinstatement is given 50 rounds to reach a node that can hear and store it."""
-    found = []
-    for row in isle.verdicts:
-        r, i, j = row["round"], row["i"], row["j"]
-        if row["verdict"] == "hijacked" and isle.honest[r, i] and isle.honest[r, j]:
-            past = slice(max(r - 50, 0), r + 1)
-            told = isle.honest[past, j] & isle.connects[past, i, j] & isle.prompt[past, i]
-            if isle.honest[: r + 1, j].all() or told.all():
-                found.append(row)
-    return found
+    return [
+        row
+        for row in isle.verdicts
+        if row["verdict"] == "hijacked" and isle.honest[row["round"], [row["i"], row["j"]]].all()
+    ]
 
 
 def stale(isle: Island) -> Iterator[str]:
@@ -184,6 +193,9 @@ def durable(isle: Island) -> Iterator[str]:
     fresh[:100] = True
     fresh |= ~lately(moved(setpoint), 100) & lately(~isle.prompt, 100)
     yield from first(isle, isle.honest & isle.ran & ~fresh, "100 rounds without a commit")
+    saved = lately(moved(committed) | (setpoint == committed) | ~isle.running | ~isle.honest, 100)
+    adrift = moved(setpoint) & ~saved & (count_lately(moved(setpoint), 100) > 100)
+    yield from first(isle, adrift, "it moves though it cannot commit")
     yield from stirs(isle, isle.honest & (isle.status == JOINING), "a joining")
     for i in range(len(isle.nodes)):
         yield from lives(isle, i)
@@ -275,7 +287,7 @@ def deadline(isle: Island, j: int, start: int, rounds: int, allowed, whom) -> It
     for i in whom:
         reached = np.isin(isle.holds[start:, i, j], allowed)
         bound = isle.healthy[when, i] & isle.connects[when, i, j]
-        if allowed == [HIJACKED] or allowed == [TRUSTED]:
+        if allowed == [HIJACKED]:
             bound &= isle.prompt[when, i]
         if HIJACKED in allowed:  # a reinstatement ends the duty
             bound &= ~isle.healthy[when, j]

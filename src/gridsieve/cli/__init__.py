@@ -28,6 +28,7 @@ for command in (
     scenarios.check,
     runs.run,
     runs.verify,
+    runs.gate,
     operator.inject,
     operator.stop,
     runs.gather,

@@ -29,7 +29,7 @@ class JunitCase(NamedTuple):
 
 
 def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
-    """Add ``--junit``. The file has a failure or an error whenever the exit status is not 0."""
+    """Add ``--junit``. With ``[expect]``, the file's cases are the expectations."""
 
     @click.option(
         "--junit",

@@ -209,6 +209,22 @@ def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     return _answer(result, *closing)
 
 
+@shell.command
+@shell.folder_argument
+@shell.workers_option
+@junit.option
+def gate(folder: Path, workers: int | None) -> Answer:
+    """Hold a run folder against its [expect] alone, so that an expected break passes."""
+    from gridsieve.judge.verdict import exit_code
+
+    result = api.open_run(folder, workers=workers)
+    if result.verdict.gate:
+        return _answer(result)._replace(status=exit_code([result.verdict.gate.status]))
+    if result.verdict.inconclusive:  # its scenario may be unreadable
+        return _answer(result)._replace(status=INCONCLUSIVE)
+    raise InputError(f"{folder}: its scenario has no [expect]")
+
+
 def _comparison(result: api.Run) -> str:
     """How the fresh verdict stands to the one that the run saved, which it never relies on."""
     try:

@@ -28,8 +28,8 @@ def excuses(chunk: Chunk, promise: str) -> Iterator[tuple[str, Array]]:
     """Each assumption of a promise that the chunk leaves, with the rounds that this touches."""
     for name, rounds in chunk.outside.items():
         if promise in _RESTS_ON[name]:
-            # Range speaks of a round and the 200 before, so it needs its assumptions in all.
-            yield name, windows.lately(rounds, QUIET) if promise == "range" else rounds
+            looks_back = (promise, name) == ("range", "plant_rows")
+            yield name, windows.lately(rounds, QUIET) if looks_back else rounds
 
 
 def inside(chunk: Chunk, promise: str) -> Array:

@@ -75,20 +75,26 @@ class Attendance:
         setting = self._setting
         if skipped.any():
             processes = [f"the controller {name}" for name in setting.graph.names]
-            self._note_gaps(chunk, skipped, processes, TIMELY * setting.case.live)
+            # A measured fault in the middle of a gap does not make two short gaps of it.
+            down = (setting.timeline.stopped | setting.timeline.unrecorded)[chunk.stretch]
+            lasted = windows.accrued(skipped, ~chunk.present & ~down)
+            self._note_gaps(chunk, lasted, processes, TIMELY * setting.case.live)
         present = chunk.bus_present if "buses" in setting.case.groups else chunk.plant_present
         if not present.all():
             accounted = setting.timeline.plantless[chunk.stretch].any(axis=1, keepdims=True)
             lacking = np.asarray(~present.all(axis=1, keepdims=True) & ~accounted)
-            self._note_gaps(chunk, lacking, [f"the plant of {setting.case.island.name}"], 0)
+            plant = f"the plant of {setting.case.island.name}"
+            self._note_gaps(chunk, windows.streak(lacking), [plant], 0)
 
-    def _note_gaps(self, chunk: Chunk, missing: Array, processes: list[str], allowed: int) -> None:
+    def _note_gaps(self, chunk: Chunk, lasted: Array, processes: list[str], allowed: int) -> None:
         case = self._setting.case
         # Format 1 measured no faults. There a short gap only casts doubt on what fails after it.
         tolerated = QUIET if case.live and case.run.format == 1 else allowed
-        lasted = windows.streak(missing)
         for column in np.flatnonzero((lasted[chunk.new] > allowed).any(axis=0)):
-            start = chunk.first + int((lasted[:, column] > allowed).argmax()) - allowed
+            over = int((lasted[:, column] > allowed).argmax())
+            start = (
+                chunk.first + int(np.flatnonzero(lasted[:over, column] == 0).max(initial=-1)) + 1
+            )
             self.first_gap = min(self.first_gap, start)
             if lasted[:, column].max() > tolerated:
                 self._gaps.setdefault(processes[column], start)

@@ -33,7 +33,7 @@ class Causes:
         self._ceiling = self._conditions.max_share[rows]
         self._share = chunk.share[rows]
         timeline = chunk.setting.timeline
-        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS)
+        beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
         able = chunk.healthy & chunk.running & timeline.can_commit[chunk.stretch]
         able &= self._grid.is_converter
         self.free = (able & (beside | (chunk.status == OK)))[rows]
@@ -50,7 +50,6 @@ class Causes:
         held[:, : self.free.shape[1]] |= self._held(chunk.voltage[rows] < 1)
         apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
         spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
-        spare &= ~(chunk.at_floor | chunk.at_ceiling)[rows]
         return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0))
 
     @cached_property
@@ -65,12 +64,18 @@ class Causes:
 
     @cached_property
     def weak_lines(self) -> Array:
-        """By a load flow in which the free converters share equally and the others stay."""
+        voltage = self.shared_equally(self.free)[0]
+        weak = (near_a_limit(voltage, self._limits.voltage) & self._grid.is_bus).any(axis=1)
+        return np.asarray(weak & self.free.any(axis=1))
+
+    def shared_equally(self, sharing: Array) -> tuple[Array, Array]:
+        """Voltages and shares by a load flow: these converters share, and the others stay."""
         now, rows, size = self._conditions, self._rows, self.free.shape[1]
         power, current, resistance = (kw[rows] for kw in now[:3])
         closed = now.line_closed[rows]
         changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
-        others = np.where(self.free, 0, self._share) * self._grid.rating_kw
+        others = np.where(sharing, 0, self._share) * self._grid.rating_kw
+        sharing_kw, shares = sharing * self._grid.rating_kw, np.zeros(sharing.shape)
         voltage, converters = np.ones(power.shape), self._grid.is_converter.sum()
         for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
             impedance = self._grid.impedance(closed[part[0]])
@@ -78,17 +83,17 @@ class Causes:
                 at = voltage[part].clip(_LOWEST_VOLTAGE)
                 flow = -(power[part] / at + current[part] + resistance[part] * at)
                 flow[:, :size] += others[part]
-                flow[:, :size] += self._free_kw[part] * self._equal_shares(-flow.sum(axis=1), part)
+                shares[part] = self._equal_shares(-flow.sum(axis=1), sharing_kw[part], part)
+                flow[:, :size] += sharing_kw[part] * shares[part]
                 drops = flow @ impedance
                 voltage[part] = drops + 1 - drops[:, :converters].mean(axis=1, keepdims=True)
-        weak = (near_a_limit(voltage, self._limits.voltage) & self._grid.is_bus).any(axis=1)
-        return np.asarray(weak & self.free.any(axis=1))
+        return voltage, shares
 
-    def _equal_shares(self, demand_kw: Array, part: Array) -> Array:
+    def _equal_shares(self, demand_kw: Array, rating: Array, part: Array) -> Array:
         """One share for all that meets the demand, as far as each converter's limits allow."""
-        rating, floor, ceiling = self._free_kw[part], self._floor[part], self._ceiling[part]
+        floor, ceiling = self._floor[part], self._ceiling[part]
         level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
-        if ((level < floor) | (level > ceiling)).any():
+        if (((level < floor) | (level > ceiling)) & (rating > 0)).any():
             low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
             for _ in range(_BISECTIONS):
                 level = (low + high) / 2

@@ -37,7 +37,7 @@ class Faults:
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
       unrecorded                  measured: it was dead, or its records are gone
-      disk, slow, syncing         ``amount`` is a sync's rounds; writes land late; so measured
+      disk                        ``amount`` is a sync's rounds
     On edges:
       cut, loss, delay            by an event
       unfit                       measured: it does not connect
@@ -93,8 +93,7 @@ class Faults:
                 self._add("disk", start, until, node, math.inf)
             case "disk":
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
-                for what in ("disk", "slow"):  # the last slow write ends after the event
-                    self._add(what, start, until + math.ceil(slow), node, slow)
+                self._add("disk", start, until + math.ceil(slow), node, slow)  # a write outlasts it
 
     def _add_links(self, hits: list[Hit]) -> None:
         graph, event = self._graph, hits[0].event
@@ -135,8 +134,7 @@ class Faults:
                 self._add("plantless", start, until, node)
             case "slow_sync":
                 rounds = until - start if fault.sync_rounds is None else fault.sync_rounds
-                for what in ("disk", "slow", "syncing"):
-                    self._add(what, start, until, node, rounds)
+                self._add("disk", start, until, node, rounds)
             case "silence" | "long_spike":
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:

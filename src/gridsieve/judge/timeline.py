@@ -29,7 +29,6 @@ class Timeline:
         self.ends = np.concatenate([self.starts[1:], [case.rounds]])
 
         self.honest = ~self._any("hijacked", graph.size)
-        self.stained = np.logical_or.accumulate(~self.honest)  # hijacked now, or ever before
         self.healthy = self.honest & ~self._any("broken", graph.size)
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)
@@ -40,8 +39,6 @@ class Timeline:
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
         self.can_commit = self.disk <= COMMIT / 2
-        self.slow = self._any("slow", graph.size)
-        self.syncing = self._any("syncing", graph.size)
         self._link_states(case)
 
         both_healthy = self.healthy[:, graph.observer] & self.healthy[:, graph.subject]
@@ -69,11 +66,6 @@ class Timeline:
         passes &= ~cut & ~self._any("unfit", graph.edges)
         near = passes & (loss < 1) & (self.delay <= TIMELY + _EPSILON)
         good = near & (loss <= CONNECTS_LOSS + _EPSILON) & (self.delay <= CONNECTS_DELAY + _EPSILON)
-        # A reinstatement takes effect only once it is on the observer's disk.
-        cleaned = self.stained & self.honest
-        self.reinstated = cleaned[:, graph.observer] | cleaned[:, graph.subject]
-        self.pending = self.reinstated & (self.disk[:, graph.observer] > 0)
-        good &= ~(self.pending & self.honest[:, graph.subject])
         self.in_reach = near & near[:, graph.back]
         self.connects = good & good[:, graph.back]
         self.rough = ~passes | (loss > 0) | (self.flight > 0)

@@ -1,13 +1,13 @@
 """The verdict on a run: the content of ``summary.json``."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Annotated, Final, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 FORMAT: Final = 2
 PROMISES: Final = ("range", "agreement", "hold", "stale", "durable", "caught", "safe")
-EXIT_CODES: Final = {"broken": 1, "failed": 1, "inconclusive": 3}  # any other status gives 0
+_EXIT_CODES: Final = {"broken": 1, "inconclusive": 3, "failed": 4}  # the gravest first
 
 Status = Literal["held", "broken", "inconclusive", "not_exercised"]
 Cause = Literal["overload", "held", "unseen", "weak_lines", "step"]
@@ -21,6 +21,11 @@ _Amount = Annotated[float, Meta(ge=0, le=1e11)]
 def worst(statuses: Iterable[Status]) -> Status:
     """The status of a whole: broken outranks inconclusive, which outranks held."""
     return max([_RANKS[0], *statuses], key=_RANKS.index)
+
+
+def exit_code(statuses: Collection[object]) -> int:
+    """Of runs and their gates: 1 if any is broken, else 3 if inconclusive, else 4 if failed."""
+    return next((code for status, code in _EXIT_CODES.items() if status in statuses), 0)
 
 
 class OutsideFault(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -257,8 +262,5 @@ class Verdict(Struct, kw_only=True):
 
     @property
     def exit_code(self) -> int:
-        """0 if every promise held, 1 if one broke, 3 if the run is inconclusive.
-
-        A gate decides in the promises' place.
-        """
-        return EXIT_CODES.get(self.gate.status if self.gate else self.status, 0)
+        """1 if a promise broke, else 3 if inconclusive, else 4 if its gate failed, else 0."""
+        return exit_code([self.status, self.gate and self.gate.status])

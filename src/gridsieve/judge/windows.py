@@ -46,7 +46,7 @@ def streak(mask: Array) -> Array:
     return result
 
 
-def accrued(counts: Array, lasts: Array, carried: Array) -> Array:
+def accrued(counts: Array, lasts: Array, carried: Array | int = 0) -> Array:
     """How often ``counts`` was true in each streak of ``lasts``, one going on from ``carried``."""
     total = np.cumsum(counts & lasts, axis=0) + carried
     result: Array = total - np.maximum.accumulate(np.where(lasts, 0, total), axis=0)

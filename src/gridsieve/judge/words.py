@@ -14,6 +14,7 @@ CAUSES: Final = {
 }
 EXCUSES: Final = {
     "toward_nominal": "a node without a majority may lean toward nominal voltage",
+    "just_inside": "the island had only just come back inside the assumptions",
     "outvoted": "its piece was outvoted by hijacked nodes",
     "stuck": "nodes were stuck near a limit",
     "just_mended": "a sensor had only just been mended",

@@ -54,7 +54,6 @@ class Agreement(Check):
         self._share_limit = 2 * sensors.current_error + SHARE_BASE_LIMIT + share_step
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
-        self._upsets = np.zeros(graph.size, np.int64)  # of each node, since its disk failed
 
     def see(self, chunk: Chunk) -> None:
         voltage = self._estimates(chunk, "voltage", chunk.est_voltage)
@@ -115,7 +114,6 @@ class Agreement(Check):
         counted &= self.setting.grid.is_converter
         highs = np.where(counted & (chunk.share > now.min_share + NEAR_LIMIT), chunk.share, np.nan)
         lows = np.where(counted & (chunk.share < now.max_share - NEAR_LIMIT), chunk.share, np.nan)
-        frozen = self._frozen(chunk, whole)
 
         def spread(highs: Array, lows: Array) -> Array:
             result: Array = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)
@@ -130,29 +128,33 @@ class Agreement(Check):
 
         def exceptions() -> Exceptions:
             yield from self._beyond_help(chunk, apart > limit)
+            frozen = self._frozen(chunk, apart > limit)
             rest = spread(np.where(frozen, np.nan, highs), np.where(frozen, np.nan, lows))
             yield "must_hold", ~(rest > _widened(chunk, limit))
 
         apart, limit, clause = spread(highs, lows), self._share_limit, "true shares apart"
         return self._gauge(chunk, "shares", clause, apart[:, None], limit, describe, exceptions())
 
-    def _frozen(self, chunk: Chunk, whole: Array) -> Array:
-        """The nodes that cannot commit, unless their setpoint was right and the grid is as then."""
-        frozen: Array = ~self.timeline.can_commit[chunk.stretch]
-        if not frozen.any():
-            self._upsets[:] = 0
-            return frozen
-        closed = chunk.loads.conditions.line_closed
-        moved = (chunk.loads.stir > 0) | (closed != closed[np.r_[0, : len(closed) - 1]]).any(axis=1)
-        right = chunk.healthy & (chunk.quiet & whole)[:, None]
-        upset = moved[:, None] | windows.previous(~frozen & ~right, True)
-        upsets = windows.accrued(upset[chunk.new], frozen[chunk.new], self._upsets)
-        self._upsets = upsets[-1]
-        frozen[chunk.new] = upsets > 0
+    def _frozen(self, chunk: Chunk, wrong: Array) -> Array:
+        """The converters that cannot commit, where no setpoints of the others could suit theirs.
+
+        Equal shares fix every voltage but for a common offset, and each frozen setpoint fixes that.
+        """
+        rows, size = _judged_rows(chunk, wrong), self.graph.size
+        sharing = (chunk.healthy & self.setting.grid.is_converter)[rows]
+        stuck = sharing & ~self.timeline.can_commit[chunk.stretch[rows]]
+        voltage, share = Causes(chunk, rows).shared_equally(sharing)
+        droop = self.setting.case.island.droop
+        offsets = np.where(stuck, chunk.followed[rows] - droop * share - voltage[:, :size], np.nan)
+        low, high = np.fmin.reduce(offsets, axis=1), np.fmax.reduce(offsets, axis=1)
+        impossible = np.maximum(high, -low) > self._mean_limit
+        impossible |= (high - low > droop * self._share_limit) | (stuck == sharing).all(axis=1)
+        frozen = np.zeros(chunk.healthy.shape, bool)
+        frozen[rows] = stuck & impossible[:, None]
         return frozen
 
     def _beyond_help(self, chunk: Chunk, wrong: Array) -> Exceptions:
-        rows = np.flatnonzero(wrong & chunk.quiet & (chunk.rounds >= chunk.start))
+        rows = _judged_rows(chunk, wrong)
         causes = Causes(chunk, rows)
         for name in ("overload", "weak_lines"):
             applies = np.zeros_like(wrong)
@@ -195,12 +197,16 @@ class Agreement(Check):
         accompanied = (self.timeline.piece_size > 1)[chunk.stretch]
         unwell = quiet & accompanied & chunk.present & (chunk.status != OK)
         self.ledger.sweep(chunk, "a connected node is ok", unwell, describe_status)
-        mates = (self._mates & ~self.timeline.pending)[chunk.stretch]
+        mates = self._mates[chunk.stretch]
         wary = quiet & mates & (chunk.held & (SUSPECT | FAULTY) != 0)
         mended = [("just_mended", ~self.setting.inside_for_alarms[chunk.stretch])]
         self.ledger.sweep(
             chunk, "a healthy neighbor is not left out", wary, describe_verdict, mended
         )
+
+
+def _judged_rows(chunk: Chunk, wanted: Array) -> Array:
+    return np.flatnonzero(wanted & chunk.quiet & (chunk.rounds >= chunk.start))
 
 
 def _widened(chunk: Chunk, limit: Array | float) -> Array:

@@ -39,7 +39,6 @@ class _Duty(NamedTuple):
     wait: Wait
     limit: int
     cause: str  # what started the clock
-    tests: bool = True  # whether it tests the promise even if it is met at once
 
 
 class Caught(Check):
@@ -81,11 +80,11 @@ class Caught(Check):
         self.ledger.exercised |= any(
             self._met_early(hijack, told) for hijack in self.liars.hijacks for told in hijack.told
         )
-        for clause, wait, limit, cause, tests in self._duties:
+        for clause, wait, limit, cause in self._duties:
             observer, subject = self.graph.ends(wait.edge)
             excuse = self._excuse(wait.start, wait.start + limit)
             took = (self.timeline.rounds if wait.met is None else wait.met) - wait.start
-            if not excuse and (tests or took):
+            if not excuse and not wait.already and (took or wait.wanted != TRUSTED):
                 self.ledger.exercised = True
                 self.ledger.measure(clause, took, limit, "rounds", observer, wait.start)
             if took > limit:
@@ -123,7 +122,7 @@ class Caught(Check):
             if not _only_readings(hijack.hit.event):
                 provable.setdefault(hijack.node, hijack.hit.start)
         for hijack in self.liars.hijacks:
-            for edge, _, isolated, _ in hijack.told:
+            for edge, _, isolated, _ in hijack.told + hijack.untold:
                 met = isolated.met
                 if met is None or isolated.already or met >= provable.get(hijack.node, NEVER):
                     continue
@@ -133,8 +132,8 @@ class Caught(Check):
                     self.ledger.fail("readings alone isolate nobody", met, observer, words, subject)
 
     def _add(self, duty: tuple[str, str], edge: int, start: int, wanted: int, limit: int) -> None:
-        wait, cause = self._watch.add(edge, start, wanted), f"{duty[1]} in round {start}"
-        self._duties.append(_Duty(duty[0], wait, limit, cause, wanted != TRUSTED))
+        wait = self._watch.add(edge, start, wanted, limit if wanted == HIJACKED else 0)
+        self._duties.append(_Duty(duty[0], wait, limit, f"{duty[1]} in round {start}"))
 
     def _expect_isolation(self, hijack: Hijack, told: Told) -> None:
         timeline, edge, first_lie = self.timeline, told.edge, told.isolated.start

@@ -11,7 +11,7 @@ from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SENSOR_FAULT, STATUS_NAMES, Array
+from gridsieve.judge.terms import COMMIT, JOINING, QUIET, STATUS_NAMES, Array
 
 ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
 
@@ -77,10 +77,13 @@ class CommitCheck:
         fresh = ~np.isnan(committed) & (committed != before)
         timeline = self._setting.timeline
         hindered = ~timeline.can_commit[chunk.stretch]
-        settled = fresh | (setpoint == committed) | ~chunk.running | hindered | ~chunk.honest
+        settled = fresh | (setpoint == committed) | ~chunk.running | ~chunk.honest
         moves = np.abs(setpoint - windows.last_known(setpoint)) > 0
-        behind = windows.latest(moves) > windows.latest(settled)
-        owing = windows.accrued(~timeline.syncing[chunk.stretch], behind, np.zeros(1, np.int64))
+        moved_at = windows.latest(moves)
+        owing = windows.streak(moved_at > windows.latest(settled))
+        if hindered.any():  # a node that cannot commit keeps the promise by not moving
+            able = windows.streak(moved_at > windows.latest(settled | hindered))
+            owing = np.where(moves, owing, able)
 
         def describe_wait(row: int, node: int) -> tuple[str, str]:
             words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
@@ -132,8 +135,7 @@ class CommitCheck:
         if intact and not memory.allows(committed):
             words = f"it had committed {memory.committed:.6f}, and restarted with {committed:.6f}"
             fail("a restart reloads the setpoint", words)
-        broken = status == SENSOR_FAULT and not chunk.healthy[row, node]
-        if not intact and status != JOINING and not broken:
+        if not intact and status != JOINING:
             fail(
                 "a lost disk means joining", f"it is {STATUS_NAMES[status]} at once on a lost disk"
             )

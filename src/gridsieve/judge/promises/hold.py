@@ -74,8 +74,8 @@ class Hold(Check):
         own, converter = moved(chunk, holding)
         self.ledger.sweep(chunk, "the setpoint stays", own, describe_move)
         self.ledger.sweep(chunk, "the converter stays", converter, describe_converter)
-        # A slow write may land under a held setpoint, and a full disk may never have taken one.
-        troubled = (self.timeline.disk[chunk.stretch] > 0) & np.isnan(committed)
-        can_write = windows.count(troubled | self.timeline.slow[chunk.stretch], NOTICE) == 0
-        apart = holding & (chunk.status != JOINING) & (setpoint != committed) & can_write
+        apart = holding & (chunk.status != JOINING) & (setpoint != committed)
+        if apart.any():  # a slow or full disk may not have taken a first setpoint yet
+            troubled = (self.timeline.disk[chunk.stretch] > 0) & np.isnan(committed)
+            apart &= ~windows.lately(troubled, NOTICE)
         self.ledger.sweep(chunk, "the setpoint is committed", apart, describe_gap)

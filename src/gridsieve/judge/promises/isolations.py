@@ -79,7 +79,7 @@ class Isolations:
             return False
         since = self._timeline.during(ends[-1], self._timeline.rounds)
         clean = self._timeline.honest[since, self._graph.subject[edge]].all()
-        synced = not self._timeline.pending[self._timeline.at(ends[-1]), edge]
+        synced = not self._timeline.disk[self._timeline.at(ends[-1]), self._graph.observer[edge]]
         return bool(clean) and synced and self._orders(edge, -1, ends[-1])
 
     def _synced(self, chunk: Chunk) -> None:
@@ -91,7 +91,7 @@ class Isolations:
             self._ledger.exercised = True
             synced = float(rows["synced_round"][at])
             # What was read back from the disk at a restart needs no write.
-            if 0 <= synced <= round or (math.isnan(synced) and self._starting(observer, round)):
+            if 0 <= synced <= round or (math.isnan(synced) and self._restarted(observer, round)):
                 continue
             when = f"confirmed only in round {synced:.0f}" if synced >= 0 else "never confirmed"
             words = f"it reported an isolation whose write was {when}"
@@ -108,7 +108,10 @@ class Isolations:
 
     def _overdue(self, chunk: Chunk) -> None:
         graph = self._graph
-        clean = self._timeline.reinstated[chunk.stretch] & chunk.honest[:, graph.subject]
+        honest = self._timeline.honest
+        cleaned = np.logical_or.accumulate(~honest) & honest
+        ordered = cleaned[:, graph.observer] | cleaned[:, graph.subject]
+        clean = (ordered & honest[:, graph.subject])[chunk.stretch]
         able = chunk.honest & chunk.active & (self._timeline.disk[chunk.stretch] == 0)
         overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
 
@@ -202,6 +205,10 @@ class Isolations:
     def _restarts(self, edge: int) -> list[int]:
         observer = self._graph.observer[edge]
         return [one.round for one in self._setting.faults.restarts if one.node == observer]
+
+    def _restarted(self, node: int, round: int) -> bool:
+        restarts = self._setting.faults.restarts
+        return any(one.node == node and 0 <= round - one.round <= ORDER for one in restarts)
 
     def _starting(self, node: int, round: int) -> bool:
         recent = self._timeline.during(round - ORDER, round)

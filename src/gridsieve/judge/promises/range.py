@@ -7,7 +7,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, NOTICE, OK, SIGMAS, Array
+from gridsieve.judge.terms import DEGRADED, MENDING, NOTICE, OK, SIGMAS, Array
 from gridsieve.judge.verdict import Excursion
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
@@ -77,7 +77,7 @@ class Range(Check):
             _outside(estimates, low, high),
             (TOLERANCE, "pu"),
             describe,
-            self._toward_nominal(chunk, estimates, low, high) if what == "voltage" else (),
+            self._exceptions(chunk, what, estimates, low, high),
         )
         furthest = np.hstack(_extremes(estimates))
         for name, window in (("window_200", WINDOW), ("window_50", SHORT_WINDOW)):
@@ -85,12 +85,15 @@ class Range(Check):
             worst = np.fmax.reduce(outside, None, initial=getattr(self.excursion, name))
             setattr(self.excursion, name, finite(worst))
 
-    def _toward_nominal(
-        self, chunk: Chunk, estimates: Array, low: Array, high: Array
+    def _exceptions(
+        self, chunk: Chunk, what: str, estimates: Array, low: Array, high: Array
     ) -> Exceptions:
-        """With a compromised node about, one that lacks a majority may lean toward nominal."""
+        # A node that was outnumbered cannot know in which round that ends.
+        yield "just_inside", windows.lately(~self.setting.inside[chunk.stretch], MENDING)
+        if what != "voltage":
+            return
+        # With a compromised node about, one that lacks a majority may lean toward nominal.
         apart = (self.timeline.minor | ~self.timeline.running)[chunk.stretch]
-        apart |= (chunk.rounds == 0)[:, None]  # nobody was connected before start-up
         threatened = windows.lately(~chunk.healthy, WINDOW).any(axis=1, keepdims=True)
         between = _outside(estimates, np.minimum(low, 1), np.maximum(high, 1)) <= TOLERANCE
         yield "toward_nominal", windows.lately(apart, WINDOW) & threatened & between
@@ -99,13 +102,13 @@ class Range(Check):
         """The shares that healthy nodes' droop lines asked for, where the plant bears them out.
 
         A node works from a sample that may be some rounds old, and takes off the error that its
-        sensors showed before it reached the limit. So the voltmeter's errors count twice.
+        sensors showed before it reached the limit. So the voltmeter's gain error counts twice.
         """
         settings, droop = self.setting.case.settings, self.setting.case.island.droop
         sensors, asked = settings.sensors, chunk.asked_share
         voltmeter = sensors.voltage_error * settings.limits.voltage[1]
         ammeter = sensors.current_error + settings.converters.droop_error
-        room = (2 * voltmeter + 3 * SIGMAS * sensors.voltage_noise) / droop
+        room = (2 * voltmeter + SIGMAS * sensors.voltage_noise) / droop
         room += ammeter * CURRENT_LIMIT + SIGMAS * sensors.current_noise + TOLERANCE
         voltage_step, share_step = sensors.steps(self.setting.case.island)
         room += voltage_step / droop + share_step / 2

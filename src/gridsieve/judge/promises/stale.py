@@ -12,7 +12,6 @@ from gridsieve.judge.terms import (
     FAULTY,
     HIJACKED,
     NOTICE,
-    ORDER,
     QUIET,
     STALE,
     SUSPECT,
@@ -30,7 +29,6 @@ class Stale(Check):
         super().__init__(setting)
         self.falsely_isolated: set[tuple[int, int]] = set()  # observer and subject
         self.false_alarms = 0
-        self._framed: set[tuple[int, int]] = set()  # the same, by observers that were hijacked
         tested = setting.case.hits or setting.case.faults or self.timeline.rough.any()
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
 
@@ -48,11 +46,10 @@ class Stale(Check):
             )
             honest = chunk.honest[round - chunk.first]
             if not honest[observer]:
-                self._framed.add((observer, subject))
                 continue
             if subject == UNKNOWN:
                 name, words = "", "it marked a node that is not in its island hijacked"
-            elif honest[subject] and not self._order_pending(round, observer, subject):
+            elif honest[subject]:
                 name = self.names[subject]
                 words = f"it marked {name}, which is honest, hijacked"
                 healthy = chunk.healthy[round - chunk.first]
@@ -62,23 +59,13 @@ class Stale(Check):
             self.falsely_isolated.add((observer, subject))
             self.ledger.fail(FALSE_ISOLATION, round, self.names[observer], words, name, grave=True)
 
-    def _order_pending(self, round: int, observer: int, subject: int) -> bool:
-        """Whether this is an isolation from before a reinstatement that may not be in force yet."""
-        timeline = self.timeline
-        recent = timeline.during(round - ORDER - int(timeline.flight.max(initial=0)), round)
-        stained, syncing = timeline.stained[timeline.at(round)], timeline.disk[recent, observer]
-        framed = stained[observer] and ((observer, subject) in self._framed or syncing.any())
-        settled = timeline.honest[recent, subject] & timeline.running[recent, observer]
-        return bool((stained[subject] or framed) and (syncing.any() or not settled.all()))
-
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held
         watched = (chunk.silence > 0) & chunk.honest[:, graph.observer]
         if not watched.any():
             return
-        # A neighbor that is broken or hijacked as well may be left out for that, and so may
-        # one whose reinstatement is waiting for the observer's disk.
-        plain = chunk.healthy[:, graph.subject] & ~self.timeline.pending[chunk.stretch]
+        # A neighbor that is broken or hijacked as well may be left out for that.
+        plain = chunk.healthy[:, graph.subject]
         only_silent = windows.streak(plain) > NOTICE
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
         # One that over f liars may have accused looks like one that promise 6 wants suspect.
@@ -126,8 +113,8 @@ class Stale(Check):
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
         clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
-        groundless = clean[:, None] | (blamed == FAULTY) | (inside & (chunk.silence > 0))
+        faulty, silent = blamed == FAULTY, chunk.silence > 0
+        groundless = clean[:, None] | (faulty & silent) | (inside & (faulty | silent))
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
         bad = alarms & groundless & late & chunk.honest[:, graph.observer]
-        bad &= ~timeline.reinstated[chunk.stretch]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)

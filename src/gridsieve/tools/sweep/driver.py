@@ -45,12 +45,11 @@ class Sweep:
 
     @property
     def exit_code(self) -> int:
-        """1 if any run broke a promise, else 3 if any was inconclusive, else 0.
+        """The gravest of the runs' exit codes."""
+        from gridsieve.judge.verdict import exit_code
 
-        A gate decides in the promises' place.
-        """
-        found = self.table["gate" if "gate" in self.table.column_names else "status"].to_pylist()
-        return 1 if {"broken", "failed"} & set(found) else 3 if "inconclusive" in found else 0
+        columns = {"status", "gate"}.intersection(self.table.column_names)
+        return exit_code({found for name in columns for found in self.table[name].to_pylist()})
 
 
 def run(
