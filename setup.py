@@ -19,6 +19,7 @@ COMPILED = [
     "engine/node/weather.py",
     "engine/node/writers.py",
     "runfolder/raw.py",
+    "engine/virtual/network.py",
     "engine/virtual/world.py",
     "engine/live/affinity.py",
     "engine/live/clock.py",

@@ -1,6 +1,6 @@
 """The memory that a datagram lands in or leaves from, so that a round need make no ``bytes``."""
 
-from typing import Final, final
+from typing import Final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -24,7 +24,6 @@ class Malformed(Exception):
     """These bytes are nothing that an honest controller sends."""
 
 
-@final
 class Frame:
     """A row of doubles. The first is the length in bytes of what follows it.
 

@@ -12,12 +12,14 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.control.frame import Frame
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node import timeline
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.seeds import derive
 from gridsieve.engine.node.writers import Writer
+from gridsieve.engine.virtual.network import Port, connect
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.raw import ROW_SIZE, Notes, RoundLog, plant_row
 from gridsieve.runfolder.segment import PLANT, Rows
@@ -34,16 +36,17 @@ SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones 
 class Host:
     """What outlasts a node's crash."""
 
-    def __init__(self, kit: Kit, announce: Callable[[int, str, str, str], object]) -> None:
+    def __init__(
+        self, kit: Kit, port: Port, announce: Callable[[int, str, str, str], object]
+    ) -> None:
         self.kit = kit
+        self.port = port
         self.drive = Drive.simulated()
         self.log = RoundLog(1)
         self.node: Node | None = None
         self.paused = False
         self.sample: Sample | None = None
-        self.inbox: list[bytes] = []
-        self.arriving: list[bytes] = []
-        self.neighbors: list[int] = kit.neighbors
+        self.backlog: list[bytes] = []  # what came while its node was paused
         self._announce = announce
 
     def end_node(self) -> None:
@@ -70,7 +73,9 @@ class World:
         """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
         self._position = position
         self.round: i64 = 0  # the next to run
-        self.hosts = [Host(kit, announce) for kit in kits]
+        ports = connect([kit.neighbors for kit in kits])
+        self.hosts = [Host(kit, ports[kit.place], announce) for kit in kits]
+        self._spare = Frame()
         self._plant = Plant(scenario, scenario.islands[0])
         self._plant_rows: list[bytes] = []
         self._window: i64 = 0  # its first round
@@ -79,6 +84,7 @@ class World:
         self._notes = notes
         self._build = build
         self._tap = tap
+        self._own_code = position is build is tap is None
 
     def start(self) -> None:
         for host in self.hosts:
@@ -120,41 +126,60 @@ class World:
         plant, hosts = self._plant, self.hosts
         plant.step(round)
         self._plant_rows.append(plant_row(round, plant))
-        setpoints = plant.setpoints
-        for index, host in enumerate(hosts):
+        count: i64 = len(hosts)
+        # Their order changes no record, and those that ran last are still in the cache.
+        backward = round & 1 != 0 and self._own_code
+        for at in range(count):
+            index = count - 1 - at if backward else at
+            host = hosts[index]
             node = host.node
-            if node is None or host.paused:
-                continue
-            if self._position is not None:
-                self._position[0] = 1 + round * NODES + index
-            host.sample = plant.sample(index, host.sample if node.is_plain() else None)
-            node.step(round, host.sample, host.inbox)
-            for slot, datagram in node.datagrams:
-                self._deliver(round, host, slot, datagram)
-            for slot, frame in enumerate(node.frames):
-                if frame.size():
-                    self._deliver(round, host, slot, frame.dump())
-            setpoints[index] = node.setpoint
-            node.finish(round, 0.0)
+            if node is not None and not host.paused:
+                if self._position is not None:
+                    self._position[0] = 1 + round * NODES + index
+                self._step(round, index, host, node)
+                plant.setpoints[index] = node.setpoint
+                node.finish(round, 0.0)
         for host in hosts:
             if host.paused:
-                host.inbox += host.arriving[: max(0, SOCKET_BUFFER - len(host.inbox))]
-            elif host.node is not None:
-                host.inbox = host.arriving
-            host.arriving = []
+                room = max(0, SOCKET_BUFFER - len(host.backlog))
+                host.backlog += host.port.take(round + 1)[:room]
+            elif host.node is None:
+                host.port.take(round + 1)
 
-    def _deliver(self, round: i64, sender: Host, slot: i64, datagram: bytes) -> None:
-        receiver = self.hosts[sender.neighbors[slot]]
-        receiver.arriving.append(datagram)
+    def _step(self, round: i64, index: i64, host: Host, node: Node) -> None:
+        boxes, frames = host.port.boxes(round), node.frames
+        for slot, box in enumerate(boxes):
+            frames[slot] = box
+        if node.is_plain() and not host.backlog:
+            host.sample = self._plant.sample(index, host.sample)
+            node.begin(round, host.sample)
+            for box in boxes:
+                for datagram in box.first:
+                    self._spare.load(datagram)
+                    node.receive(self._spare)
+                if box.size():
+                    node.receive(box)
+                box.empty()
+            node.end(round)
+        else:
+            inbox, host.backlog = host.backlog + host.port.take(round), []
+            node.step(round, self._plant.sample(index), inbox)
+        for slot, datagram in node.datagrams:
+            boxes[slot].first.append(datagram)
         if self._tap is not None:
-            self._tap(round, sender.kit.name, receiver.kit.name, datagram)
+            for receiver, box in zip(host.kit.neighbor_names, boxes, strict=True):
+                for datagram in box.datagrams():
+                    self._tap(round, host.kit.name, receiver, datagram)
 
     def _apply(self, step: timeline.Step) -> None:
         host = self.hosts[step.place]
         host.paused = step.action == "pause"
-        if step.action == "kill":
+        if step.action == "pause":
+            host.backlog += host.port.take(self.round)
+        elif step.action == "kill":
             host.end_node()
-            host.inbox = []
+            host.port.take(self.round)
+            host.backlog = []
         elif step.action == "start":
             for disk, seed in step.disks:
                 host.drive.crash(disk, seed)
