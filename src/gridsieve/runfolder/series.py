@@ -17,7 +17,7 @@ from gridsieve.control.output import STATUSES
 from gridsieve.runfolder import folders, tables
 from gridsieve.runfolder.raw import PLANT_COLUMNS, ROW_SIZE, first_round, plant_size
 from gridsieve.runfolder.segment import PLANT, Rows, SegmentKey
-from gridsieve.runfolder.tables import column, numbers
+from gridsieve.runfolder.tables import column, numbers, words
 from gridsieve.scenario.model import Island
 
 Span = tuple[int, int]  # the first round, and the first without it
@@ -179,8 +179,8 @@ class Series:
         faulty = values["status"] == STATUSES.index("sensor_fault")
         self._files["rounds"].write(
             numbers(values["round"].astype(np.int64) - 1),
-            _text(np.nonzero(ran)[1], self._nodes),
-            _text(values["status"], column(STATUSES, pa.string())),
+            words(np.nonzero(ran)[1], self._nodes),
+            words(values["status"], column(STATUSES, pa.string())),
             numbers(values["est_voltage"], joining | faulty & np.isnan(values["est_voltage"])),
             numbers(values["est_share"], joining | faulty & np.isnan(values["est_share"])),
             numbers(values["setpoint"], np.isnan(values["setpoint"])),
@@ -200,7 +200,7 @@ class Series:
             end = start + count * len(names)
             self._files[table].write(
                 numbers(np.repeat(rounds, len(names))),
-                _text(np.tile(np.arange(len(names)), len(rows)), names),
+                words(np.tile(np.arange(len(names)), len(rows)), names),
                 *(numbers(part.ravel()) for part in np.hsplit(rows[:, start:end], count)),
             )
             start = end
@@ -213,8 +213,8 @@ class Series:
         claims = claims[np.lexsort((claims["node"], claims["round"]))]
         self._files["claims"].write(
             numbers(claims["round"]),
-            _text(claims["node"], self._nodes),
-            _text(claims["to"], self._nodes),
+            words(claims["node"], self._nodes),
+            words(claims["to"], self._nodes),
             numbers(claims["event"].astype(np.int64)),
             *(numbers(claims[name], ~claims["whole"]) for name in _CLAIMED),
         )
@@ -252,8 +252,8 @@ class Series:
             rounds, observers, subjects, _, labels, values = zip(*scores, strict=True)
             self._files["scores"].write(
                 numbers(np.array(rounds, np.int64)),
-                _text(np.array(observers), self._nodes),
-                _text(np.array(subjects), self._nodes),
+                words(np.array(observers), self._nodes),
+                words(np.array(subjects), self._nodes),
                 column(labels, pa.string()).dictionary_encode(),
                 numbers(np.array(values, np.float64)),
             )
@@ -332,7 +332,3 @@ def _standing(notes: list[list[Any]]) -> list[list[Any]]:
         last = {note[2]: note for note in batch}
         kept += [note for note in batch if note[4] == "hijacked" or last[note[2]] is note]
     return kept
-
-
-def _text(codes: NDArray[Any], names: "pa.Array[Any]") -> "pa.Array[Any]":
-    return pa.DictionaryArray.from_arrays(numbers(codes.astype(np.int32)), names)

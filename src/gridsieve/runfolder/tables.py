@@ -111,12 +111,14 @@ def batch(table: str, rows: Sequence[Row]) -> pa.RecordBatch:
 def column(values: Sequence[Any], kind: pa.DataType) -> "pa.Array[Any]":
     """Text, whole numbers or truths. ``pa.array`` would import pandas, which is slow."""
     nulls = np.array([value is None for value in values], bool)
+    if kind == pa.bool_():
+        return truths(np.array(values, bool))
     if kind != _TEXT:
-        return numbers(np.array([value or 0 for value in values], np.int64), nulls).cast(kind)
-    words = [(value or "").encode() for value in values]
-    offsets = np.array([0, *accumulate(map(len, words))], np.int32)
-    buffers = [_validity(nulls), pa.py_buffer(offsets.data), pa.py_buffer(b"".join(words))]
-    return pa.Array.from_buffers(kind, len(words), buffers)
+        return numbers(np.array([value or 0 for value in values], np.int64), nulls)
+    texts = [(value or "").encode() for value in values]
+    offsets = np.array([0, *accumulate(map(len, texts))], np.int32)
+    buffers = [_validity(nulls), pa.py_buffer(offsets.data), pa.py_buffer(b"".join(texts))]
+    return pa.Array.from_buffers(kind, len(texts), buffers)
 
 
 def numbers(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa.Array[Any]":
@@ -124,10 +126,22 @@ def numbers(values: NDArray[Any], nulls: NDArray[np.bool_] | None = None) -> "pa
     return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)
 
 
+def truths(values: NDArray[np.bool_]) -> "pa.Array[Any]":
+    return pa.Array.from_buffers(pa.bool_(), len(values), [None, _bits(values)])
+
+
+def words(
+    codes: NDArray[Any], names: "pa.Array[Any]", nulls: NDArray[np.bool_] | None = None
+) -> "pa.Array[Any]":
+    return pa.DictionaryArray.from_arrays(numbers(codes.astype(np.int32), nulls), names)
+
+
 def _validity(nulls: NDArray[np.bool_] | None) -> pa.Buffer | None:
-    if nulls is None or not nulls.any():
-        return None
-    return pa.py_buffer(np.packbits(~nulls, bitorder="little").data)
+    return None if nulls is None or not nulls.any() else _bits(~nulls)
+
+
+def _bits(values: NDArray[np.bool_]) -> pa.Buffer:
+    return pa.py_buffer(np.packbits(values, bitorder="little").data)
 
 
 def _when_and_where(fault: Fault) -> tuple[int, str, str, str]:

@@ -17,6 +17,7 @@ from gridsieve.judge.graph import Graph
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Dossier, Hit, Sent, Wiretap
+from gridsieve.runfolder.tables import column, numbers, truths, words
 
 CAUSES = (
     "hijack",
@@ -69,7 +70,7 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
         counted = (chunk.honest & chunk.running)[new][:, graph.observer]
         held = graph.by_observer(np.maximum, (chunk.held[new] * counted)[:, graph.back], 0)
         columns = [
-            pa.array(np.repeat(rounds.astype(np.int64), graph.size)),
+            numbers(np.repeat(rounds.astype(np.int64), graph.size)),
             _words(np.zeros_like(held), [case.island.name]),
             _words(np.tile(np.arange(graph.size), len(rounds)), graph.names),
             _words(chunk.status[new], list(STATUS_NAMES)),
@@ -85,7 +86,7 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
         # claims: features that are missing only for liars would give the label away.
         ran = (chunk.plant_present | chunk.present)[new].any(axis=1) & ~sent.unknown.any(axis=1)
         batch = pa.record_batch(columns, schema=SCHEMA)
-        yield batch if ran.all() else batch.filter(np.repeat(ran, graph.size))
+        yield batch if ran.all() else batch.filter(truths(np.repeat(ran, graph.size)))
     if problems := problems + wiretap.cursor.problems:
         raise SimulatorError(f"{case.folder}: {problems[0]}")
 
@@ -103,8 +104,8 @@ def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Arr
     return [
         _words(label, ["normal", *CAUSES]),
         _words(kind, list(kinds)),
-        pa.array(lying.ravel()),
-        *(pa.array(flag.ravel()) for flag in flags),
+        truths(lying.ravel()),
+        *(truths(flag.ravel()) for flag in flags),
     ]
 
 
@@ -122,9 +123,8 @@ def _neighbors_median(graph: Graph, values: Array) -> Array:
 
 def _numbers(values: Array, keep: Array | bool = False) -> "pa.Array[Any]":
     """NaN becomes null, except where a liar really sent it."""
-    return pa.array(values.ravel(), mask=(np.isnan(values) & np.logical_not(keep)).ravel())
+    return numbers(values.ravel(), (np.isnan(values) & np.logical_not(keep)).ravel())
 
 
-def _words(codes: Array, words: list[str]) -> "pa.Array[Any]":
-    flat = codes.ravel().astype(np.int32)
-    return pa.DictionaryArray.from_arrays(flat, pa.array(words, pa.string()), mask=flat < 0)
+def _words(codes: Array, names: list[str]) -> "pa.Array[Any]":
+    return words(codes.ravel(), column(names, pa.string()), codes.ravel() < 0)

@@ -1,11 +1,17 @@
 """Fill the export folder."""
 
+import operator
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from gridsieve import workers
 from gridsieve.errors import SimulatorError
 from gridsieve.judge import tables
 from gridsieve.runfolder import folders, manifest
@@ -16,6 +22,8 @@ from gridsieve.tools.export.sheets import stream_csv
 
 _ALWAYS = ("events", "links", "lies", "claims", "verdicts", "rounds", "plant")  # format 1 has these
 _BATCH = 1 << 15
+_PROCESSES = 3  # only three files are long: the data set, the rounds and the plant
+_ISLANDS_AHEAD = 4
 
 
 def export(folder: Path | str, out: Path | str) -> list[Path]:
@@ -34,11 +42,10 @@ def export(folder: Path | str, out: Path | str) -> list[Path]:
     labelled = out / "labelled.csv", out / "labelled.parquet"
     with folders.claim(scenario, (folder / scenario.name).read_text(encoding="utf-8"), beside):
         try:
-            for name, sheet in zip(names, sheets, strict=True):
-                _convert(folder / f"{name}.parquet", sheet)
-            _label(archive, *labelled)
-            for path in (*sheets, *labelled, out):
-                folders.sync_path(path)
+            jobs = [partial(_label, archive, *labelled)]
+            jobs += [partial(_convert, folder / f"{path.stem}.parquet", path) for path in sheets]
+            list(workers.each(operator.call, jobs, min(workers.cores(), _PROCESSES)))
+            folders.sync_path(out)
         except BaseException:
             for path in (*sheets, *labelled):  # half a table would pass for a whole one
                 path.unlink(missing_ok=True)
@@ -67,18 +74,44 @@ def _convert(table: Path, sheet: Path) -> None:
     stream_csv(schema, batches(), sheet)
     if problems:
         raise SimulatorError(f"{table.parent}: {problems[0]}")
+    folders.sync_path(sheet)
 
 
 def _label(archive: Archive, sheet: Path, table: Path) -> None:
-    words = [field.name for field in dataset.SCHEMA if pa.types.is_dictionary(field.type)]
-    with pq.ParquetWriter(
-        table, dataset.SCHEMA, store_schema=False, use_dictionary=words
-    ) as writer:
+    schema = dataset.SCHEMA
+    islands = (
+        dataset.batches(case, archive.dossier(number))
+        for number, case in enumerate(archive.cases([]))
+    )
+    with (
+        pq.ParquetWriter(
+            table,
+            schema,
+            store_schema=False,
+            use_dictionary=[field.name for field in schema if pa.types.is_dictionary(field.type)],
+        ) as writer,
+        ThreadPoolExecutor(_ISLANDS_AHEAD) as pool,
+    ):
 
         def batches() -> Iterator[pa.RecordBatch]:
-            for number, case in enumerate(archive.cases([])):
-                for batch in dataset.batches(case, archive.dossier(number)):
-                    writer.write_batch(batch)
-                    yield batch
+            for batch in _read_ahead(islands, pool):
+                yield batch
+                writer.write_batch(batch)
 
-        stream_csv(dataset.SCHEMA, batches(), sheet)
+        stream_csv(schema, batches(), sheet)
+    folders.sync_path(sheet)
+    folders.sync_path(table)
+
+
+def _read_ahead(
+    islands: Iterator[Iterator[pa.RecordBatch]], pool: Executor
+) -> Iterator[pa.RecordBatch]:
+    """All batches in order, while the next one of each of the next few islands is being made."""
+    started = ((island, pool.submit(next, island, None)) for island in islands)
+    waiting = deque(islice(started, _ISLANDS_AHEAD))
+    while waiting:
+        island, coming = waiting.popleft()
+        waiting.extend(islice(started, 1))
+        while (batch := coming.result()) is not None:
+            coming = pool.submit(next, island, None)
+            yield batch

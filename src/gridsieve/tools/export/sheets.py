@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -26,15 +26,22 @@ def stream_csv(schema: pa.Schema, batches: Iterable[pa.RecordBatch], path: Path)
     """Spelling out numbers is most of the work, so a few batches are in hand at once."""
     names = [re.sub(_FORMULA, _AS_TEXT, name) for name in schema.names]
     threads = min(cores(), _THREADS)
-    waiting: deque[Future[pa.Buffer]] = deque()
+    waiting: deque[Future[None]] = deque()
     with path.open("wb") as file, ThreadPoolExecutor(threads) as pool:
-        csv.write_csv(schema.empty_table().rename_columns(names), file)
+        csv.write_csv(pa.Table.from_batches([], schema).rename_columns(names), file)
         for batch in batches:
-            waiting.append(pool.submit(_spell, batch))
+            waiting.append(pool.submit(_append, batch, file, waiting[-1] if waiting else None))
             if len(waiting) > threads:
-                file.write(waiting.popleft().result())
-        for text in waiting:
-            file.write(text.result())
+                waiting.popleft().result()
+        for written in waiting:
+            written.result()
+
+
+def _append(batch: pa.RecordBatch, file: BinaryIO, before: Future[None] | None) -> None:
+    text = _spell(batch)
+    if before is not None:
+        before.result()
+    file.write(text)
 
 
 def _spell(batch: pa.RecordBatch) -> pa.Buffer:
