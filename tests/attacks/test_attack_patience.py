@@ -119,6 +119,7 @@ def test_nor_can_it_keep_that_nodes_only_neighbor_joining(behind_a_joining_neigh
     trial = behind_a_joining_neighbor
     others = [each for each in trial.failures if not each.kind.startswith("safe: a voltage")]
     assert (others, trial.false_alarms, trial.outside) == ([], 0, [])
+    assert trial.promises["range"] == "held"
 
 
 def test_liars_are_not_trusted_while_their_long_evidence_comes_back(tmp_path):
