@@ -3,11 +3,12 @@
 # as it is, uncompiled.
 
 PYTHON ?= python3
-JOBS ?= $(shell nproc)
 VENV := .venv
 BIN := $(VENV)/bin
 DEV := .venv-dev
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+# tests/conftest.py chooses how many workers there are, and what each gets.
+PYTEST := $(BIN)/python -m pytest -q -n auto --maxprocesses 16 --dist loadgroup
 SOURCES := pyproject.toml setup.py MANIFEST.in \
 	$(shell find src/gridsieve -name __pycache__ -prune -o -type f ! -name vega.js -print | sort)
 # Named after the content of the sources, so an edit, a new file or a deleted one reinstalls.
@@ -41,8 +42,8 @@ demo: $(INSTALLED)
 	$(BIN)/gridsieve run tarnvale --out runs/demo-$$(date +%Y%m%d-%H%M%S) $(ARGS)
 
 test: $(INSTALLED) $(VENV)/group-test
-	$(BIN)/python -m pytest -q -m "not serial" -n $(JOBS) --maxprocesses 16 --dist loadfile
-	$(BIN)/python -m pytest -q -m serial
+	$(PYTEST) -m "not serial"
+	$(PYTEST) -m serial
 
 tools: $(VENV)/libraries $(VENV)/group-lint $(VENV)/group-test
 

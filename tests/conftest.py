@@ -83,6 +83,15 @@ def pytest_xdist_auto_num_workers(config):
     return machine_share.room(cores) if config.option.markexpr == "serial" else max(1, int(cores))
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Tests that share a module's fixtures go to one worker, in order. Others go to any."""
+    for item in items:
+        fixtures = item._fixtureinfo.name2fixturedefs.values()
+        if any(definitions[-1].scope == "module" for definitions in fixtures):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol(item):
     with machine_share.own_cores() if item.get_closest_marker("serial") else nullcontext():
