@@ -28,6 +28,7 @@ REFUSED = {
     "run small.toml --out a/b --junit used/notes.txt": "is no XML",
     "run small.toml --out a/b --watch-port 8000": "port of --watch",
     "check small.toml --set island.ilse.degree=3": "unknown name 'ilse'; did you mean 'isle'?",
+    "run small.toml --out a/b --open-ended --engine virtual": "for live runs",
     "verify used": "used",
     "report absent": "absent",
     "explain used isle/2": "used",

@@ -88,6 +88,11 @@ def test_an_injected_event_draws_its_nodes_and_leaves_the_scenario_alone():
     assert built == build(open_ended=True)
 
 
+def test_an_injected_event_without_braces_is_shown_an_example():
+    with pytest.raises(InputError, match="write one inline table"):
+        scenario.read_event('do = "trip"', build(), 5)
+
+
 def test_a_number_in_an_override_is_a_name_before_it_is_an_index():
     def changed(key):
         buses = build(overrides={f"island.h.{key}.load_kw": 7}).islands[0].buses

@@ -283,3 +283,10 @@ def test_the_hash_seed_changes_nothing_and_importing_stays_light():
         command = ["env", f"PYTHONHASHSEED={hash_seed}", sys.executable, "-c", code]
         printed = subprocess.run(command, capture_output=True, text=True, check=True).stdout
         assert printed == scenario.dumps(scenario.load("tarnvale"))
+
+
+def test_a_scenario_that_is_made_open_ended_outlasts_its_own_rounds():
+    endless = {"open_ended": True}
+    assert scenario.load("overload", overrides=endless).rounds == 10_000_000
+    assert scenario.load("overload", overrides=endless, rounds=900).rounds == 900
+    assert scenario.loads("open_ended = true\nrounds = 900" + ISLANDS).rounds == 900

@@ -78,6 +78,8 @@ def run(
     if watch_port and not watch:
         raise InputError("--watch-port is the port of --watch; give that too")
     if open_ended:
+        if engine != "live":
+            raise InputError("--open-ended is for live runs: a virtual one has no clock")
         overrides["open_ended"] = True
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     machines = hosts.parse(host_options)

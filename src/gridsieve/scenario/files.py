@@ -79,8 +79,8 @@ def read_resolved(path: str | Path) -> Scenario:
 def read_event(text: str, scenario: Scenario, at: int) -> Event:
     """Check an inline TOML table, without ``at``, as one more event of the scenario."""
     place = Place("event")
-    data = _parse(f"event = {text.strip()}", place)
-    if list(data) != ["event"] or not isinstance(data["event"], dict):
+    data = _parse(f"event = {text.strip()}", place) if text.strip().startswith("{") else {}
+    if list(data) != ["event"]:
         raise place.error('write one inline table, such as {do = "trip", nodes = ["harris/quay"]}')
     return injected(data["event"], scenario, at, place)
 

@@ -40,6 +40,8 @@ def resolve(
     changes: Mapping[str, object],
     notify: Callable[[str], None],
 ) -> Scenario:
+    if changes.get("open_ended") is True:  # it overrides the length that the file was written for
+        changes = {"rounds": limits.OPEN_ENDED_ROUNDS, **changes}
     if changes.get("open_ended", data.get("open_ended")) is True:
         data = {"rounds": limits.OPEN_ENDED_ROUNDS, **data}
     written_rounds = (place / "rounds").convert(data.get("rounds", Settings().rounds), Span)
