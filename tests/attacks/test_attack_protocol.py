@@ -191,6 +191,20 @@ def test_a_liar_that_is_left_out_and_falls_silent_stays_caught():
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
 
 
+@pytest.mark.parametrize(("liars", "mark"), [("b", "stale"), ("bc", "suspect")])
+def test_a_slandered_node_that_falls_silent_is_stale_unless_over_f_accuse_it(liars, mark, tmp_path):
+    events = [
+        hijack(liars, 100, "frame", relay="withhold"),
+        {"at": 200, "do": "pause", "nodes": "a"},
+    ]
+    scenario = island("abcdefg", "ab ac ad be cf de df dg", events, 260)
+    api.run(scenario, tmp_path, engine="virtual", workers=1, report=False)
+    run = api.open_run(tmp_path, workers=1)
+    rows = run.table("verdicts").to_pylist()
+    held = [row["verdict"] for row in rows if (row["observer"], row["subject"]) == ("i/d", "i/a")]
+    assert (held[-1], run.verdict.promises["stale"]) == (mark, "held")
+
+
 def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_messages():
     events = [hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01}, reinstate("b", 200)]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []

@@ -10,6 +10,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import FLOOD_ROUNDS, NEVER, READING_LIFE_ROUNDS
@@ -71,7 +72,9 @@ def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
 
 @final
 class Doubts:
-    def __init__(self, site: Site, sensors: Sensors, keyring: Keyring) -> None:
+    def __init__(
+        self, site: Site, sensors: Sensors, keyring: Keyring, isolation: Isolation
+    ) -> None:
         size = site.grid.size
         # By index:
         self.named = [False] * size  # it is compromised, if the promises' assumptions hold
@@ -79,7 +82,7 @@ class Doubts:
         self.disputed = [False] * size  # it has an opponent along a line, who is not named
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
         self._grid, self._me = site.grid, site.index
-        self._sensors, self._keyring = sensors, keyring
+        self._sensors, self._keyring, self._isolation = sensors, keyring, isolation
         self._lines_to: list[list[tuple[int, Feeder]]] = [[] for _ in range(size)]  # with places
         for place, line in enumerate(site.grid.feeders[site.index]):
             for far in line.ends:
@@ -93,7 +96,7 @@ class Doubts:
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
         self._signed_until: i64 = _NOT_YET
-        self._excluded = [False] * size
+        self._isolation_version: i64 = -1  # at the last review
 
     def watch_setpoint(self, round: i64, earlier: Message, later: Message) -> None:
         """A neighbor whose setpoint jumps is steering by other readings than it shows."""
@@ -123,11 +126,6 @@ class Doubts:
         """Its entry on the board is void, and with it its doubts."""
         if self._signed and self._signed.pop(origin, None) is not None:
             self._signed_until = NEVER
-
-    def note_excluded(self, node: i64, excluded: bool) -> None:
-        """The doubts of a node that over ``f`` have isolated are left out with its readings."""
-        if excluded != self._excluded[node]:
-            self._excluded[node], self._signed_until = excluded, NEVER
 
     def forget(self, node: i64) -> None:
         """It has been reinstated. If it is this node, it may have been shown anything."""
@@ -162,16 +160,21 @@ class Doubts:
         return self._sensors.faulty or self._outvoted
 
     def review(self, round: i64) -> bool:
-        """Bring the names up to date, and tell whether the opponents changed."""
-        if round <= self._signed_until:
+        """Bring the names up to date, and tell whether the opponents changed.
+
+        The doubts of a node that over ``f`` have isolated are left out with its readings.
+        """
+        isolation = self._isolation
+        if round <= self._signed_until and isolation.version == self._isolation_version:
             return False
+        self._isolation_version = isolation.version
         oldest = round - READING_LIFE_ROUNDS
         self._signed = {node: each for node, each in self._signed.items() if each[0] >= oldest}
         self._signed_until = _NOT_YET
         opponents: dict[int, set[int]] = {}
         for origin, (date, doubts) in self._signed.items():
             self._signed_until = min(self._signed_until, i64(date) + READING_LIFE_ROUNDS)
-            for node in () if self._excluded[origin] else doubts:
+            for node in () if isolation.excluded[origin] else doubts:
                 # Until its doubter can have heard of an order, a doubt is of the node before it.
                 generation = self._keyring.generations[node]
                 if node == origin or not generation or date >= generation + FLOOD_ROUNDS:

@@ -17,6 +17,7 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.params import (
     AWAIT_RECORDS_ROUNDS,
     AWAIT_SILENT_ROUNDS,
+    CHECKS_PER_ROUND,
     NEEDED_ROUNDS,
     NEVER,
     RESEND_ROUNDS,
@@ -40,7 +41,7 @@ _LAST_TOPIC: Final = 0xFFFF
 _PAGE_ENTRIES: Final = 19
 _PIECE_BYTES: Final = 384
 _MOST_PIECES: Final = LARGEST_RECORD_BYTES // _PIECE_BYTES + 1
-_PIECES_PER_DATAGRAM: Final = 6  # which bounds the signature checks that a liar can ask for
+_PIECES_PER_DATAGRAM: Final = CHECKS_PER_ROUND  # as each may cost a signature check
 _MOST_UNFINISHED: Final = 64
 _URGENT_BITS: Final = 31  # of a digest: they cover all but the evidence that follows
 _URGENT: Final = (1 << _URGENT_BITS) - 1

@@ -16,6 +16,7 @@ from gridsieve.control.frame import WORD_BYTES, Frame
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import Message
 from gridsieve.control.params import (
+    GATE_DRIFT,
     GATE_LIFE_ROUNDS,
     GATE_RENEWAL_ROUNDS,
     MOST_AHEAD_ROUNDS,
@@ -30,7 +31,6 @@ _STEPS_PER_UNIT: Final = 4096.0
 _ZERO: Final = 16384.0
 # A stamp is one more than its round, and then a tag. One wrong guess of that is proof.
 _TAG_BITS: Final = 30
-_DRIFT: Final = 0.5  # of the slack, by which a node's values may move before it renews its gate
 
 
 def bound(gate: i64, place: i64) -> float:
@@ -77,8 +77,8 @@ class Gate:
         share = max(abs(low_share - self._low_share), abs(high_share - self._high_share))
         if (
             message.round - self._issued_at < GATE_RENEWAL_ROUNDS
-            and voltage <= _DRIFT * self._voltage_slack
-            and share <= _DRIFT * self._share_slack
+            and voltage <= GATE_DRIFT * self._voltage_slack
+            and share <= GATE_DRIFT * self._share_slack
             and self._stamped_with is self._keyring.signing  # or it would disown its own gate
         ):
             return

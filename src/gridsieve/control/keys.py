@@ -12,7 +12,6 @@ from nacl.bindings import (
     crypto_sign_ed25519_sk_to_curve25519,
 )
 
-SIGNING_KEY_BYTES: Final = 64  # the seed, then the public key
 PUBLIC_KEY_BYTES: Final = 32
 MAC_KEY_BYTES: Final = 16
 

@@ -52,7 +52,7 @@ class Links:
         isolation: Isolation,
         output: Output,
     ) -> None:
-        self.doubts = Doubts(site, sensors, keyring)
+        self.doubts = Doubts(site, sensors, keyring, isolation)
         self.flooding = Flooding(site, incarnation, keyring, sensors, self.doubts, own.board)
         self.exchange = Exchange(site, keyring, isolation)
         self.screen = Screen(site, keyring, policy)
@@ -221,7 +221,6 @@ class Links:
         for node in range(self._site.grid.size):
             excluded = self._screens and isolation.excluded[node]
             left_out = excluded or doubts.named[node]
-            doubts.note_excluded(node, excluded)
             if left_out != board.entries[node].left_out:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))

@@ -61,6 +61,12 @@ BIAS_SIGMAS: Final = 6.0
 """Of a running mean, before it shows a biased sensor: once in 10^9 at the data sheet's worst."""
 STEP_SHARE: Final = 0.04
 """A sudden change in a current sensor's error that is a fault: well under the promised 0.15."""
+CREEP_STEPS: Final = 2.75
+"""A slow change that is a fault, in those steps: more than any repair that was missed as a step."""
+STUCK_SAMPLES: Final = 5
+"""Repeats that show a stuck sensor. A noisy one repeats only where its noise is cut off."""
+GATE_DRIFT: Final = 0.5
+"""Of a gate's slack, by which a node's values may move before it gives a new one."""
 
 # Derived.
 

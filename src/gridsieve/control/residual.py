@@ -15,14 +15,11 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.params import BIAS_SIGMAS, EASE_PER_ROUND, NEVER, STEP_SHARE
+from gridsieve.control.params import BIAS_SIGMAS, CREEP_STEPS, EASE_PER_ROUND, NEVER, STEP_SHARE
 from gridsieve.control.site import Grid
 
 _SPAN_SAMPLES: Final = int(1.0 / EASE_PER_ROUND)  # that a running mean covers
 _MEAN_NOISE: Final = sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))  # of one sample's
-# A step shows in the mean only in part, and noise may hide some. One that is missed must still be
-# too small for a creep, or a mended sensor would be flagged long afterward.
-_CREEP_STEPS: Final = 2.75
 
 
 @final
@@ -82,7 +79,7 @@ class Residual:
         fixed = self._voltage_slope * abs(now.voltage) + self._current_slope * now.size
         return (
             max(now.least, -now.most) <= fixed + self._rounding + self._most_noise
-            and self._change_from(self._usual) <= _CREEP_STEPS * self._step
+            and self._change_from(self._usual) <= CREEP_STEPS * self._step
         )
 
     def _change_from(self, then: Means) -> float:

@@ -18,6 +18,7 @@ from gridsieve.control.params import (
     NEWS_VOLTAGE,
     NOISE_SIGMAS,
     READING_LIFE_ROUNDS,
+    STUCK_SAMPLES,
     clip,
 )
 from gridsieve.control.residual import Residual
@@ -28,7 +29,6 @@ _KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
 _FULL_SCALE: Final = LARGEST / 2.0
 _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
-_STUCK_SAMPLES: Final = 5  # a noisy sensor repeats itself only where its noise is cut off
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
 
 
@@ -153,7 +153,7 @@ class Sensors:
         implied = voltage + grid.droop * current
         over = -inf if sample.at_floor else implied - self._high_reference
         under = -inf if sample.at_ceiling else self._low_reference - implied
-        if max(over, under) > room or self._repeats >= _STUCK_SAMPLES:
+        if max(over, under) > room or self._repeats >= STUCK_SAMPLES:
             return False
         if sample.at_floor or sample.at_ceiling or -under - over > _UNSETTLED_VOLTAGE:
             return True  # it says too little for a mean
