@@ -1,6 +1,6 @@
 # The first review of the new controller
 
-[A second review](controller-second-review.md) attacked these mends.
+[A second review](controller-second-review.md) attacked these mends. A liar that is left out [now stays `suspect`](self-doubt.md) while silent.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The campaigns on the new law
 
+[A later entry](self-doubt.md) traces and mends the two new kinds of the second 5,000.
+
 ## The problem
 
 Each repair of the law was checked on the seeds that had shown the fault. Only seeds that nobody had seen could say what is left.

@@ -1,5 +1,7 @@
 # Naming a liar that leaves no proof
 
+[A later entry](self-doubt.md) narrows the check of a node's own voltage against its lines.
+
 ## The problem
 
 At 199df50 a liar that ran the honest code on false readings was hardly ever left out. I ran such a liar on 48 islands of 16, seeds from
