@@ -140,9 +140,9 @@ def test_a_host_rejoins_with_its_isolations(part, write, count, victim, disk):
 
 SLOW_KEYRING = """
 import time
-from gridsieve.engine.live.keyring import Keyring
-fill = Keyring.fill
-Keyring.fill = lambda self: (time.sleep(3), fill(self))
+from gridsieve.engine.live.keytables import KeyTables
+fill = KeyTables.fill
+KeyTables.fill = lambda self: (time.sleep(3), fill(self))
 """
 
 

@@ -46,25 +46,81 @@ def missed(sender, *rounds):
     return [Observation("missed", start, until, peer=sender) for start, until in rounds]
 
 
+def steal(start, until, rounds, core=3):
+    return Observation("steal", start, until, detail=f"{rounds} {core}")
+
+
+def waited(start, until, rounds=0, core=""):
+    """With a core, it was in its own code there; else it was waiting for the round."""
+    return Observation("waited", start, until, B, detail=f"{rounds} {core}")
+
+
 @pytest.mark.parametrize(
-    ("seen", "skipped"),
+    ("seen", "excused"),
     [
-        ([], []),
-        ([out(100, 160)], [(100, 160)]),
-        ([out(100, 160, waited=58)], []),  # starved, as slow code would leave it
-        ([out(100, 120)], [(100, 134)]),
-        ([out(300, 360)], []),
-        ([out(100, 160, waited=58), Observation("stolen", 100, 160)], [(100, 160)]),
-        ([Observation("stolen", 100, 110), Observation("stolen", 105, 120)], [(100, 134)]),
-        (
-            [Observation("stopped", 100, node=B), Observation("continued", 159, node=B)],
-            [(100, 160)],
-        ),
-        ([Observation("stopped", 100, node="isle-0/3")], []),
+        ([], False),
+        ([out(100, 160)], True),
+        ([out(105, 155)], True),
+        ([out(106, 155)], False),  # 11 rounds are left, though at most 6 in a row
+        ([out(100, 160, waited=58)], False),  # starved, as slow code would leave it
+        ([out(100, 160, waited=50), waited(100, 160, 58)], False),
+        ([out(at, at + 9) for at in range(100, 160, 10)], False),  # a quota that slow code uses up
+        ([out(100, 120)], False),
+        ([out(300, 360)], False),
+        ([out(100, 135)], False),
+        ([out(100, 135), waited(100, 160, 20)], True),  # and then everybody caught up at once
+        ([waited(100, 160, 60)], False),
+        ([out(100, 160, waited=58), steal(95, 165, 58), waited(100, 160)], True),
+        ([steal(95, 165, 58), waited(100, 160, core=3)], True),
+        ([steal(95, 165, 58), waited(100, 160, core=4)], False),
+        ([steal(95, 165, 10), waited(100, 160)], False),
+        ([steal(at, at + 10, 5) for at in range(95, 160, 5)] + [waited(100, 160)], False),
+        ([Observation("stopped", 100, node=B), Observation("continued", 159, node=B)], True),
+        ([Observation("stopped", 100, node="isle-0/3")], False),
     ],
 )
-def test_missing_rows_are_skipped_only_as_far_as_a_witness_saw(seen, skipped):
-    assert spans(derive(life(1, *seen), rows={B: [(100, 160)]}), "skipped") == skipped
+def test_a_gap_is_skipped_only_if_one_stall_covers_all_but_ten_rounds(seen, excused):
+    assert (
+        spans(derive(life(1, *seen), rows={B: [(100, 160)]}), "skipped") == [(100, 160)] * excused
+    )
+
+
+@pytest.mark.parametrize(("rounds", "excused"), [(5, False), (6, True)])
+def test_a_short_gap_must_be_mostly_a_stall(rounds, excused):
+    found = derive(life(1, out(100, 100 + rounds)), rows={B: [(100, 111)]})
+    assert spans(found, "skipped") == [(100, 111)] * excused
+
+
+@pytest.mark.parametrize(
+    ("gap", "waits", "excused"),
+    [((401, 430), 25, True), ((401, 430), 0, False), ((411, 440), 25, False)],
+)
+def test_after_a_stall_only_waits_for_a_core_count_until_it_runs_steadily(gap, waits, excused):
+    found = derive(life(1, out(100, 395), waited(*gap, waits)), rows={B: [(100, 400), gap]})
+    assert spans(found, "skipped") == [(100, 400)] + [gap] * excused
+
+
+def test_a_stall_need_cover_only_what_no_event_ordered():
+    pause = {"at": 100, "until": 150, "do": "pause", "nodes": [B]}
+    steps = [Observation("step", at, node=B, detail=str(at)) for at in (100, 150)]
+    found = derive(life(1, *steps, out(140, 200)), events=[pause], rows={B: [(100, 200)]})
+    assert spans(found, "skipped") == [(150, 200)]
+
+
+def test_a_plant_that_is_away_excuses_no_gap_in_a_controllers_rows():
+    found = derive(life(0, *missed(1, (100, 200))), rows={B: [(120, 160)]})
+    assert spans(found, "no_plant") == [(100, 120), (160, 200)]
+
+
+@pytest.mark.parametrize("back", [540, None])
+def test_a_hole_in_a_log_lasts_until_the_next_restart(back):
+    """The verdicts that were in it are lost, and later rows do not repeat them."""
+    lives = [life(1, holes=[(100, 150)])]
+    if back:
+        after = life(1, Observation("turn", 500, back, B), first=500)
+        lives = [life(1, holes=[(100, 150)], rounds=300, end=None, successor=500), after]
+    found = derive(*lives, rows={B: [(102, 127)]})
+    assert spans(found, "lost") == [(100, back)]
 
 
 def test_a_restart_lasts_until_the_turn_that_the_launcher_gave_and_no_longer():

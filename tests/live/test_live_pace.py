@@ -1,13 +1,14 @@
 """How the slowdown is chosen: from the warm-up, and as a machine gets busy."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from gridsieve.engine.live import steal
+from gridsieve.engine.live import scheduler
 from gridsieve.engine.live.pacing import (
     LOOK_ROUNDS,
-    Governor,
+    Pacer,
     first_slowdown,
     least_slowdown,
     rounded_up,
@@ -38,18 +39,18 @@ def test_a_crowded_start_leaves_room_for_a_long_wait(least, crowded, first):
 
 
 def test_a_run_that_started_slowly_speeds_up_to_what_an_idle_machine_holds():
-    governor = Governor(4.8, 3000, least=1.0)
+    pacer = Pacer(4.8, 3000, least=1.0)
     for round in range(0, 3000, LOOK_ROUNDS):
-        governor.see(round, [0.0])
-    assert governor.slowdown == 1
+        pacer.see(round, [0.0])
+    assert pacer.slowdown == 1
 
 
 def govern(behind, first=1.0, rounds=2000) -> list[float]:
     """The slowdown after each beat. ``behind`` gets the round and the slowdown."""
-    governor, chosen = Governor(first, rounds), []
+    pacer, chosen = Pacer(first, rounds), []
     for round in range(0, rounds, LOOK_ROUNDS):
-        governor.see(round, behind(round, governor.slowdown))
-        chosen.append(governor.slowdown)
+        pacer.see(round, behind(round, pacer.slowdown))
+        chosen.append(pacer.slowdown)
     return chosen
 
 
@@ -97,14 +98,24 @@ def test_a_worker_that_is_always_late_cannot_make_a_run_endless():
     ("ticks", "told"),
     [
         ([0, 2, 4, 6, 8], []),  # a steady 40% of a core stalls nobody
-        ([0, 3, 6, 6, 6], [(100, 110)]),
-        ([0, 0, 0, 31, 31], [(80, 115), (85, 120)]),  # counted at once, when the core is back
+        ([0, 3, 6, 6, 6], [(100, 110, "5 9")]),
+        ([0, 0, 0, 31, 31], [(80, 115, "30 9"), (85, 120, "30 9")]),  # once the core is back
     ],
 )
 def test_a_core_that_a_hypervisor_keeps_is_witnessed(ticks, told):
     seen = []
-    watch = steal.StealWatch(seen.append, iter([[7, count] for count in ticks]).__next__)
+    watch = scheduler.StealWatch(seen.append, iter([{8: 7, 9: count} for count in ticks]).__next__)
     for round in range(100, 125, 5):
         assert watch.look(round, 0.01) == round + 5
-    assert [(one.round, one.until) for one in seen] == told
-    assert len(steal.stolen_ticks()) >= len(os.sched_getaffinity(0))
+    assert [(one.round, one.until, one.detail) for one in seen] == told
+
+
+def test_only_the_runs_own_cores_are_watched():
+    def watched():
+        os.sched_setaffinity(0, {core})
+        return list(scheduler.steal_ticks())
+
+    core = max(os.sched_getaffinity(0))
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(watched).result() == [core]
+    assert scheduler.current_core() in os.sched_getaffinity(0)

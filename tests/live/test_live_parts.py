@@ -28,7 +28,7 @@ from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import drill, limits, spool, wires
 from gridsieve.engine.live.affinity import AWAY_ROUNDS, Affinity
 from gridsieve.engine.live.configs import Configs
-from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout, deal_cores
 from gridsieve.engine.live.loops import Terminal
 from gridsieve.engine.live.observer import Observer, SyncTimer
@@ -363,10 +363,10 @@ def test_a_sync_is_slow_only_by_the_rounds_that_ran_meanwhile(calls, spans):
 
 def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
     _, configs, controllers, _ = configs_of_host_1(tmp_path)
-    keyring = Keyring.create(configs.checked_keys())
-    keyring.lend()
-    keyring.fill()
-    os.close(keyring.descriptor)
+    key_tables = KeyTables.create(configs.checked_keys())
+    key_tables.lend()
+    key_tables.fill()
+    os.close(key_tables.descriptor)
     made = seal._own_table.cache_info().misses
     for config in controllers:
         for keys in (config.kit.keys, config.warm_up_keys):

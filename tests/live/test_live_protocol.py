@@ -3,6 +3,7 @@
 import math
 import os
 import socket
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
@@ -17,7 +18,7 @@ from gridsieve.engine.cluster.backup import Backup
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.client import Caller, Client, Refusal
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.messages import Abandon, Done, Keys, List, Put, Welcome
+from gridsieve.engine.cluster.messages import Abandon, Done, List, Listing, Put, Welcome
 from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.heartbeats import SILENT_ROUNDS, Heartbeats
 from gridsieve.engine.live.hostlog import HostLog
@@ -95,6 +96,28 @@ def test_a_new_backup_gets_the_newest_segments_first_and_then_all(hosts, tmp_pat
     assert sum(order[:100]) > sum(order[-100:])
 
 
+def test_a_host_that_has_lost_its_disk_gets_its_log_back(hosts, tmp_path):
+    (caller, own), (_, far), _ = hosts
+    far.add(frames(range(200)))
+    own.add([log.encode("run", Segment(SegmentKey(0, 900, 0)))])
+    with closing(Backup(caller, own, lambda: (1, 0))) as backup:
+        wait_for(backup.idle)
+    assert len(log.index([tmp_path / "0"])) == len(far.keys) == 201
+
+
+def test_an_hours_segments_take_about_a_megabyte_of_memory(tmp_path):
+    hour = frames(range(4 * 3600))
+    for _ in ("as they are written", "after a restart"):
+        tracemalloc.start()
+        with closing(HostLog(tmp_path, 0)) as held:
+            for first in range(0, len(hour), 240):
+                held.sync(held.add(hour[first : first + 240]))
+            _, most = tracemalloc.get_traced_memory()
+            tracemalloc.stop()
+            assert held.count == len(hour) and held.frames(held.keys[-1:]) == hour[-1:]
+        assert most < 1.25e6
+
+
 def test_nothing_is_acknowledged_that_is_not_synced(hosts, monkeypatch):
     def fail(descriptor):
         raise OSError(5, os.strerror(5))
@@ -121,13 +144,13 @@ def test_a_host_takes_nothing_damaged_or_from_another_run_whoever_else_knocks(ho
                 client.ask(Put(bad), Done)
         caller.nonce = "another run"
         with pytest.raises(Refusal, match="another run"):
-            client.ask(List(), Keys)
+            client.ask(List(), Listing)
     assert far.keys == [SegmentKey(0, 0, 0)]
 
 
 @given(st.sets(st.builds(SegmentKey, st.integers(0, 2), st.integers(0, 2), st.integers(0, 9))))
 def test_a_list_of_keys_survives_its_packing(keys):
-    assert Keys.of(list(keys)).keys() == sorted(keys)
+    assert Listing.of(list(keys)).keys() == sorted(keys)
 
 
 def monitor(host, first=0, key=b"k", told=None):

@@ -1,10 +1,11 @@
 """From what the hosts of a live run observed to what happened: a pure function of their logs.
 
 Rows can only show that something is missing. A fault also needs a witness other than the
-controller: the log itself, the parent process, the monitor, or the thread that syncs.
-docs/live.md lists the kinds. Spans of rounds are masks here, with an entry for each round.
+controller: the log itself, the parent process, the monitor, the kernel or the thread that syncs.
+docs/verify.md lists the kinds. Spans of rounds are masks here, with an entry for each round.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -22,14 +23,12 @@ from gridsieve.scenario.model import Scenario
 
 Mask = NDArray[np.bool_]
 
-_WITNESSED_ROUNDS = TIMELY_ROUNDS // 2  # a witness may see less of a stall than its victim does
 _HEARTBEAT_ROUNDS = 6  # a heartbeat is judged this long after it was due
 _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack their observations
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
-_LONGEST_THAW_ROUNDS = 40
 
 
 class Measured(NamedTuple):
@@ -41,9 +40,22 @@ class Measured(NamedTuple):
 def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hit]) -> Measured:
     """``scheduled`` are the hits of a run that kept to its scenario."""
     run = _Run(scenario, history, gaps)
-    faults = [fault for host in run.hosts for fault in host.faults()]
+    hits, ordered = list(run.hits(scheduled)), defaultdict(list)
+    for hit in hits:
+        if scenario.events[hit.event].kind.target == "process":
+            ordered[hit.node].append((hit.round, hit.until))
+    faults = [fault for host in run.hosts for fault in host.faults(ordered)]
     faults += [*run.silences(), *run.missing_plants()]
-    return Measured(list(run.hits(scheduled)), faults, sorted(run.failures.values()))
+    return Measured(hits, faults, sorted(run.failures.values()))
+
+
+class _Stall(NamedTuple):
+    """A witness saw that a process, a core or the machine stood still for part of a span."""
+
+    start: int
+    until: int
+    rounds: int
+    core: str | None = None
 
 
 class _Host:
@@ -55,33 +67,46 @@ class _Host:
         self._gaps = gaps
         self._rounds = rounds
         self.seen: dict[str, list[Observation]] = defaultdict(list)
-        self._stops: dict[str | None, list[Span]] = defaultdict(list)  # by process
+        self.unexplained: dict[str, list[Span]] = defaultdict(list)  # gaps, by node
+        self._stops: dict[str | None, list[_Stall]] = defaultdict(list)  # by process
+        self._waits: dict[str | None, list[Observation]] = defaultdict(list)  # by node
         for life in lives:
             self._read(life)
         self.firsts = {life.first_round for life in lives}
-        self._holes = _mask([hole for life in lives for hole in life.holes], rounds)
-        self.logged = _mask([(own.first_round, own.rounds) for own in lives], rounds) & ~self._holes
+        holes = _mask([hole for life in lives for hole in life.holes], rounds)
+        self.logged = _mask([(own.first_round, own.rounds) for own in lives], rounds) & ~holes
         absences = self.seen["monitor_gap"]
         self.beating = self.logged & ~_mask(map(_span, absences), rounds)
         overflows = [span for span in map(_span, absences) if span[1] - span[0] > TIMELY_ROUNDS]
         self.listening = self.logged & ~_mask(overflows, rounds)  # a socket keeps a few rounds
-        # Slow code starves the monitor as well, so the time that it waited for a core is taken off.
-        out = [(one.round, _span(one)[1] - round(float(one.detail))) for one in absences]
-        self._frozen = [(start, until) for start, until in out if until - start > _WITNESSED_ROUNDS]
-        self._frozen += _spans(_mask(map(_span, self.seen["stolen"]), rounds))
-        others = [span for name in self._stops.keys() - set(nodes) for span in self._stops[name]]
-        self.stalled = _mask([*self._frozen, *others], rounds)  # its plants or its monitor
+        self._stalls = [one for one in self._read_stalls() if 2 * one.rounds >= TIMELY_ROUNDS]
+        others = [stop for name in self._stops.keys() - set(nodes) for stop in self._stops[name]]
+        stalls = ((stall.start, stall.until) for stall in (*self._stalls, *others))
+        self.stalled = _mask(stalls, rounds)  # its plants or its monitor
 
     def _read(self, life: Incarnation) -> None:
         stopped: dict[str | None, int] = {}
         for seen in life.observations:
             self.seen[seen.what].append(seen)
-            if seen.what == "stopped":
+            if seen.what == "waited":
+                self._waits[seen.node].append(seen)
+            elif seen.what == "stopped":
                 stopped[seen.node] = seen.round
             elif seen.what == "continued" and seen.node in stopped:
-                self._stops[seen.node].append((stopped.pop(seen.node), seen.round))
+                start = stopped.pop(seen.node)
+                self._stops[seen.node].append(_Stall(start, seen.round, seen.round - start))
         for node, start in stopped.items():
-            self._stops[node].append((start, life.successor or self._rounds))
+            until = life.successor or self._rounds
+            self._stops[node].append(_Stall(start, until, until - start))
+
+    def _read_stalls(self) -> Iterator[_Stall]:
+        """Slow code starves the monitor as well, so its wait for a core is taken off."""
+        for seen in self.seen["monitor_gap"]:
+            start, until = _span(seen)
+            yield _Stall(start, until, until - start - math.ceil(float(seen.detail)))
+        for seen in self.seen["steal"]:
+            rounds, _, core = seen.detail.partition(" ")
+            yield _Stall(*_span(seen), int(rounds), core)
 
     def missed(self, sender: int) -> Mask:
         """The rounds whose heartbeat from that host did not come in time."""
@@ -89,24 +114,22 @@ class _Host:
             (_span(one) for one in self.seen["missed"] if one.peer == sender), self._rounds
         )
 
-    def faults(self) -> Iterator[Fault]:
-        rounds = self._rounds
-        for node in self.nodes:
-            yield from self._outages(node)
-            if gaps := self._gaps.rows.get(node):
-                missing = _mask(gaps, rounds)
-                stalls = [*map(_with_thaw, self._frozen), *self._stops.get(node, [])]
-                witnessed = _mask(map(_with_waking, stalls), rounds)
-                yield from _faults(missing & witnessed, node, None, "skipped")
-                lost = missing & _widened(self._holes, TIMELY_ROUNDS, TIMELY_ROUNDS)
-                yield from _faults(lost, node, None, "lost", "records")
+    def faults(self, ordered: dict[str, list[tuple[int, int | None]]]) -> Iterator[Fault]:
+        """``ordered`` has the rounds in which events had each node crashed or paused."""
+        rounds, killed = self._rounds, defaultdict(list)
         for seen in self.seen["killed"]:
-            node, back = (
-                seen.node or "",
-                min((r for r in self.firsts if r > seen.round), default=None),
-            )
+            node = seen.node or ""
+            back = min((first for first in self.firsts if first > seen.round), default=None)
             start = self._after_last_row(node, seen.round, back)
-            yield Fault(start, self._within(back), node, None, "lost", "killed")
+            killed[node].append(Fault(start, self._within(back), node, None, "lost", "killed"))
+        for node in self.nodes:
+            outages = [*self._outages(node), *killed[node]]
+            yield from outages
+            if self._gaps.rows.get(node):
+                down = [*ordered[node], *((one.round, one.until) for one in outages)]
+                due = ~_mask(((start, until or rounds) for start, until in down), rounds)
+                skipped = _mask(self._skipped(node, due), rounds) & due
+                yield from _faults(skipped, node, None, "skipped")
         syncs: dict[tuple[str, int], int] = {}
         for seen in self.seen["slow_sync"]:
             syncs[seen.node or "", seen.round] = _span(seen)[1]
@@ -114,22 +137,65 @@ class _Host:
             if start < rounds:
                 yield Fault(start, self._within(until), node, None, "slow_sync")
 
+    def _skipped(self, node: str, due: Mask) -> Iterator[Span]:
+        """The gaps that one stall accounts for: for most of each, and for all but 10 rounds.
+
+        After a stall, everybody catches up at once. Until the node runs steadily again, its waits
+        for a core count with the stall, but for no more rounds than that had.
+        """
+        thawing: dict[_Stall, int] = {}  # the end of the last gap that each accounted for
+        for start, until in self._gaps.rows[node]:
+            missing = int(due[start:until].sum())
+            if missing <= TIMELY_ROUNDS:
+                continue
+            waited, core = self._waited(node, start, until)
+            for stall in (*self._stops[node], *self._stalls):
+                if stall.start >= until or start > thawing.get(stall, stall.until) + TIMELY_ROUNDS:
+                    continue
+                if stall.core is not None and core not in ("", stall.core):
+                    continue
+                first = max(start, stall.start)
+                during = int(due[first : min(until, stall.until)].sum())
+                most = int(due[first : min(until, stall.until + stall.rounds)].sum())
+                seen = min(min(during, stall.rounds) + min(waited, stall.rounds), most)
+                if 2 * seen > missing and missing - seen <= TIMELY_ROUNDS:
+                    thawing[stall] = max(until, stall.until)
+                    yield start, until
+                    break
+            else:
+                self.unexplained[node].append((start, until))
+
+    def _waited(self, node: str, start: int, until: int) -> tuple[int, str | None]:
+        """In a gap: its rounds of waiting for a core, and where it was. Empty: asleep, anywhere."""
+        for seen in self._waits[node]:
+            if start <= seen.round < until:
+                rounds, _, core = seen.detail.partition(" ")
+                return int(rounds), core
+        return 0, None
+
     def _outages(self, node: str) -> Iterator[Fault]:
-        """Between one life's last row and the next one's first round, nothing is known."""
-        before: Incarnation | None = None
+        """Between one life's last row and the next one's first round, nothing is known.
+
+        Verdicts are logged only as they change, so the same goes from a life's first hole on.
+        """
+        logged, hole = 0, None
         for life in self._lives:
             if life.first_round > 0:
-                start = self._after_last_row(node, before.rounds if before else 0, life.first_round)
+                start = self._after_last_row(node, logged, life.first_round)
                 own = [seen for seen in life.observations if seen.node in (None, node)]
                 found = [f"disk={seen.detail}" for seen in own if seen.what == "disk"]
                 found += [seen.detail for seen in own if seen.what == "found"]
                 turns = [_span(seen)[1] for seen in own if seen.what == "turn"]
                 until = self._within(max([life.first_round, *turns]))
+                if hole is not None:
+                    yield Fault(hole, until, node, None, "lost", "records")
                 yield Fault(start, until, node, None, "restart", " ".join(found))
-            before = life
-        if before is None or before.end is None or before.rounds < self._rounds:
-            start = self._after_last_row(node, before.rounds if before else 0, None)
-            yield Fault(start, None, node, None, "lost", "host")
+            holes = (self._after_last_row(node, first, first + 1) for first, _ in life.holes)
+            logged, hole = life.rounds, next(holes, None)
+        if hole is not None:
+            yield Fault(hole, None, node, None, "lost", "records")
+        if not self._lives or self._lives[-1].end is None or logged < self._rounds:
+            yield Fault(self._after_last_row(node, logged, None), None, node, None, "lost", "host")
 
     def _after_last_row(self, node: str, logged: int, until: int | None) -> int:
         """A gap that began well before the log ended needs a witness of its own."""
@@ -181,11 +247,13 @@ class _Run:
             unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
             absent = ~self.hosts[plant].logged | self._without_rig(plant)
             unlogged &= _widened(absent, TIMELY_ROUNDS, TIMELY_ROUNDS)
-            spans = _spans(unlogged)
             for node in island.nodes:
-                yield from _from_spans(spans, self._rounds, node, None, "no_plant", "rows")
+                # A controller runs on without its plant, so this excuses no gap of its own.
+                gaps = self.hosts[self._host_of[node]].unexplained[node]
+                ran = ~_mask(gaps, self._rounds)
+                yield from _faults(unlogged & ran, node, None, "no_plant", "rows")
                 if (apart := self._without_plant(island.name, node, plant)) is not None:
-                    yield from _faults(apart & ~unlogged, node, None, "no_plant")
+                    yield from _faults(apart & ~unlogged & ran, node, None, "no_plant")
 
     def _without_rig(self, plant: int) -> Mask:
         """When a rig could not be read. Unlike a simulated plant, it does not catch up."""
@@ -293,17 +361,6 @@ class _Silence:
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
-
-
-def _with_thaw(span: Span) -> Span:
-    """All of a machine's controllers catch up at once, and keep each other waiting."""
-    start, until = span
-    return start, until + min(int((until - start) * _CATCHING_UP), _LONGEST_THAW_ROUNDS)
-
-
-def _with_waking(span: Span) -> Span:
-    start, until = span
-    return start - _WITNESSED_ROUNDS, until + min(until - start, TIMELY_ROUNDS)
 
 
 def _with_catching_up(span: Span) -> Span:

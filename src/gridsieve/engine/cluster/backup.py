@@ -1,18 +1,22 @@
-"""Copies a host's log to its backup, newest segment first, without waiting for the local disk."""
+"""Copies a host's log to its backup, newest segment first, without waiting for the local disk.
+
+A host that has lost its disk gets its earlier log back, so that there are two copies again.
+"""
 
 import bisect
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from threading import Thread
 
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client
-from gridsieve.engine.cluster.messages import Done, Keys, List, Put
+from gridsieve.engine.cluster.messages import Done, Frames, Get, List, Listing, Put
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.runfolder.segment import SegmentKey
 
 CONNECTIONS = 8  # a lost packet holds up only the segment on its own connection
 _BACKLOG_CONNECTIONS = 2  # so that a new backup's old segments leave room for the new ones
 _RECENT = 16  # segments
+_KEYS_AT_ONCE = 512
 
 Target = tuple[int, int]  # a host and its incarnation: after a restart it may have lost its disk
 
@@ -27,7 +31,6 @@ class Backup:
         self._target: Target | None = None
         self._listed = False  # whether it is known what the target has
         self._lacking: list[SegmentKey] = []  # in order, and not on their way
-        self._older: list[SegmentKey] = []  # that a new target may or may not have
         self._sending = 0
         self._seen = 0  # of the held keys
         self._newest = SegmentKey(caller.hosts.here, 0, 0)
@@ -55,12 +58,16 @@ class Backup:
                 client = Client(self._caller, target[0])
             try:
                 if key is None:
-                    self._learn(target, client.ask(List(self._caller.hosts.here), Keys))
+                    there = client.ask(List(self._caller.hosts.here), Listing).keys()
+                    self._learn(target, there)
+                    for _ in fetch(client, self._held, there[::-1]):
+                        if self._closed or target != self._target:
+                            break
                 else:
                     client.ask(Put(self._held.frames([key])), Done)
-                    self._settle(target, None)
-            except OSError:
                 self._settle(target, key)
+            except (OSError, ValueError):
+                self._settle(target, key, failed=True)
                 time.sleep(RETRY_S)
         if client is not None:
             client.close()
@@ -89,25 +96,35 @@ class Backup:
         target = self._target if self._closed and self._target else self._choose()
         if target != self._target:
             self._target, self._listed, self._sending = target, False, 0
-            self._seen, self._lacking = len(held.keys), held.of_host(host)[-_RECENT:]
-            self._older = held.of_host(host)[:-_RECENT]
-        for key in held.keys[self._seen :]:
-            if key.host == host:
+            self._seen, self._lacking = held.count, held.of_host(host)[-_RECENT:]
+        for key in held.since(self._seen):
+            if key.host == host and key.incarnation >= self._newest.incarnation:  # not fetched
                 bisect.insort(self._lacking, key)
-        self._seen = len(held.keys)
+        self._seen = held.count
         self._newest = max([self._newest, *self._lacking[-1:]])
         return target
 
-    def _learn(self, target: Target, there: Keys) -> None:
+    def _learn(self, target: Target, there: list[SegmentKey]) -> None:
         with self._held.changed:
-            if target == self._target and not self._listed:
-                self._lacking = sorted({*self._lacking, *self._older} - set(there.keys()))
+            if target == self._update():
+                self._lacking = sorted({*self._held.of_host(self._caller.hosts.here)} - {*there})
                 self._listed = True
-            self._settle(target, None)
 
-    def _settle(self, target: Target, unsent: SegmentKey | None) -> None:
+    def _settle(self, target: Target, key: SegmentKey | None, failed: bool = False) -> None:
         with self._held.changed:
             if target == self._target:
                 self._sending = max(0, self._sending - 1)
-                if unsent is not None:
-                    bisect.insort(self._lacking, unsent)
+                if failed and key is None:
+                    self._listed = False
+                elif failed and key is not None:
+                    bisect.insort(self._lacking, key)
+
+
+def fetch(client: Client, held: HostLog, wanted: list[SegmentKey]) -> Iterator[None]:
+    """Copy those of these segments that are not here. It yields after each batch."""
+    while wanted := [key for key in wanted if key not in held]:
+        frames = client.ask(Get(wanted[:_KEYS_AT_ONCE]), Frames).frames
+        if not frames:
+            return
+        held.sync(held.add(frames))
+        yield

@@ -3,12 +3,14 @@
 import socket
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Self, TypeVar
 
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.hosts import SECRET_VARIABLE, Hosts
 from gridsieve.engine.cluster.messages import Answer, Hello, Refused, Request, Welcome
+from gridsieve.errors import InputError, SimulatorError
 
 RETRY_S = 0.1
 _CONNECT_S = 1.5
@@ -16,12 +18,16 @@ _ANSWER_S = 5.0  # without a byte
 _TRIPS = 5
 
 Expected = TypeVar("Expected", bound=Answer)
+Result = TypeVar("Result")
 
 
 class Refusal(ConnectionError):
     def __init__(self, text: str, usage: bool) -> None:
         super().__init__(text)
         self.usage = usage
+
+    def error(self) -> InputError | SimulatorError:
+        return (InputError if self.usage else SimulatorError)(str(self))
 
 
 @dataclass
@@ -87,6 +93,16 @@ class Client:
                     step()
                 except (OSError, ValueError):
                     time.sleep(RETRY_S)
+
+    def insist(self, step: Callable[[], Result], again: Callable[[], object]) -> Result | None:
+        """Take the step until it succeeds, and then hang up. None: there was no more point."""
+        with self:
+            while True:
+                with suppress(OSError, ValueError):
+                    return step()
+                if not again():
+                    return None
+                time.sleep(RETRY_S)
 
     def close(self) -> None:
         channel, self._channel = self._channel, None

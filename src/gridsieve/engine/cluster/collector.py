@@ -2,26 +2,16 @@
 
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from threading import Event, Thread
 
+from gridsieve.engine.cluster.backup import fetch
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal
-from gridsieve.engine.cluster.messages import (
-    Done,
-    Frames,
-    Get,
-    Keys,
-    List,
-    Obey,
-    Release,
-    Welcome,
-)
+from gridsieve.engine.cluster.messages import Done, List, Listing, Obey, Release, Welcome
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.orders import Orders
-from gridsieve.runfolder.segment import SegmentKey
-
-_KEYS_AT_ONCE = 512
 
 
 class Collector:
@@ -56,7 +46,7 @@ class Collector:
         with Client(self._caller, host) as client:
             while not self._done.wait(self._wait_s):  # a third of its own wait
                 with suppress(OSError):
-                    client.ask(List(), Keys)
+                    client.ask(List(), Listing)
 
     def _collect(self, interrupts: Interrupts) -> None:
         for step in (self._fetch_own, self._fetch_rest, self._release):
@@ -85,11 +75,10 @@ class Collector:
                     ended = welcome.position == math.inf
                     if not ended and time.monotonic() < self._began + 2 * self._wait_s:
                         heard = time.monotonic()
-                    for key in client.ask(List(), Keys).keys():  # noqa: SIM118
-                        if key.host == host and key not in self._held:
-                            self._fetch(client, host)
-                            heard = max(heard, self._headway) if ended else heard
-                            break
+                    try:
+                        self._fetch(client, host)
+                    finally:  # a long fetch that breaks off is taken up again
+                        heard = max(heard, self._headway) if ended else heard
                     if ended:
                         del self.trouble[host]
                         return
@@ -102,29 +91,18 @@ class Collector:
                 time.sleep(RETRY_S)
 
     def _fetch_rest(self, host: int) -> None:
-        with Client(self._caller, host) as client:
-            for _ in range(3):
-                try:
-                    return self._fetch(client, None)
-                except (OSError, ValueError):
-                    time.sleep(RETRY_S)
-        return None
+        client = Client(self._caller, host)
+        client.insist(lambda: self._fetch(client, None), _twice_more())
 
     def _fetch(self, client: Client, whose: int | None) -> None:
-        wanted: list[SegmentKey] = client.ask(List(whose), Keys).keys()
-        while wanted := [key for key in wanted if key not in self._held]:
-            frames = client.ask(Get(wanted[:_KEYS_AT_ONCE]), Frames).frames
-            if not frames:
-                return
-            self._held.sync(self._held.add(frames))
+        for _ in fetch(client, self._held, client.ask(List(whose), Listing).keys()):
             self._headway = time.monotonic()
 
     def _release(self, host: int) -> None:
         if host not in self.trouble:
-            with Client(self._caller, host) as client:
-                for _ in range(3):
-                    try:
-                        client.ask(Release(), Done)
-                        return
-                    except OSError:
-                        time.sleep(RETRY_S)
+            client = Client(self._caller, host)
+            client.insist(lambda: client.ask(Release(), Done), _twice_more())
+
+
+def _twice_more() -> Callable[[], bool]:
+    return iter([True, True, False]).__next__

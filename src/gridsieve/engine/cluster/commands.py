@@ -1,7 +1,6 @@
 """This machine's side of ``run --hosts`` and ``gather --hosts``."""
 
 import math
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -11,9 +10,9 @@ from gridsieve.engine.cluster.client import Caller
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.messages import Answer, Done, Hello, Obey, Refused, Request, Welcome
-from gridsieve.engine.cluster.peer import SILENT_SHARE, Peer
+from gridsieve.engine.cluster.peer import SILENT_SHARE, Cluster
 from gridsieve.engine.cluster.server import Server
-from gridsieve.engine.cluster.ssh import Errand, Remotes
+from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.launcher import Launcher, Peers, gathering
@@ -50,9 +49,9 @@ def run(
             part.secret = secret or hosts.secret()
         exits.enter_context(_guest_folder(part.folder) if part.host else gathering(out, workers))
         if not part.alone:
-            errand = Errand(out.absolute(), hosts, part.secret, scenario, slowdown)
-            remotes = exits.enter_context(closing(Remotes(errand, addresses)))
-            peers = Peer(part, hosts, remotes.tend, (progress or Silent()).note)
+            config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
+            remotes = exits.enter_context(closing(Remotes(config, addresses)))
+            peers = Cluster(part, hosts, remotes.tend, (progress or Silent()).note)
         Launcher(part, peers, progress).run()
 
 
@@ -76,19 +75,12 @@ def collect(out: Path, hosts: Hosts, secret: bytes | None = None, fetch: bool = 
             return Done() if isinstance(request, Obey) else Refused("it only offers its records")
 
         server = exits.enter_context(closing(Server(caller, held, answer)))
-        errand = Errand(out.absolute(), hosts, caller.secret)
-        exits.enter_context(closing(Remotes(errand, addresses))).tend(True)
+        config = RemoteConfig(out.absolute(), hosts, caller.secret)
+        exits.enter_context(closing(Remotes(config, addresses))).tend(True)
         collector = Collector(caller, held, saved.orders if saved else Orders(), wait_s)
         if fetch:
             collector.run(interrupts)
-        waiting, since = collector.gatherers if fetch else {0}, time.monotonic()
-        interrupts.linger(
-            lambda: (
-                waiting <= server.released_by
-                or time.monotonic() > max(since, server.collected) + hosts.wait_s
-            ),
-            lambda: server.collected,
-        )
+        server.await_release(collector.gatherers if fetch else {0}, interrupts)
     if interrupts.interrupted:
         raise KeyboardInterrupt
     return [f"{hosts.label(host)}: {trouble}" for host, trouble in collector.trouble.items()]

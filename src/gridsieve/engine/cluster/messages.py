@@ -15,11 +15,11 @@ Count = Annotated[int, msgspec.Meta(ge=0)]
 Stage = Annotated[int, msgspec.Meta(ge=0, le=15)]  # how many meetings came before
 
 
-class Message(msgspec.Struct, tag=True, forbid_unknown_fields=True):
+class _Tagged(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     pass
 
 
-class Hello(Message):
+class Hello(_Tagged):
     """The first request on a connection. It may be repeated, to ask for the time."""
 
     host: Count
@@ -27,7 +27,7 @@ class Hello(Message):
     nonce: str | None  # of its run, once it knows
 
 
-class Welcome(Message):
+class Welcome(_Tagged):
     nonce: str | None = None
     terms: Terms | None = None  # if the run has started
     position: float | None = None  # the round that it is, if it knows; infinite after the end
@@ -35,33 +35,33 @@ class Welcome(Message):
     gathering: bool = False  # it wants the logs too
 
 
-class Meet(Message):
+class Meet(_Tagged):
     """To host 0: a host has reached a stage of the start, and brings a list of numbers."""
 
     stage: Stage
     values: list[float]
 
 
-class Meeting(Message):
+class Meeting(_Tagged):
     values: list[list[float]]  # by host; empty while one is missing
     age_s: float = 0.0  # since the last one came
 
 
-class Abandon(Message):
+class Abandon(_Tagged):
     """To host 0: a host will not start."""
 
     reason: str
 
 
-class List(Message):
+class List(_Tagged):
     host: Count | None = None  # whose segments; None for all
 
 
-class Keys(Message):
+class Listing(_Tagged):
     runs: list[tuple[int, int, int, int]]  # host, incarnation, first number and count
 
     @classmethod
-    def of(cls, keys: list[SegmentKey]) -> "Keys":
+    def of(cls, keys: list[SegmentKey]) -> "Listing":
         runs: list[tuple[int, int, int, int]] = []
         for key in sorted(keys):
             host, incarnation, first, count = runs[-1] if runs else (-1, 0, 0, 0)
@@ -79,62 +79,62 @@ class Keys(Message):
         ]
 
 
-class Get(Message):
+class Get(_Tagged):
     keys: list[SegmentKey]
 
 
-class Tail(Message):
+class Tail(_Tagged):
     """For the host's own segments after this one. The answer waits a while for any."""
 
     after: SegmentKey
 
 
-class Frames(Message):
+class Frames(_Tagged):
     frames: list[bytes]
 
 
-class Put(Message):
+class Put(_Tagged):
     """It is answered once the frames are synced."""
 
     frames: list[bytes]
 
 
-class Listen(Message):
+class Listen(_Tagged):
     """For what the host has shown its user, but for so many. The answer waits a while for any."""
 
     after: Count
 
 
-class News(Message):
+class News(_Tagged):
     seen: list[Observation]
 
 
-class Obey(Message):
+class Obey(_Tagged):
     orders: Orders
 
 
-class Propose(Message):
+class Propose(_Tagged):
     """To host 0, which gives each event its index. This alone is never repeated."""
 
     table: str
 
 
-class Accepted(Message):
+class Accepted(_Tagged):
     injected: Injected
 
 
-class Release(Message):
+class Release(_Tagged):
     """The asker has synced its copy of the logs."""
 
 
-class Done(Message):
+class Done(_Tagged):
     pass
 
 
-class Refused(Message):
+class Refused(_Tagged):
     text: str
     usage: bool = False  # one of the two was started wrongly
 
 
 Request = Hello | Meet | Abandon | List | Get | Tail | Put | Listen | Obey | Propose | Release
-Answer = Welcome | Meeting | Keys | Frames | News | Accepted | Done | Refused
+Answer = Welcome | Meeting | Listing | Frames | News | Accepted | Done | Refused

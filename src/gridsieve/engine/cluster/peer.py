@@ -3,7 +3,7 @@
 import math
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from hashlib import blake2b
 from threading import Condition, Lock, Thread
@@ -13,7 +13,7 @@ import msgspec
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import saved as parts
 from gridsieve.engine.cluster.backup import Backup
-from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal
+from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Expected, Refusal
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.messages import (
@@ -24,9 +24,9 @@ from gridsieve.engine.cluster.messages import (
     Frames,
     Get,
     Hello,
-    Keys,
     List,
     Listen,
+    Listing,
     Meet,
     Meeting,
     News,
@@ -53,10 +53,9 @@ from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
 SILENT_SHARE = 1 / 3  # of --wait, for a host that is silent at the end
 _ASKING_S = 1.0  # for answers that a host which rejoins can do without
-_NEWEST_SEGMENTS = 4  # that are sure to hold a row of each plant
 
 
-class Peer(Peers):
+class Cluster(Peers):
     """``tend`` looks after the parts that this command has started. It hears if the run has."""
 
     def __init__(
@@ -144,7 +143,7 @@ class Peer(Peers):
             return Joined(self._roll_call.nonce) if self._roll_call.all_came() else None
         refusal = self._troubles.get(0)
         if isinstance(refusal, Refusal):
-            raise (InputError if refusal.usage else SimulatorError)(str(refusal))
+            raise refusal.error()
         chair = self._welcomes.get(0)
         if chair and chair[0].terms is None and chair[0].nonce and caller.nonce is None:
             return Joined(chair[0].nonce)
@@ -175,7 +174,7 @@ class Peer(Peers):
                     meeting, moment = client.timed(request, Meeting)
                     met.append(Met(meeting.values, moment - meeting.age_s))
             except Refusal as error:
-                raise (InputError if error.usage else SimulatorError)(str(error)) from None
+                raise error.error() from None
             except OSError:
                 time.sleep(RETRY_S)
             return bool(met)
@@ -193,21 +192,34 @@ class Peer(Peers):
             with suppress(OSError), Client(self._caller, 0) as client:
                 client.ask(Abandon(reason), Done)
 
-    def fetch_own(self) -> None:
-        def fetch(client: Client) -> None:
-            with client, suppress(OSError, ValueError):
-                keys = client.ask(List(self._part.host), Keys).keys()[-_NEWEST_SEGMENTS:]
-                self._held.add(client.ask(Get(keys[::-1]), Frames).frames)
+    def earlier_log(self, held: HostLog, host: int) -> Iterator[bytes]:
+        """No backup is passed over for being slow: only one that cannot be reached."""
+        copies: dict[int, list[SegmentKey]] = {}
 
-        hosts = [
-            host for host in self._part.layout.backups(self._part.host) if host in self._welcomes
-        ]
-        threads = [
-            Thread(target=fetch, args=(Client(self._caller, h),), daemon=True) for h in hosts
-        ]
-        for thread in threads:
-            thread.start()
-        self._interrupts.until(lambda: not any(t.is_alive() for t in threads), _ASKING_S)
+        def ask_for_keys(backup: int) -> None:
+            answer = self._insist(backup, List(host), Listing)
+            copies[backup] = answer.keys() if answer else []
+
+        backups = self._part.layout.backups(host)
+        for backup in backups:
+            Thread(target=ask_for_keys, args=(backup,), daemon=True).start()
+        self._interrupts.until(lambda: len(copies) == len(backups), math.inf)
+        for key in sorted({*held.of_host(host)}.union(*copies.values()), reverse=True):
+            frames = held.frames([key])
+            for backup in copies:
+                if not frames and key in copies[backup]:
+                    answer = self._insist(backup, Get([key]), Frames)
+                    frames, copies[backup] = (answer.frames, copies[backup]) if answer else ([], [])
+            yield from frames
+
+    def _insist(self, host: int, request: Request, expected: type[Expected]) -> Expected | None:
+        """A host that has just answered is asked again for as long as a silent one is awaited."""
+        deadline = time.monotonic() + self._part.wait_s * SILENT_SHARE
+        client = Client(self._caller, host)
+        return client.insist(
+            lambda: client.ask(request, expected),
+            lambda: host in self._welcomes and time.monotonic() < deadline,
+        )
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
         part, monitor = self._part, self._part.layout.monitors[self._part.host]
@@ -281,15 +293,7 @@ class Peer(Peers):
                 label = self._hosts.label(host)
                 self._note(f"{label}: {trouble}. `gridsieve gather` can add its records later")
             return
-        since = time.monotonic()
-        interrupts.linger(
-            lambda: (
-                0 in server.released_by
-                or time.monotonic() > max(since, server.collected) + part.wait_s
-            ),
-            lambda: server.collected,
-        )
-        if 0 in server.released_by:
+        if server.await_release({0}, interrupts):
             self._save(collected=True)
         elif not interrupts.interrupted:
             raise SimulatorError(

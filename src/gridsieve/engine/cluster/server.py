@@ -15,8 +15,8 @@ from gridsieve.engine.cluster.messages import (
     Frames,
     Get,
     Hello,
-    Keys,
     List,
+    Listing,
     Put,
     Refused,
     Release,
@@ -24,6 +24,7 @@ from gridsieve.engine.cluster.messages import (
     Tail,
 )
 from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.errors import InputError
 
 LONG_POLL_S = 1.0
@@ -39,14 +40,26 @@ class Server:
         self, caller: Caller, held: HostLog, answer: Callable[[int, Request], Answer]
     ) -> None:
         self.turned_away: dict[str, None] = {}
-        self.released_by: set[int] = set()
-        self.collected = 0.0  # when somebody last asked for segments, on the monotonic clock
+        self._released_by: set[int] = set()
+        self._collected = 0.0  # when somebody last asked for segments, on the monotonic clock
         self._caller = caller
         self._held = held
         self._answer_other = answer
         self._closed = False
         self._server = self._listen()
         Thread(target=self._server.serve_forever, args=(0.05,), daemon=True).start()
+
+    def await_release(self, hosts: set[int], interrupts: Interrupts) -> bool:
+        """Serve until these hosts have the logs, or nobody has asked for any in ``--wait``."""
+        since, wait_s = time.monotonic(), self._caller.hosts.wait_s
+        interrupts.linger(
+            lambda: (
+                hosts <= self._released_by
+                or time.monotonic() > max(since, self._collected) + wait_s
+            ),
+            lambda: self._collected,
+        )
+        return hosts <= self._released_by
 
     def close(self) -> None:
         if not self._closed:
@@ -91,7 +104,7 @@ class Server:
                 return self._turn_away(f"{address} ({refusal})")
             channel.send(self._answer(hello.host, request))
             if isinstance(request, Release):  # only now, as it may end this process
-                self.released_by.add(hello.host)
+                self._released_by.add(hello.host)
             request = channel.receive()
         return None
 
@@ -118,23 +131,17 @@ class Server:
         if isinstance(request, Release):
             return Done()
         if isinstance(request, Get) or request == List():
-            self.collected = time.monotonic()
+            self._collected = time.monotonic()
         if isinstance(request, Get):
             return Frames(held.frames(request.keys))
         if isinstance(request, List):
-            return Keys.of(held.keys if request.host is None else held.of_host(request.host))
+            return Listing.of(held.keys if request.host is None else held.of_host(request.host))
         return self._answer_other(host, request)
 
     def _tail(self, request: Tail) -> list[bytes]:
-        held, host = self._held, self._caller.hosts.here
-        count = len(held.keys)
-        later = sorted(key for key in held.keys if key.host == host and key > request.after)
-        if not later:
-            with held.changed:
-                held.changed.wait_for(
-                    lambda: any(key.host == host for key in held.keys[count:]), LONG_POLL_S
-                )
-            later = [key for key in held.keys[count:] if key.host == host]
+        held = self._held
+        with held.changed:
+            later = held.changed.wait_for(lambda: held.after(request.after), LONG_POLL_S)
         return held.frames(later)
 
 

@@ -30,7 +30,7 @@ _SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
 _ALIVE_OPTIONS = ["-o", "ServerAliveInterval=2", "-o", "ServerAliveCountMax=3"]
 
 
-class Errand(msgspec.Struct):
+class RemoteConfig(msgspec.Struct):
     out: Path
     hosts: Hosts
     secret: bytes
@@ -39,8 +39,8 @@ class Errand(msgspec.Struct):
 
 
 class _Remote:
-    def __init__(self, errand: Errand, host: int, address: str) -> None:
-        hosts = errand.hosts
+    def __init__(self, config: RemoteConfig, host: int, address: str) -> None:
+        hosts = config.hosts
         self.label = hosts.label(host)
         self.started = time.monotonic()
         command = group.python(__name__, hosts.remote_python or sys.executable)
@@ -66,7 +66,7 @@ class _Remote:
             raise InputError(f"--ssh: cannot run {command[0]}: {error.strerror}") from None
         data = hosts.data and hosts.data.absolute()
         theirs = replace(hosts, index=host, bind=None, secret_file=None, data=data)
-        told = msgspec.json.encode(msgspec.structs.replace(errand, hosts=theirs), enc_hook=str)
+        told = msgspec.json.encode(msgspec.structs.replace(config, hosts=theirs), enc_hook=str)
         Thread(target=self._send, args=(told + b"\n",), daemon=True).start()
 
     def _send(self, line: bytes) -> None:
@@ -95,14 +95,14 @@ class _Remote:
 class Remotes:
     """The parts that this command starts. With ``--host-index`` there are none."""
 
-    def __init__(self, errand: Errand, addresses: list[str]) -> None:
-        self._errand = errand
+    def __init__(self, config: RemoteConfig, addresses: list[str]) -> None:
+        self._config = config
         self._addresses = addresses
         self._remotes: dict[int, _Remote] = {}
 
     def tend(self, started: bool) -> None:
         """Before round 0, a part that ends is the end of the run. Later it is started again."""
-        for host in range(1, len(self._addresses)) if self._errand.hosts.index is None else []:
+        for host in range(1, len(self._addresses)) if self._config.hosts.index is None else []:
             remote = self._remotes.get(host)
             if remote is not None:
                 status = remote.process.poll()
@@ -112,7 +112,7 @@ class Remotes:
                     continue
                 remote.hang_up()
                 remote.end(0.0)
-            self._remotes[host] = _Remote(self._errand, host, self._addresses[host])
+            self._remotes[host] = _Remote(self._config, host, self._addresses[host])
 
     def close(self) -> None:
         deadline = time.monotonic() + _ENDING_S
@@ -136,7 +136,9 @@ def main() -> None:
 
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     with open(0, "rb", closefd=False) as told:
-        errand = msgspec.json.decode(told.readline(), type=Errand, dec_hook=lambda to, x: to(x))
+        config = msgspec.json.decode(
+            told.readline(), type=RemoteConfig, dec_hook=lambda to, x: to(x)
+        )
     start = _Start()
 
     def end_with_input() -> None:
@@ -146,14 +148,14 @@ def main() -> None:
             os.kill(os.getpid(), signal.SIGTERM)
 
     Thread(target=end_with_input, daemon=True).start()
-    out, hosts, secret = errand.out, errand.hosts, errand.secret
+    out, hosts, secret = config.out, config.hosts, config.secret
     try:
-        if errand.scenario is None:
+        if config.scenario is None:
             commands.collect(out, hosts, secret, fetch=False)
         else:
-            slowdown = errand.slowdown
+            slowdown = config.slowdown
             commands.run(
-                errand.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
+                config.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
             )
     except (InputError, SimulatorError, OSError) as error:
         with suppress(OSError):

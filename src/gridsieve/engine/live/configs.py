@@ -179,7 +179,7 @@ class Configs:
             peers={at: self._address(at, layout.monitors[at]) for at in layout.peers(part.host)},
             backups=layout.backups(part.host),
             heartbeat_key=part.key(self._nonce, "heartbeats"),
-            round_s=part.period(1.0) if part.governed else None,
+            round_s=part.period(1.0) if part.paced else None,
         )
 
     def _lines(self, one: Placement) -> int:

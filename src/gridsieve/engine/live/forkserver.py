@@ -20,7 +20,7 @@ from typing import NamedTuple, NoReturn
 
 from gridsieve import plugins
 from gridsieve.engine.live.clock import SharedClock
-from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.status import DONE, StatusPages
 from gridsieve.engine.live.worker import Birth, Shared
@@ -65,7 +65,7 @@ class Plan(NamedTuple):
     shared: Shared
     end_gate: int
     configs: int
-    keyring: Keyring
+    key_tables: KeyTables
 
 
 class ForkServer:
@@ -360,7 +360,7 @@ def main() -> None:
     for scenario in plan.scenarios:
         with suppress(Exception):  # to share what it imports; each worker reports its own failure
             plugins.policy(scenario)
-    plan.keyring.lend()
+    plan.key_tables.lend()
     gc.freeze()
     parent = os.getpid()
     for server in range(plan.servers):

@@ -14,7 +14,7 @@ from gridsieve.engine.live.affinity import ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.forkserver import Child, Plan
-from gridsieve.engine.live.keyring import Keyring
+from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool, memory_file
@@ -42,7 +42,7 @@ class ProcessGroup:
         self._warm_up_gate, self._start_gate, self._end_gate = self._gates
         self._orders = memory_file("gridsieve-orders")
         with ExitStack() as handed:
-            keyring = Keyring.create(configs.checked_keys())
+            key_tables = KeyTables.create(configs.checked_keys())
             shared = Shared(
                 clock=memory_file("gridsieve-clock", clock.SIZE),
                 pages=memory_file("gridsieve-status", count * status.PAGE),
@@ -55,7 +55,7 @@ class ProcessGroup:
                 folder=part.folder,
                 address=part.addresses[part.host],
             )
-            for descriptor in (keyring.descriptor, shared.clock, shared.pages):
+            for descriptor in (key_tables.descriptor, shared.clock, shared.pages):
                 handed.callback(os.close, descriptor)
             self.clock = SharedClock(shared.clock, True)
             self.pages = StatusPages(shared.pages, 0, count)
@@ -78,12 +78,12 @@ class ProcessGroup:
                 shared=shared,
                 end_gate=self._end_gate,
                 configs=told.fileno(),
-                keyring=keyring,
+                key_tables=key_tables,
             )
             pickle.dump(plan, planned)
             told.flush()
             planned.seek(0)
-            passed = [plan.end_gate, plan.configs, keyring.descriptor, planned.fileno()]
+            passed = [plan.end_gate, plan.configs, key_tables.descriptor, planned.fileno()]
             self._server = subprocess.Popen(
                 [*python(f"{__package__}.forkserver"), str(os.getpid()), str(planned.fileno())],
                 stdin=subprocess.DEVNULL,
@@ -91,7 +91,7 @@ class ProcessGroup:
                 pass_fds=[*passed, *shared.descriptors(), *(own.fileno() for own in sockets)],
                 env=_ONE_THREAD | environment(),
             )
-            keyring.fill()
+            key_tables.fill()
             if not warm_up:
                 os.eventfd_write(self._warm_up_gate, 1)
         for own in sockets:

@@ -4,14 +4,67 @@ A thread appends and syncs them. Until then they are served from memory, so a sl
 holds up neither the backup nor anybody who follows the run.
 """
 
+from array import array
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from threading import Condition, Thread
 
-from gridsieve.runfolder import log
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.segment import SegmentKey
 
 BATCH_BYTES = 4 << 20
+
+
+class _Index:
+    """Where each segment lies. It lasts as long as the run, so it holds numbers and no objects."""
+
+    def __init__(self) -> None:
+        self._paths: list[Path] = []
+        self._rows = array("q")  # by arrival: host, incarnation, number, file, offset and size
+        # By host and incarnation, and then by number: where its row begins, or -1.
+        self._places: dict[tuple[int, int], array[int]] = defaultdict(lambda: array("q"))
+
+    def __len__(self) -> int:
+        return len(self._rows) // 6
+
+    def __contains__(self, key: SegmentKey) -> bool:
+        return self._place(key) >= 0
+
+    def add(self, key: SegmentKey) -> None:
+        places = self._places[key.host, key.incarnation]
+        places.extend([-1] * (key.number + 1 - len(places)))
+        places[key.number] = len(self._rows)
+        self._rows.extend([key.host, key.incarnation, key.number, 0, 0, 0])
+
+    def locate(self, entry: log.Entry) -> None:
+        if self._paths[-1:] != [entry.path]:
+            self._paths.append(entry.path)
+        at, file = self._place(entry.head.key), len(self._paths) - 1
+        self._rows[at + 3 : at + 6] = array("q", [file, entry.offset, entry.size])
+
+    def location(self, key: SegmentKey) -> tuple[Path, int, int]:
+        at = self._place(key)
+        file, offset, size = self._rows[at + 3 : at + 6]
+        return self._paths[file], offset, size
+
+    def keys(self, start: int, stop: int) -> list[SegmentKey]:
+        rows = self._rows[6 * start : 6 * stop]
+        return list(map(SegmentKey, rows[::6], rows[1::6], rows[2::6]))
+
+    def after(self, key: SegmentKey) -> list[SegmentKey]:
+        return [
+            SegmentKey(host, incarnation, number)
+            for (host, incarnation), places in sorted(self._places.items())
+            if host == key.host and incarnation >= key.incarnation
+            for number in range((key.number + 1) * (incarnation == key.incarnation), len(places))
+            if places[number] >= 0
+        ]
+
+    def _place(self, key: SegmentKey) -> int:
+        places = self._places.get((key.host, key.incarnation), ())
+        return places[key.number] if 0 <= key.number < len(places) else -1
 
 
 class HostLog:
@@ -22,29 +75,55 @@ class HostLog:
         self.error: OSError | None = None  # after which nothing more is written
         self._folder = folder
         self._host = host
-        self._synced = log.index([folder])
+        self._index = _Index()
         self._unsynced: dict[SegmentKey, bytes] = {}
-        self.keys = sorted(self._synced)  # only ever appended to
-        self.run = next((entry.head.run for entry in self._synced.values()), None)
+        self._run: bytes | None = None
+        for entry in (entry for path in log.files(folder) for entry in log.entries(path)):
+            if not self._is_of_this_run(entry.head):
+                raise InputError(f"{entry.path}: this is a log of another run than those beside it")
+            if entry.head.key not in self._index:
+                self._index.add(entry.head.key)
+                self._index.locate(entry)
         self._closed = False
         self._thread = Thread(target=self._write, name="log", daemon=True)
         self._thread.start()
 
     def __contains__(self, key: SegmentKey) -> bool:
         with self.changed:
-            return key in self._synced or key in self._unsynced
+            return key in self._index
+
+    @property
+    def count(self) -> int:
+        with self.changed:
+            return len(self._index)
+
+    @property
+    def keys(self) -> list[SegmentKey]:
+        return self.since(0)
+
+    def since(self, count: int, most: int = 1 << 40) -> list[SegmentKey]:
+        """All but the first so many, in the order of their arrival."""
+        with self.changed:
+            return self._index.keys(count, count + most)
+
+    def after(self, key: SegmentKey) -> list[SegmentKey]:
+        """The later ones of the same host, in order."""
+        with self.changed:
+            return self._index.after(key)
+
+    def of_host(self, host: int) -> list[SegmentKey]:
+        return self.after(SegmentKey(host, -1, 0))
 
     def add(self, frames: list[bytes]) -> list[SegmentKey]:
         """Raises ``ValueError`` for a frame that is damaged or from another run."""
         heads = list(map(log.head, frames))
         with self.changed:
             for head, frame in zip(heads, frames, strict=True):
-                self.run = self.run or head.run
-                if head.run != self.run:
+                if not self._is_of_this_run(head):
                     raise ValueError("a segment is from another run")
                 if head.key not in self:
                     self._unsynced[head.key] = frame
-                    self.keys.append(head.key)
+                    self._index.add(head.key)
             self.changed.notify_all()
         return [head.key for head in heads]
 
@@ -56,17 +135,12 @@ class HostLog:
             if self.error is not None:
                 raise self.error
 
-    def of_host(self, host: int) -> list[SegmentKey]:
-        return sorted(key for key in self.keys if key.host == host)
-
     def frames(self, keys: Iterable[SegmentKey]) -> list[bytes]:
         """Of the first so many of these as make a batch, if they are here."""
         frames: list[bytes] = []
         size = 0
         for key in keys:
-            with self.changed:
-                frame, entry = self._unsynced.get(key), self._synced.get(key)
-            if frame := frame or (entry and entry.frame()):
+            if frame := self._frame(key):
                 frames.append(frame)
                 size += len(frame)
             if size > BATCH_BYTES:
@@ -78,6 +152,19 @@ class HostLog:
             self._closed = True
             self.changed.notify_all()
         self._thread.join()
+
+    def _is_of_this_run(self, head: log.Head) -> bool:
+        self._run = self._run or head.run
+        return head.run == self._run
+
+    def _frame(self, key: SegmentKey) -> bytes | None:
+        with self.changed:
+            if key in self._unsynced or key not in self._index:
+                return self._unsynced.get(key)
+            path, offset, size = self._index.location(key)
+        with folders.naming(path), path.open("rb") as file:
+            file.seek(offset)
+            return file.read(size)
 
     def _write(self) -> None:
         file: log.Log | None = None
@@ -92,7 +179,7 @@ class HostLog:
                 entries = file.append(*batch.values())
                 with self.changed:
                     for entry in entries:
-                        self._synced[entry.head.key] = entry
+                        self._index.locate(entry)
                         del self._unsynced[entry.head.key]
                     self.changed.notify_all()
         except OSError as error:

@@ -18,7 +18,7 @@ from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.interrupts import Interrupts
-from gridsieve.engine.live.operator import Desk
+from gridsieve.engine.live.operator import OperatorServer
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
 from gridsieve.engine.live.status import CALM_COST, FORKED, LEAST_SLOWDOWN, MEAN_COST, WARM
@@ -64,8 +64,9 @@ class Peers:
     def abandon(self, reason: str) -> None:
         """There will be no round 0."""
 
-    def fetch_own(self) -> None:
-        """Get the newest segments of this host's earlier log, if others have any."""
+    def earlier_log(self, held: HostLog, host: int) -> Iterator[bytes]:
+        """This host's segments, newest first, from its own disk or else from its backups."""
+        raise NotImplementedError
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
         """The workers have been started."""
@@ -151,7 +152,7 @@ class Launcher:
                 joined = self._peers.join(held, self._dispatcher, self._interrupts)
                 running = self._start(exits, joined)
             except (InputError, SimulatorError, OSError, KeyboardInterrupt) as error:
-                if not held.keys and (joined is None or joined.terms is None):
+                if not held.count and (joined is None or joined.terms is None):
                     self._give_up(error, joined)
                 elif not isinstance(error, InputError):
                     raise NotRejoined(str(error) or "interrupted") from error
@@ -173,7 +174,8 @@ class Launcher:
         disk = "keep" if held.of_host(part.host) else "empty"
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
-        configs = Configs(part, joined.nonce, ports, self._plant_rows() if terms else None)
+        logged, plant_rows = self._catch_up() if terms else (0, None)
+        configs = Configs(part, joined.nonce, ports, plant_rows)
         found = survey(part.folder, list(self._nodes), 0, disk) if terms else []
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
@@ -191,7 +193,7 @@ class Launcher:
             now = (time.monotonic() + _REJOINING_LEAD_S - joined.epoch) / part.period(
                 terms.slowdown
             )
-            first = max(math.ceil(now) + 1, self._next_incarnation())
+            first = max(math.ceil(now), logged) + 1
         self._interrupts.checks.clear()
         self._slowdown = terms.slowdown
 
@@ -212,8 +214,8 @@ class Launcher:
         exits.callback(self._peers.close)  # before the group, whose pages it reads
         self._peers.begin(terms, group)
         inject = self._peers.propose if part.host else self._dispatcher.inject
-        desk = Desk(inject, self._dispatcher, held, self._peers.follow)
-        exits.enter_context(desk.open(part.folder))
+        server = OperatorServer(inject, self._dispatcher, held, self._peers.follow)
+        exits.enter_context(server.open(part.folder))
         if part.host == 0:
             announcing = Thread(target=self._announce, args=(start,))
             announcing.start()
@@ -256,7 +258,7 @@ class Launcher:
         part, scenario, cores = self._part, self._part.scenario, limits.cores()
         lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
         self._call_roll(group, FORKED)
-        usable = pacing.usable_cores(cores, limits.idle_cores()) if part.governed else cores
+        usable = pacing.usable_cores(cores, limits.idle_cores()) if part.paced else cores
         wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
         period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
         group.warm_up(moment + lead_s + period, period)
@@ -313,24 +315,17 @@ class Launcher:
         end = self._part.scenario.rounds if stop is None else stop.round
         return joined.epoch + end * self._part.period(terms.slowdown) < time.monotonic()
 
-    def _next_incarnation(self) -> int:
-        """Later than all that this host is known to have logged."""
-        for frame in self._held.frames(self._held.of_host(self._part.host)[-1:]):
-            last = log.decode(frame, range(0))
-            return max(last.key.incarnation, last.rounds) + 1
-        return 1
-
-    def _plant_rows(self) -> dict[int, bytes]:
-        """By island: the newest rows of the plants that this host ran before."""
-        self._peers.fetch_own()
-        wanted, rows = self._part.layout.islands_on(self._part.host), dict[int, bytes]()
-        for key in reversed(self._held.of_host(self._part.host)):
-            if len(rows) == len(wanted):
-                break
-            for found in log.decode(self._held.frames([key])[0]).rows:
+    def _catch_up(self) -> tuple[int, dict[int, bytes]]:
+        """How far this host's log had got; and by island, the newest rows of its plants."""
+        host, logged, rows = self._part.host, 0, dict[int, bytes]()
+        for segment in map(log.decode, self._peers.earlier_log(self._held, host)):
+            logged = max(logged, segment.key.incarnation, segment.rounds)
+            for found in reversed(segment.rows):
                 if found.node == PLANT:
                     rows.setdefault(found.island, found.data)
-        return rows
+            if len(rows) == len(self._part.layout.islands_on(host)):
+                break
+        return logged, rows
 
     def _record(self, running: Running) -> bool:
         """Log the run to its end. Returns whether it goes on without this host."""

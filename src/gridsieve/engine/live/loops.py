@@ -22,7 +22,7 @@ from gridsieve.control.sample import Sample
 from gridsieve.engine.live import wires
 from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
-from gridsieve.engine.live.observer import Observer, SyncTimer
+from gridsieve.engine.live.observer import GapTimer, Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
 from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, StatusPages
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
@@ -78,6 +78,7 @@ class ControllerLoop:
         self._lag = Lag(page, 0)
         self._observer = observer
         self._timer = SyncTimer(observer, name)
+        self._gaps = GapTimer(observer, name)
         self._port = port
         self._take = port.take
         self._send = port.send
@@ -107,6 +108,7 @@ class ControllerLoop:
         round = first
         count: i64 = 0
         obeyed: i64 = 0
+        late = 0.0
         while round < end:
             clock.wait(float(round) + phase)
             skipped = max(0, i64(clock.reached - phase) - round)
@@ -115,6 +117,8 @@ class ControllerLoop:
                 inbox = self._take_all()  # first, so that none is from after the round
                 skipped = max(0, i64(clock.position() - phase) - round)
             self._lag.note(skipped)
+            if skipped or round & 63 == 0:
+                self._gaps.see(round, skipped, late, clock.period)
             round += skipped
             if round >= end or round >= clock.end:
                 break

@@ -9,7 +9,6 @@ process exchanges one datagram a round with each host, not with each controller.
 from __future__ import annotations
 
 import math
-import os
 import time
 from typing import Final, final
 
@@ -20,8 +19,9 @@ from gridsieve.engine.live import heartbeats, wires
 from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.heartbeats import Heartbeats
-from gridsieve.engine.live.observer import Observer
-from gridsieve.engine.live.pacing import LOOK_ROUNDS, Governor
+from gridsieve.engine.live.observer import CoreWaits, Observer
+from gridsieve.engine.live.pacing import LOOK_ROUNDS, Pacer
+from gridsieve.engine.live.scheduler import StealWatch
 from gridsieve.engine.live.status import (
     BACKUP,
     BACKUP_INCARNATION,
@@ -31,7 +31,6 @@ from gridsieve.engine.live.status import (
     PAGE,
     StatusPages,
 )
-from gridsieve.engine.live.steal import StealWatch
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.runfolder.segment import Observation
 
@@ -56,7 +55,7 @@ class LinkEnd:
 class Monitor:
     """A link end's place in the list is also the index of its plant's address.
 
-    The warm-up has no heartbeats and no pacing. Only one machine may have a governor.
+    The warm-up has no heartbeats and no pacing. Only one machine may have a pacer.
     """
 
     def __init__(
@@ -76,14 +75,14 @@ class Monitor:
         self._ends = ends
         self._by_number = {int(end.link.number): end for end in ends}
         self._ticks: i64 = TICKS if ends else 1
-        self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
-        self._waited_s = self._waits_s()
+        self._waits = CoreWaits()
+        self._waited_s = 0.0  # after the last look at the clock
         self._steal = StealWatch(observer.tell)
         self._steal_due: i64 = 0
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
         self.pacing = False
-        self.governor: Governor | None = None
+        self.pacer: Pacer | None = None
 
     def run(self, first: i64, end: i64) -> int:
         """Serve the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
@@ -114,16 +113,15 @@ class Monitor:
 
     def _next(self, round: i64) -> i64:
         """Skip to the present. Slow code starves a monitor too, so its wait for a core is told."""
+        waited_s = self._waited_s + self._waits.mark()
         now: i64 = math.floor(self._clock.position())
-        before, self._waited_s = self._waited_s, self._waits_s()
+        self._waited_s = 0.0
         if now <= round:
             return round
-        waited = (self._waited_s - before) / self._clock.period
+        self._waited_s = self._waits.mark()  # on either side of that look, so it counts for both
+        waited = (waited_s + self._waited_s) / self._clock.period
         self._observer.tell(Observation("monitor_gap", round, now, detail=f"{waited:.1f}"))
         return now
-
-    def _waits_s(self) -> float:
-        return int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
 
     def _take(self, datagrams: list[bytes]) -> None:
         clock, beats = self._clock, self.heartbeats
@@ -174,17 +172,17 @@ class Monitor:
     def _pace(self, round: i64, behind: list[float]) -> None:
         if max(behind) >= CROWDED_ROUNDS:
             self._clock.set_roaming(round + ROAMING_ROUNDS)
-        if self.governor is not None:
-            self._govern(self.governor, behind)
+        if self.pacer is not None:
+            self._adjust(self.pacer, behind)
 
-    def _govern(self, governor: Governor, behind: list[float]) -> None:
-        clock, before = self._clock, governor.slowdown
+    def _adjust(self, pacer: Pacer, behind: list[float]) -> None:
+        clock, before = self._clock, pacer.slowdown
         now = time.monotonic()
         position = (now - clock.epoch) / clock.period
-        governor.see(max(position, 0.0), behind)
-        if governor.slowdown != before and position < float(clock.end):
-            period = clock.period * governor.slowdown / before
+        pacer.see(max(position, 0.0), behind)
+        if pacer.slowdown != before and position < float(clock.end):
+            period = clock.period * pacer.slowdown / before
             clock.set(now - position * period, period)
             first = math.ceil(position)
-            detail = f"{clock.due(float(first))} {governor.slowdown}"
+            detail = f"{clock.due(float(first))} {pacer.slowdown}"
             self._observer.tell(Observation("paced", first, detail=detail))

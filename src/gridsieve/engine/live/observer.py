@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
 from typing import Final, final
 
 import msgspec
 from mypy_extensions import i64
 
+from gridsieve.control.params import TIMELY_ROUNDS
+from gridsieve.engine.live.scheduler import current_core
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder.segment import Observation
 
@@ -35,6 +38,43 @@ class Observer:
         if text not in self._troubles:
             self._troubles.add(text)
             self.tell(Observation("note", round, detail=text))
+
+
+@final
+class CoreWaits:
+    """The kernel's count of how long this process was ready to run, and had no core."""
+
+    def __init__(self) -> None:
+        self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
+        self._marked_s = self._total_s()
+
+    def mark(self) -> float:
+        """The seconds since the last mark."""
+        before, self._marked_s = self._marked_s, self._total_s()
+        return self._marked_s - before
+
+    def _total_s(self) -> float:
+        return int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+
+
+@final
+class GapTimer:
+    """Passes on what the kernel knows of a controller's gap. That alone excuses nothing."""
+
+    def __init__(self, observer: Observer, node: str) -> None:
+        self._observer = observer
+        self._node = node
+        self._waits = CoreWaits()
+
+    def see(self, round: i64, skipped: i64, late_s: float, period: float) -> None:
+        """Call this at each gap, and now and then. ``late_s`` is that of the round before."""
+        waited = int(self._waits.mark() / period)
+        if skipped > TIMELY_ROUNDS:
+            # If its own code had control, only a stall of this very core can have held it up.
+            detail = f"{waited} {current_core() if late_s > period else ''}"
+            self._observer.tell(
+                Observation("waited", round, round + skipped, self._node, None, detail)
+            )
 
 
 @final

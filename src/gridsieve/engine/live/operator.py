@@ -138,7 +138,7 @@ def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:
     return answer
 
 
-class Desk:
+class OperatorServer:
     """The launcher's end. ``follow`` is called when somebody wants the other hosts' segments."""
 
     def __init__(
@@ -199,10 +199,10 @@ class Desk:
     def _stream(self, connection: Connection) -> None:
         held, sent = self._held, 0
         self._follow()
-        while not self._closed or sent < len(held.keys):
+        while not self._closed or sent < held.count:
             with held.changed:
-                if sent == len(held.keys):
+                if sent == held.count:
                     held.changed.wait(_RETRY_S)
-            for frame in held.frames(held.keys[sent:]):
+            for frame in held.frames(held.since(sent, 64)):
                 connection.send_bytes(frame)
                 sent += 1

@@ -11,7 +11,7 @@ _CROWDED_IDLE = 0.5  # of the cores; with less, other programs crowd the machine
 _CROWDED_SHARE = 0.125  # of the cores, which a run gets even then
 _CROWDED_SLOWDOWN = 5.0
 
-LOOK_ROUNDS = 2  # between two calls of the governor
+LOOK_ROUNDS = 2  # between two calls of the pacer
 _FORGIVEN = 0.01  # of a round, in each
 _MOST_DEBT, _MOST_REAL_DEBT = 3.0, 10.0  # rounds; real time is worth more of them
 _DEBT_SHARE = 0.01  # of a short run
@@ -43,7 +43,7 @@ def least_slowdown(
 
 
 def usable_cores(cores: float, idle: float) -> float:
-    """What a start-up can count on. A governor can only follow, and would come too late for it."""
+    """What a start-up can count on. A pacer can only follow, and would come too late for it."""
     return cores if idle >= _CROWDED_IDLE * cores else max(idle, _CROWDED_SHARE * cores)
 
 
@@ -55,7 +55,7 @@ def first_slowdown(least: float, crowded: float) -> float:
     return max(crowded, _CROWDED_SLOWDOWN) if crowded > least else least
 
 
-class Governor:
+class Pacer:
     """Chooses the slowdown. It is never below ``least``, by default the first.
 
     The *debt* is the rounds that the average worker has lately missed. A long gap of a single

@@ -31,7 +31,7 @@ from gridsieve.engine.live.loops import ControllerLoop, PlantLoop, Terminal
 from gridsieve.engine.live.monitor import LinkEnd, Monitor
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.orders import OrderReader
-from gridsieve.engine.live.pacing import Governor, rounded_up
+from gridsieve.engine.live.pacing import Pacer, rounded_up
 from gridsieve.engine.live.spool import Area, Ring, SpooledRoundLog
 from gridsieve.engine.live.status import (
     CALM_COST,
@@ -69,7 +69,7 @@ class Shared(NamedTuple):
     pages: int
     spool: int
     orders: int
-    warm_up_gate: int  # even without a warm-up it opens, once the keyring is filled
+    warm_up_gate: int  # even without a warm-up it opens, once the key tables are filled
     start_gate: int
     warm_up: bool  # a host that rejoins has none
     observers: list[Area]  # by worker, and then by fork server
@@ -111,7 +111,7 @@ class ControllerConfig(NamedTuple):
         kit = self.kit._replace(site=site, keys=keys)
         warm_up = shared.warm_up and birth.restart is None
         if not warm_up:
-            _wait(shared.warm_up_gate)  # the store's records are checked against the keyring
+            _wait(shared.warm_up_gate)  # the store's records are checked against the key tables
             self._limber_up(kit)
         if birth.restart is not None:
             _wait(birth.gate)
@@ -273,7 +273,7 @@ class MonitorConfig(NamedTuple):
     peers: dict[int, Address]  # their monitors, by host
     backups: list[int]
     heartbeat_key: bytes
-    round_s: float | None  # at slowdown 1, if it is to govern the pace
+    round_s: float | None  # at slowdown 1, if it is to adjust the pace
     phase: float = 0.0
 
     def run(self, birth: Birth, shared: Shared) -> None:
@@ -302,7 +302,7 @@ class MonitorConfig(NamedTuple):
             real.backups = self.backups
         if self.round_s is not None:
             first = rounded_up(clock.period / self.round_s)
-            real.governor = Governor(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
+            real.pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
         real.run(min(now, clock.first), clock.end)
 
 

@@ -11,13 +11,15 @@ from gridsieve.control import seal
 from gridsieve.engine.live.spool import memory_file
 
 
-class Keyring(NamedTuple):
+class KeyTables(NamedTuple):
     descriptor: int
     public_keys: list[bytes]
 
     @classmethod
-    def create(cls, public_keys: list[bytes]) -> "Keyring":
-        descriptor = memory_file("gridsieve-keyring", max(1, len(public_keys)) * curve.TABLE_BYTES)
+    def create(cls, public_keys: list[bytes]) -> "KeyTables":
+        descriptor = memory_file(
+            "gridsieve-key-tables", max(1, len(public_keys)) * curve.TABLE_BYTES
+        )
         return cls(descriptor, public_keys)
 
     def fill(self) -> None:

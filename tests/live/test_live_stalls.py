@@ -1,0 +1,94 @@
+"""A stall or a delay at the worst moment changes no verdict."""
+
+import shutil
+
+import pytest
+from live_rigs import ENDLESS, hijack, scenario
+
+from gridsieve.control.records import Record
+from gridsieve.engine.live import operator
+from gridsieve.engine.node import store
+
+pytestmark = pytest.mark.serial
+
+SPREAD = "--spread", "--slowdown", 1
+
+SLEEPER = """
+import time
+from gridsieve.control.screened import Screened
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.due, self.keeps_messages = site.index == 1, False  # it reads as the product does
+    def judge(self, own, neighbor):
+        if self.due and own.round >= {at}:
+            self.due = False
+            time.sleep({seconds})
+        return super().judge(own, neighbor)
+"""
+
+# Some other core seems to be gone all the time.
+STEAL = """
+import time
+from gridsieve.engine.live import scheduler
+scheduler.StealWatch.__init__.__defaults__ = (lambda: {9999: int(time.monotonic() * 1000)},)
+"""
+
+
+def test_steal_time_beside_it_does_not_excuse_a_controller_that_sleeps(start, write, tmp_path):
+    (tmp_path / "mine.py").write_text(SLEEPER.format(at=60, seconds=0.5))
+    (tmp_path / "sitecustomize.py").write_text(STEAL)
+    write(scenario(130, hijack(60, "isle-0/0")))
+    run = start(
+        "out", "--policy", "mine.py:Mine", "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)}
+    )
+    run.ends(3)
+    assert "rows of the controller isle-0/1 are missing" in run.text
+
+
+def test_a_verdict_never_predates_its_lie(start, write, tmp_path):
+    """The controller stalls with datagrams unread, and meanwhile the lie comes in behind them."""
+    (tmp_path / "mine.py").write_text(SLEEPER.format(at=56, seconds=0.14))
+    text = scenario(100, hijack(60, "isle-0/0"), controllers=9).replace("[3, 3]", "[8, 8]")
+    write(text + "[network]\nduplicate = 1.0\n")
+    run = start("out", "--policy", "mine.py:Mine", "--slowdown", 1)
+    run.ends(0, 3)
+    assert max(row["late_ms"] for row in run.rows("rounds", node="isle-0/1")) >= 140
+    (verdict,) = run.rows("verdicts", observer="isle-0/1", verdict="hijacked")
+    records = map(Record, store.read(run.out / "state/isle-0/1").notices)
+    (accused,) = [record.round for record in records if record.accuser == 1]
+    assert verdict["round"] >= accused >= 60 and run.summary["false_isolations"] == 0
+
+
+SLOW_TO_ANSWER = """
+import os, time
+from gridsieve.engine.cluster import server
+answer = server.Server._answer
+def slowly(self, host, request):
+    time.sleep(1.5 * (host == 0 and os.path.exists("slow")))
+    return answer(self, host, request)
+server.Server._answer = slowly
+"""
+
+
+def test_a_replacement_waits_for_a_slow_backup_and_resumes_its_plant(part, write, tmp_path):
+    """Host 2 tells the time at once, but only host 1 has the log."""
+    step = {"at": 40, "do": "load", "island": "isle-0", "scale": 1.3}
+    write("open_ended = true\n" + scenario(ENDLESS, step))
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_ANSWER)
+    slow = {1: {"PYTHONPATH": str(tmp_path)}}
+    first, *others = (part(index, 3, *SPREAD, env=slow.get(index)) for index in range(3))
+    first.reach(120)
+    killed = first.kill()
+    shutil.rmtree(first.out)
+    (tmp_path / "slow").touch()
+    first = part(0, 3, *SPREAD)
+    first.says("started")
+    (tmp_path / "slow").unlink()
+    first.wait(30)
+    operator.stop(first.out)
+    for command in (first, *others):
+        command.ends(0)
+    rows = sorted(first.rows("plant", node="isle-0/0"), key=lambda row: row["round"])
+    count = sum(row["round"] <= killed for row in rows)
+    assert rows[count]["setpoint"] == rows[count - 1]["setpoint"] != 1
