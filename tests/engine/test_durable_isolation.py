@@ -99,7 +99,7 @@ def run_until_killed(kits, out, moment):
     """Run the island with a real disk under A, and die around the sync of its first notice."""
     notes = raw.Notes((out / "notes").open("ab", buffering=0).write)
     world = World(kits[0].scenario, kits, notes, lambda *_: None, None, None)
-    drive = world.hosts[0].drive = Drive.real(out, A, out / "a")
+    drive = world.stations[0].drive = Drive.real(out, A, out / "a")
     sync = drive.file.sync
 
     def deadly_sync():

@@ -137,7 +137,7 @@ def test_an_island_is_freed_without_the_garbage_collector(tmp_path):
     gc.disable()
     try:
         run(five(), tmp_path, tap=tap)
-        assert not any(type(thing) is world.Host for thing in gc.get_objects())
+        assert not any(type(thing) is world.Station for thing in gc.get_objects())
     finally:
         gc.enable()
     assert gc.get_threshold() == thresholds

@@ -191,7 +191,7 @@ def _write_tables(
 def _convert(task: _Task) -> list[series.Remainder]:
     """Write these islands' files and stores. The frames come by their first rounds."""
     islands = {
-        number: series.Series(task.out, number, island, rounds, task.live)
+        number: series.IslandTables(task.out, number, island, rounds, task.live)
         for number, (island, rounds) in zip(task.numbers, task.islands, strict=True)
     }
     images: dict[tuple[int, int], _Image] = {}

@@ -87,7 +87,7 @@ class Remainder:
     gaps: Gaps = field(default_factory=Gaps)
 
 
-class Series:
+class IslandTables:
     """Takes an island's rows and notes in any order, and writes each block when told to."""
 
     def __init__(self, out: Path, number: int, island: Island, rounds: int, live: bool) -> None:

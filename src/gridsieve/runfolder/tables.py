@@ -16,7 +16,8 @@ from gridsieve.runfolder import folders
 from gridsieve.runfolder.segment import Fault
 from gridsieve.scenario.model import Scenario
 
-_GROUP_ROWS = 1 << 16
+# A reader of one island decodes each row group that it has a part in.
+_GROUPS, _LEAST_GROUP_ROWS, _MOST_GROUP_ROWS = 64, 1 << 10, 1 << 16
 _NUMBER, _TEXT = pa.int64(), pa.string()
 _SCHEMAS: dict[str, dict[str, pa.DataType]] = {
     "verdicts": {
@@ -93,7 +94,8 @@ def write(
         path, schema = out / f"{name}.parquet", pa.schema(_SCHEMAS[name])
         with folders.naming(path), writer(path, schema) as file:
             if (table := pa.Table.from_batches(parts, schema)).num_rows:
-                file.write_table(table, _GROUP_ROWS)
+                size = min(max(table.num_rows // _GROUPS, _LEAST_GROUP_ROWS), _MOST_GROUP_ROWS)
+                file.write_table(table, size)
 
 
 def writer(path: Path, schema: pa.Schema, **options: Any) -> pq.ParquetWriter:

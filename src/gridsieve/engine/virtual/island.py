@@ -92,7 +92,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         segment.rounds, segment.rows = world.round, world.window(number)
         segment.notes = [(number, b"".join(notes))] if notes else []
         segment.stores = [
-            (number, host.kit.place, store.trim(host.drive.file.read())) for host in world.hosts
+            (number, one.kit.place, store.trim(one.drive.file.read())) for one in world.stations
         ]
         segment.cpu_seconds = time.thread_time() - began
         if world.round == part.rounds or watcher.stopping():
@@ -110,7 +110,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
 
 def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> None:
     """Where a segment ends has no effect on the tables, so the wall clock may decide it."""
-    stride = min(_STRIDE // len(world.hosts), _MOST_STRIDE_ROUNDS)
+    stride = min(_STRIDE // len(world.stations), _MOST_STRIDE_ROUNDS)
     deadline = time.monotonic() + seconds
     while world.round < world.window_end and not watcher.stopping():
         world.run_until(min(world.window_end, world.round + stride))

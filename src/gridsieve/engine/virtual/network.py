@@ -21,7 +21,7 @@ class Box(Frame):
 
     def __init__(self) -> None:
         super().__init__()
-        self.first: list[bytes] = []  # a hijacked node's, and what the weather delayed or doubled
+        self.first: tuple[bytes, ...] = ()  # a hijacked node's, and any delayed or doubled
         self._owed_key: bytes | None = None  # while the body still lacks its tag
 
     def seal(self, key: bytes) -> None:
@@ -43,11 +43,10 @@ class Box(Frame):
         super().clear()
 
     def datagrams(self) -> list[bytes]:
-        return [*self.first, self.dump()] if self.size() else self.first
+        return [*self.first, self.dump()] if self.size() else list(self.first)
 
     def empty(self) -> None:
-        if self.first:
-            self.first = []
+        self.first = ()
         self.clear()
 
     def _add_tag(self) -> None:
@@ -57,7 +56,7 @@ class Box(Frame):
 
 
 @final
-class Port:
+class LinkEnds:
     """One node's ends of its links."""
 
     def __init__(self) -> None:
@@ -76,14 +75,14 @@ class Port:
         return datagrams
 
 
-def connect(neighbors: list[list[int]]) -> list[Port]:
-    """A port for each node, given each one's neighbors in rising order."""
-    ports = [Port() for _ in neighbors]
-    for index, near in enumerate(ports):
-        for far in [ports[at] for at in neighbors[index] if at > index]:
+def connect(neighbors: list[list[int]]) -> list[LinkEnds]:
+    """Each node's ends, given each one's neighbors in rising order."""
+    ends = [LinkEnds() for _ in neighbors]
+    for index, near in enumerate(ends):
+        for far in [ends[at] for at in neighbors[index] if at > index]:
             one, other = Box(), Box()
             near.even.append(one)
             near.odd.append(other)
             far.even.append(other)
             far.odd.append(one)
-    return ports
+    return ends

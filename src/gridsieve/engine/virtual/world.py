@@ -19,7 +19,7 @@ from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.node import Node
 from gridsieve.engine.node.seeds import derive
 from gridsieve.engine.node.writers import Writer
-from gridsieve.engine.virtual.network import Port, connect
+from gridsieve.engine.virtual.network import LinkEnds, connect
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.raw import ROW_SIZE, Notes, RoundLog, plant_row
 from gridsieve.runfolder.segment import PLANT, Rows
@@ -33,14 +33,14 @@ SOCKET_BUFFER: Final = 256  # datagrams that wait for a paused node; later ones 
 
 
 @final
-class Host:
+class Station:
     """What outlasts a node's crash."""
 
     def __init__(
-        self, kit: Kit, port: Port, announce: Callable[[int, str, str, str], object]
+        self, kit: Kit, ends: LinkEnds, announce: Callable[[int, str, str, str], object]
     ) -> None:
         self.kit = kit
-        self.port = port
+        self.ends = ends
         self.drive = Drive.simulated()
         self.log = RoundLog(1)
         self.node: Node | None = None
@@ -73,8 +73,8 @@ class World:
         """``position[0]`` is kept at 1 + round * NODES + index, negated while that node starts."""
         self._position = position
         self.round: i64 = 0  # the next to run
-        ports = connect([kit.neighbors for kit in kits])
-        self.hosts = [Host(kit, ports[kit.place], announce) for kit in kits]
+        ends = connect([kit.neighbors for kit in kits])
+        self.stations = [Station(kit, ends[kit.place], announce) for kit in kits]
         self._spare = Frame()
         self._plant = Plant(scenario, scenario.islands[0])
         self._plant_rows: list[bytes] = []
@@ -87,8 +87,8 @@ class World:
         self._own_code = position is build is tap is None
 
     def start(self) -> None:
-        for host in self.hosts:
-            self._start(host)
+        for station in self.stations:
+            self._start(station)
 
     def leave_nodes(self) -> None:
         """From here until the next round, no plug-in is to blame."""
@@ -96,22 +96,22 @@ class World:
             self._position[0] = 0
 
     def close(self) -> None:
-        """A node and its host refer to each other, so neither would be freed by itself."""
-        for host in self.hosts:
-            host.end_node()
+        """A node and its station refer to each other, so neither would be freed by itself."""
+        for station in self.stations:
+            station.end_node()
 
     def open_window(self, rounds: i64) -> None:
         """Drop the rows so far, and make room for those of the next rounds."""
         self._plant_rows = []
         self._window = self.round
         self.window_end = self.round + rounds
-        for host in self.hosts:
-            host.log.clear(self.round, rounds)
+        for station in self.stations:
+            station.log.clear(self.round, rounds)
 
     def window(self, island: int) -> list[Rows]:
         """The rows since ``open_window``: each controller's, and the plant's."""
         size = (self.round - self._window) * ROW_SIZE
-        logs = [(host.kit.place, bytes(host.log.rows[:size])) for host in self.hosts]
+        logs = [(station.kit.place, bytes(station.log.rows[:size])) for station in self.stations]
         logs.append((PLANT, b"".join(self._plant_rows)))
         return [Rows(island, node, self._window, data) for node, data in logs]
 
@@ -123,36 +123,36 @@ class World:
             self.round += 1
 
     def _run(self, round: i64) -> None:
-        plant, hosts = self._plant, self.hosts
+        plant, stations = self._plant, self.stations
         plant.step(round)
         self._plant_rows.append(plant_row(round, plant))
-        count: i64 = len(hosts)
+        count: i64 = len(stations)
         # Their order changes no record, and those that ran last are still in the cache.
         backward = round & 1 != 0 and self._own_code
         for at in range(count):
             index = count - 1 - at if backward else at
-            host = hosts[index]
-            node = host.node
-            if node is not None and not host.paused:
+            station = stations[index]
+            node = station.node
+            if node is not None and not station.paused:
                 if self._position is not None:
                     self._position[0] = 1 + round * NODES + index
-                self._step(round, index, host, node)
+                self._step(round, index, station, node)
                 plant.setpoints[index] = node.setpoint
                 node.finish(round, 0.0)
-        for host in hosts:
-            if host.paused:
-                room = max(0, SOCKET_BUFFER - len(host.backlog))
-                host.backlog += host.port.take(round + 1)[:room]
-            elif host.node is None:
-                host.port.take(round + 1)
+        for station in stations:
+            if station.paused:
+                room = max(0, SOCKET_BUFFER - len(station.backlog))
+                station.backlog += station.ends.take(round + 1)[:room]
+            elif station.node is None:
+                station.ends.take(round + 1)
 
-    def _step(self, round: i64, index: i64, host: Host, node: Node) -> None:
-        boxes, frames = host.port.boxes(round), node.frames
+    def _step(self, round: i64, index: i64, station: Station, node: Node) -> None:
+        boxes, frames = station.ends.boxes(round), node.frames
         for slot, box in enumerate(boxes):
             frames[slot] = box
-        if node.is_plain() and not host.backlog:
-            host.sample = self._plant.sample(index, host.sample)
-            node.begin(round, host.sample)
+        if node.is_plain() and not station.backlog:
+            station.sample = self._plant.sample(index, station.sample)
+            node.begin(round, station.sample)
             for box in boxes:
                 for datagram in box.first:
                     self._spare.load(datagram)
@@ -162,35 +162,35 @@ class World:
                 box.empty()
             node.end(round)
         else:
-            inbox, host.backlog = host.backlog + host.port.take(round), []
+            inbox, station.backlog = station.backlog + station.ends.take(round), []
             node.step(round, self._plant.sample(index), inbox)
         for slot, datagram in node.datagrams:
-            boxes[slot].first.append(datagram)
+            boxes[slot].first += (datagram,)
         if self._tap is not None:
-            for receiver, box in zip(host.kit.neighbor_names, boxes, strict=True):
+            for receiver, box in zip(station.kit.neighbor_names, boxes, strict=True):
                 for datagram in box.datagrams():
-                    self._tap(round, host.kit.name, receiver, datagram)
+                    self._tap(round, station.kit.name, receiver, datagram)
 
     def _apply(self, step: timeline.Step) -> None:
-        host = self.hosts[step.place]
-        host.paused = step.action == "pause"
+        station = self.stations[step.place]
+        station.paused = step.action == "pause"
         if step.action == "pause":
-            host.backlog += host.port.take(self.round)
+            station.backlog += station.ends.take(self.round)
         elif step.action == "kill":
-            host.end_node()
-            host.port.take(self.round)
-            host.backlog = []
+            station.end_node()
+            station.ends.take(self.round)
+            station.backlog = []
         elif step.action == "start":
             for disk, seed in step.disks:
-                host.drive.crash(disk, seed)
-            self._start(host)
+                station.drive.crash(disk, seed)
+            self._start(station)
 
-    def _start(self, host: Host) -> None:
-        kit = host.kit
+    def _start(self, station: Station) -> None:
+        kit = station.kit
         if self._position is not None:
             self._position[0] = -1 - self.round * NODES - kit.place
         incarnation = derive(kit.scenario.seed, kit.name, "incarnation", self.round)
-        writer = Writer(kit, host.drive)
-        host.node = Node(
-            kit, incarnation, writer, host.log, self._notes, host.announce, self._build
+        writer = Writer(kit, station.drive)
+        station.node = Node(
+            kit, incarnation, writer, station.log, self._notes, station.announce, self._build
         )
