@@ -39,18 +39,18 @@ class Causes:
         self.free = (able & (beside | (chunk.status == OK)))[rows]
         self._free_kw = self.free * self._grid.rating_kw
 
-    def of_shares(self) -> Array:
-        """By round and converter: the first cause that applies, as an index; -1 if none does."""
-        return self._first(self._held(self._share < 0), False)
+    def of_shares(self, out: Array) -> Array:
+        """For each share that is ``out``: the first cause that applies, as an index, or -1."""
+        return self._first(self._held(self._share < 0), False, out)
 
-    def of_voltages(self) -> Array:
-        """The same by round and bus."""
+    def of_voltages(self, out: Array) -> Array:
+        """The same for each bus's voltage."""
         chunk, rows = self._chunk, self._rows
         held = np.repeat(~self.free.any(axis=1)[:, None], len(self._grid.names), axis=1)
         held[:, : self.free.shape[1]] |= self._held(chunk.voltage[rows] < 1)
         apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
         spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
-        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0))
+        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0), out)
 
     @cached_property
     def overload(self) -> Array:
@@ -119,8 +119,12 @@ class Causes:
         result: Array = ~self.free | np.where(should_give_more, at_ceiling, at_floor)
         return result
 
-    def _first(self, held: Array, unseen: Array | bool) -> Array:
-        masks = self.overload[:, None], held, unseen, self.weak_lines[:, None], self._step[:, None]
+    def _first(self, held: Array, unseen: Array | bool, out: Array) -> Array:
+        cheap = self.overload[:, None] | held | unseen
+        weak = np.zeros(len(out), bool)  # a load flow is dear
+        if len(rest := np.flatnonzero((out & ~cheap).any(axis=1))):
+            weak[rest] = Causes(self._chunk, self._rows[rest]).weak_lines
+        masks = self.overload[:, None], held, unseen, weak[:, None], self._step[:, None]
         return np.select(np.broadcast_arrays(*masks), range(len(CAUSES)), -1)
 
 

@@ -116,13 +116,15 @@ class Chunk:
         Events prove silence, and so does an observer that counts no neighbor as heard.
         """
         graph, timeline = self.setting.graph, self.setting.timeline
-        silence = self.rounds[:, None] - timeline.heard_until[self.stretch]
+        silence: Array = self.rounds[:, None] - timeline.heard_until[self.stretch]
         if (deaf := self.heard == 0).any():
             run = windows.streak(deaf)[:, graph.observer]
             under_way = np.minimum(1 + timeline.flight.max(axis=0) + self.setting.case.live, TIMELY)
             silence = np.maximum(silence, np.where(run > 0, run + TIMELY - under_way, -NEVER))
-        result: Array = np.clip(silence, -1, None)
-        return np.minimum(result, self.awake[:, graph.observer])
+        np.maximum(silence, -1, out=silence)
+        silent = np.flatnonzero(silence.max(axis=0) >= 0)
+        silence[:, silent] = np.minimum(silence[:, silent], self.awake[:, graph.observer[silent]])
+        return silence
 
     def _lay_out(self, cursor: Cursor, key: str, width: int, mark: str) -> Rows:
         """A table's columns by round and ``key``. A cell is present if its ``mark`` is known."""

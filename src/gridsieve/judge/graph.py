@@ -50,13 +50,17 @@ class Graph:
 
     def pieces(self, usable: Array) -> Array:
         """By stretch and node: the lowest node that it is joined to over the usable edges."""
-        labels = np.tile(np.arange(self.size, dtype=np.int16), (len(usable), 1))
-        while True:
-            offered = np.where(usable, labels[:, self.subject], self.size)
-            lowest = np.minimum(labels, self.by_observer(np.minimum, offered, self.size))
-            if (lowest == labels).all():
-                return labels
-            labels = np.take_along_axis(lowest, lowest, axis=1)
+        keys: dict[bytes, int] = {}  # many stretches are alike
+        kind = np.array([keys.setdefault(row.tobytes(), len(keys)) for row in usable], np.intp)
+        distinct = np.frombuffer(b"".join(keys), bool).reshape(len(keys), self.edges)
+        row, edge = distinct.nonzero()
+        here, there = (row * self.size + ends[edge] for ends in (self.observer, self.subject))
+        labels = np.arange(len(keys) * self.size)
+        while len(apart := np.flatnonzero(labels[there] < labels[here])):
+            np.minimum.at(labels, here[apart], labels[there[apart]])
+            labels = labels[labels]
+        result: Array = (labels % self.size).astype(np.int16).reshape(-1, self.size)[kind]
+        return result
 
     def nearest(self, node: int, among: Array) -> int:
         """Of the nodes in a mask, the one that is the fewest hops from this node."""

@@ -95,7 +95,7 @@ class Cursor:
         self._numbers = numbers
         self._words = words
         self._file: tuple[Path, pq.ParquetFile] | None = None
-        self._none = {name: np.empty(0, np.int64) for name in ("round", *words)} | {
+        self._none = {name: np.empty(0, np.int32) for name in ("round", *words)} | {
             name: np.empty(0) for name in numbers
         }
 
@@ -121,9 +121,8 @@ class Cursor:
             self._file = group.path, _open(group.path, list(self._words))
         table = self._file[1].read_row_group(group.number, list(self._none), use_threads=False)
         rows = {name: _codes(table.column(name), codes) for name, codes in self._words.items()}
-        for name in ("round", *self._numbers):
-            rows[name] = _numbers(table.column(name))
-        rows["round"] = np.fmin(np.fmax(rows["round"], -1), NEVER).astype(np.int64)
+        rows |= {name: _numbers(table.column(name)) for name in ("round", *self._numbers)}
+        rows["round"] = np.fmin(np.fmax(rows["round"], -1), NEVER).astype(np.int32)
         return _select(rows, rows[next(iter(self._words))] != UNKNOWN)
 
 
@@ -134,7 +133,10 @@ def _open(path: Path, words: list[str] | None = None) -> pq.ParquetFile:
 
 
 def _select(rows: Rows, wanted: Array) -> Rows:
-    return rows if wanted.all() else {name: values[wanted] for name, values in rows.items()}
+    first, count = int(wanted.argmax()) if len(wanted) else 0, np.count_nonzero(wanted)
+    span = slice(first, first + count)  # rows that lie together need no copy
+    picked = span if wanted[span].all() else wanted
+    return {name: values[picked] for name, values in rows.items()}
 
 
 def _dictionaries(column: Any) -> Iterator[Any]:
@@ -146,18 +148,23 @@ def _dictionaries(column: Any) -> Iterator[Any]:
 
 
 def _codes(column: Any, codes: Mapping[str, int]) -> Array:
-    parts = [np.empty(0, np.int64)]
+    parts = []
     for part in _dictionaries(column):
         known = [codes.get(word, UNKNOWN) for word in part.dictionary.to_pylist()]
-        parts.append(np.array([*known, UNKNOWN])[_values(part.indices, UNKNOWN)])
-    return np.concatenate(parts)
+        parts.append(np.array([*known, UNKNOWN], np.int32).take(_values(part.indices, UNKNOWN)))
+    return _joined(parts, np.int32)
 
 
 def _numbers(column: Any) -> Array:
     if column.type == pa.bool_():
         return np.array(column.to_pylist(), float)
-    parts = [_values(part, np.nan) for part in column.chunks if len(part)]
-    return np.concatenate([np.empty(0), *parts])
+    return _joined([_values(part, np.nan) for part in column.chunks if len(part)], np.float64)
+
+
+def _joined(parts: list[Array], kind: type) -> Array:
+    if len(parts) == 1:
+        return parts[0].astype(kind, copy=False)
+    return np.concatenate([np.empty(0, kind), *parts])
 
 
 def _values(array: Any, null: float) -> Array:

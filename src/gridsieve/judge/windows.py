@@ -7,12 +7,13 @@ from gridsieve.judge.terms import Array
 
 def trailing(extreme: np.ufunc, values: Array, before: int) -> Array:
     """``np.fmin`` or ``np.fmax`` over each row and the ``before`` rows ahead of it."""
-    result = values.copy()
+    result, spare = values.copy(), np.empty_like(values)
     covered = 1
     while covered <= before:
         step = min(covered, before + 1 - covered)
-        result[step:] = extreme(result[step:], result[:-step])
-        covered += step
+        spare[:step] = result[:step]
+        extreme(result[step:], result[:-step], out=spare[step:])
+        result, spare, covered = spare, result, covered + step
     return result
 
 
@@ -36,8 +37,12 @@ def count(mask: Array, before: int) -> Array:
 
 def latest(mask: Array) -> Array:
     """The last row, up to and with each, in which the mask is true; -1 if there is none."""
-    result: Array = np.maximum.accumulate(np.where(mask, _rows(mask), np.int32(-1)), axis=0)
-    return result
+    result: Array = (_rows(mask) + 1) * mask - 1
+    if mask.ndim == 2:  # most columns never change, and accumulating is slow
+        varied = np.flatnonzero(mask.any(axis=0) & ~mask.all(axis=0))
+        result[:, varied] = np.maximum.accumulate(result[:, varied], axis=0)
+        return result
+    return np.maximum.accumulate(result, axis=0)
 
 
 def streak(mask: Array) -> Array:

@@ -25,14 +25,18 @@ class Memory(NamedTuple):
     low: float = math.nan
     high: float = math.nan
     final: bool = False  # whether the run ended, or an event stopped the node, right after that row
-    lately_committed: Array = np.empty(0)
+    earlier: Array = np.empty(0)  # what it had committed in the rounds before that row
+    setpoints: Array = np.empty(0)  # in those rounds and that row
 
     def allows(self, stored: float) -> bool:
         """Its store is never older than its last row. If it ran on, that may be much newer."""
         if math.isnan(self.committed):
             return True
-        if stored != self.committed and stored in self.lately_committed:
-            return False
+        if stored != self.committed and stored in self.earlier:
+            # A write that is out holds a setpoint from since the last one ended. Values can recur.
+            since = np.flatnonzero(self.earlier != self.committed).max(initial=0)
+            if stored not in self.setpoints[since:]:
+                return False
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
         return not math.isnan(stored)
@@ -160,8 +164,5 @@ class CommitCheck:
         round, timeline = chunk.first + last, self._setting.timeline
         final = bool(timeline.stopped[timeline.at(round + 1), node])
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
-        # A write that is out holds a setpoint from since the last one ended, and values can recur.
-        earlier = chunk.committed[:last, node]
-        since = np.flatnonzero(earlier != committed).max(initial=0)
-        lately = np.setdiff1d(earlier, chunk.setpoint[since : last + 1, node])
-        return Memory(round, chunk.setpoint[last, node], committed, low, high, final, lately)
+        history = chunk.committed[:last, node].copy(), chunk.setpoint[: last + 1, node].copy()
+        return Memory(round, chunk.setpoint[last, node], committed, low, high, final, *history)

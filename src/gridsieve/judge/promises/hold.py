@@ -45,10 +45,15 @@ class Hold(Check):
 
         It may use one that is suspect or faulty, for the readings that it passes on.
         """
-        shunned = windows.streak(chunk.held & (STALE | HIJACKED) != 0) - 1
-        unusable = np.maximum(chunk.silence, shunned)
-        alone = self.graph.by_observer(np.minimum, unusable, len(chunk.rounds))
-        return np.minimum(alone, chunk.awake)
+        shunned = chunk.held & (STALE | HIJACKED) != 0
+        lost = (shunned.any(axis=0) | (chunk.silence.max(axis=0) >= 0))[None]
+        alone = np.full(chunk.present.shape, -1, np.int32)
+        for node in np.flatnonzero(self.graph.by_observer(np.logical_and, lost, True)).tolist():
+            edges = self.graph.listening(node)
+            unusable = np.maximum(chunk.silence[:, edges], windows.streak(shunned[:, edges]) - 1)
+            least = unusable.min(axis=1, initial=len(chunk.rounds))
+            alone[:, node] = np.minimum(least, chunk.awake[:, node])
+        return alone
 
     def _holding(self, chunk: Chunk, holding: Array) -> None:
         setpoint, committed = chunk.setpoint, chunk.committed
