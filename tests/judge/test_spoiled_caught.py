@@ -216,16 +216,15 @@ def test_its_other_neighbors_do_not_trust_it(run):
     assert fails(run, "caught", ISLAND_WIDE).node == "isle/6"
 
 
-@pytest.mark.parametrize("again", [531, 532])
-def test_nor_hold_it_stale_once_their_link_has_been_back_for_10_rounds(run, again):
+def test_nor_hold_it_stale_however_silent_it_is(run):
     run.set("events", "event == 1", kind="stealth")
     run.set("verdicts", ISOLATION, verdict="stale")
     run.add_event(440, "link", until=521, links=[("isle/6", "isle/0")], loss=1.0)
-    run.mark(again, "isle/6", "isle/0", "suspect")
-    if again == 531:
-        holds(run)
-    else:
-        assert fails(run, "caught", ISLAND_WIDE).round == 531
+    run.mark(531, "isle/6", "isle/0", "suspect")
+    due = fails(run, "caught", ISLAND_WIDE).round
+    assert due < 521
+    run.mark(due, "isle/6", "isle/0", "suspect")
+    holds(run)
 
 
 @pytest.mark.parametrize("lapse", [470, 471])

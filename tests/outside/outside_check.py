@@ -74,9 +74,12 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
         may = (isle.audible[:, j] & isle.alive & near)[start:].any(axis=0)
         holds = isle.holds[start:, :, j] == HIJACKED
         never = ~holds.any(axis=0)
+        sure &= near[start : start + 51].all(axis=0)  # not about to be hijacked itself
         figures["uncaught"] += [lie["node"]] * bool((never & sure).any())
         figures["maybe uncaught"] += [lie["node"]] * bool((never & may).any() or never.all())
         took = holds.argmax(axis=0)
+        for i in np.flatnonzero(sure):  # it was in reach until it did
+            sure[i] = (isle.connects[:, i, j] & near[:, i])[start : start + took[i] + 1].all()
         least = took[sure].max(initial=0) * (
             not (never & may).any() and took[sure].min(initial=1) > 0
         )
@@ -130,8 +133,6 @@ def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> l
     folder = Folder(path)
     if not folder.rounds:
         return [f"no round was run: {folder.summary['inconclusive']}"]
-    if any(island.get("meters") for island in folder.scenario["island"]):
-        return ["not checked: this check does not know meters"]
     said, wrong = folder.summary["promises"], list(form(folder))
     found, figures = defaultdict(list), defaultdict(list)
     for isle in folder.islands():

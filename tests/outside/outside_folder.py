@@ -62,9 +62,9 @@ class Folder:
         self.virtual = self.run["engine"] == "virtual"
         self.rounds = self.run["rounds_run"]
         buses = [
-            (f"{island['name']}/{bus['name']}", "rating_kw" in bus)
+            (f"{island['name']}/{bus['name']}", "rating_kw" in bus or "bus" in bus)
             for island in self.scenario["island"]
-            for bus in island["buses"]
+            for bus in [*island["buses"], *island.get("meters", [])]
         ]
         self.nodes = [name for name, rated in buses if rated]
         self.passive = [name for name, rated in buses if not rated]

@@ -26,19 +26,28 @@ class Setting:
 
 
 class Grid:
-    """Converters come first among the buses. Currents are in kW at nominal voltage."""
+    """Converters come first among the buses. Currents are in kW at nominal voltage.
+
+    Then come meters, each as a bus with no line or load, and a converter rated at nothing.
+    """
 
     def __init__(self, folder, spec: dict, names: list[str], events: list[dict], rounds: int):
         self.spec, self.rounds, self.limits = spec, rounds, folder.scenario["limits"]
         self.place = {name: k for k, name in enumerate(names)}
         by_name = {f"{spec['name']}/{bus['name']}": bus for bus in spec["buses"]}
+        meters = {f"{spec['name']}/{meter['name']}": meter for meter in spec.get("meters", [])}
+        by_name |= {name: {"rating_kw": 0.0} for name in meters}
+        self.host = np.arange(len(names))  # the bus at which each of them is
+        for name, meter in meters.items():
+            self.host[self.place[name]] = self.place[f"{spec['name']}/{meter['bus']}"]
+        self.is_bus = self.host == np.arange(len(names))
         buses, kv = [by_name[name] for name in names], spec["volts"] / 1000
 
         def stated(key, none):
             return np.array([bus.get(key, none) for bus in buses], float)
 
         self.rating = np.array([bus["rating_kw"] for bus in buses if "rating_kw" in bus], float)
-        n = len(self.rating)
+        n, self.converts = len(self.rating), self.rating > 0
         parts = stated("load_kw", 0), stated("load_a", 0) * kv
         parts = np.array([*parts, spec["volts"] * kv / stated("load_ohm", np.inf)])
         start = parts.sum(axis=0)
@@ -81,8 +90,8 @@ class Grid:
         alike = np.isnan(kw) | (ratio >= 0)  # else it has become constant power
         self.parts = np.where(alike, ratio * factor, 0) * parts[:, None, :]
         self.parts[0] += np.where(alike, 0, self.load)
-        self.own_limits = np.clip([low[:, :n], high[:, :n]] / self.rating, -1.5, 1.5)
-        floor, self.ceiling = self.own_limits * ~self.tripped
+        limits = [low[:, :n], high[:, :n]] / np.where(self.converts, self.rating, 1)
+        floor, self.ceiling = np.clip(limits, -1.5, 1.5) * (self.converts & ~self.tripped)
         self.floor = np.minimum(floor, self.ceiling)
 
     def _follow(self, folder, series: dict) -> tuple[np.ndarray, np.ndarray]:
@@ -102,8 +111,8 @@ class Grid:
     @cached_property
     def moving(self) -> np.ndarray:
         """Loads, and limits within the rating, over the smallest rating."""
-        limits = np.clip(self.own_limits, -1, 1) * self.rating
-        return np.c_[self.load, *limits] / self.rating.min()
+        limits = np.clip([self.floor, self.ceiling], -1, 1) * self.rating
+        return np.c_[self.load, *limits] / self.rating[self.converts].min()
 
     @cached_property
     def stir(self) -> np.ndarray:
@@ -122,11 +131,12 @@ class Grid:
 
     def near(self, flags: np.ndarray) -> np.ndarray:
         """By round and bus: whether a flag is up at the bus, or within one line of it."""
+        flags = flags @ (self.host[:, None] == np.arange(len(self.host)))
         near = flags.copy()
         for a, b in self.ends:
             near[:, a] |= flags[:, b]
             near[:, b] |= flags[:, a]
-        return near
+        return near[:, self.host]
 
     def shared_equally(self, free, share, voltage) -> tuple[np.ndarray, np.ndarray]:
         """The level at which the free converters carry what the others leave, and all shares."""
@@ -151,7 +161,8 @@ class Grid:
             injected[:, :n] += self.shared_equally(free, share, voltage)[1] * self.rating
             for k, inverse in enumerate(inverses):
                 voltage[state == k] = injected[state == k] @ inverse
-            voltage = np.clip(voltage + 1 - voltage[:, :n].mean(axis=1, keepdims=True), 0.5, 2)
+            mean = voltage[:, :n][:, self.converts].mean(axis=1, keepdims=True)
+            voltage = np.clip(voltage[:, self.host] + 1 - mean, 0.5, 2)
         return voltage
 
     def past_limits(self, voltage: np.ndarray, margin: float = -1e-9) -> np.ndarray:

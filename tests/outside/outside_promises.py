@@ -66,7 +66,9 @@ def in_range(isle: Island) -> Iterator[str]:
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]
     toward_nominal = compromised & lately(~isle.majority, SETTLE)
     for name in FAR:
-        sensed = [isle.column[f"sensed_{name}"], *[isle.column["asked_share"]] * (name == "share")]
+        sensed = [isle.column[f"sensed_{name}"]]
+        if name == "share":
+            sensed = [np.where(isle.grid.converts, sensed[0], np.nan), isle.column["asked_share"]]
         sensed = np.hstack([np.where(isle.healthy, values, np.nan) for values in sensed])
         low = window(np.fmin.reduce(sensed, axis=1)).min().to_numpy()
         high = window(np.fmax.reduce(sensed, axis=1)).max().to_numpy()
@@ -81,7 +83,7 @@ def in_range(isle: Island) -> Iterator[str]:
 def free(isle: Island) -> np.ndarray:
     beside = (isle.connects & isle.healthy[:, None, :]).any(axis=2)
     able = (isle.status == OK) | ~lately(~beside, 49)
-    return isle.healthy & isle.commits & isle.running & able
+    return isle.healthy & isle.commits & isle.running & able & isle.grid.converts
 
 
 @lru_cache(1)
@@ -115,13 +117,13 @@ def agreement(isle: Island) -> Iterator[str]:
         yield from first(isle, doubted, "suspect or faulty")
     judged = judged & isle.whole & ~overload_or_weak_lines(isle)
     healthy = np.pad(isle.healthy, ((0, 0), (0, len(isle.buses) - n)))
-    hidden = (~grid.near(healthy)[:, :n]).mean(axis=1)
-    off = abs(isle.column["voltage"].mean(axis=1) - 1)
-    steers = isle.commits & (n > 1)  # promises 3 and 5 forbid the others to move
+    hidden = (~grid.near(healthy)[:, :n])[:, grid.converts].mean(axis=1)
+    off = abs(isle.column["voltage"][:, grid.converts].mean(axis=1) - 1)
+    steers = isle.commits & (n > 1) & grid.converts  # promises 3 and 5 forbid the others to move
     wrong = judged & (steers & isle.healthy).any(axis=1) & (off > 0.01 + 0.1 * hidden + slack)
     yield from first(isle, wrong, "mean voltage off", off)
     limit = 2 * isle.scenario["sensors"]["current_error"] + 0.01
-    steers |= could_be_suited(isle, isle.healthy & ~steers, limit)[:, None]
+    steers |= could_be_suited(isle, isle.healthy & ~steers & grid.converts, limit)[:, None]
     at_floor, at_ceiling = grid.at_limit(share, 0.01)
     gap = spread(share, isle.healthy & steers & ~at_floor, isle.healthy & steers & ~at_ceiling)
     yield from first(isle, judged & (gap > limit + slack), "true shares apart", gap)
@@ -136,7 +138,7 @@ def could_be_suited(isle: Island, frozen: np.ndarray, limit: float) -> np.ndarra
     equal = grid.shared_equally(isle.healthy, share, voltage)[1]
     off = isle.column["followed"] - droop * equal - voltage[:, : len(isle.nodes)]
     near = ~(frozen & (abs(off) > 0.01)).any(axis=1) & (spread(off, frozen) <= droop * limit)
-    return near & (isle.healthy & ~frozen).any(axis=1)
+    return near & (isle.healthy & ~frozen & grid.converts).any(axis=1)
 
 
 def hold(isle: Island) -> Iterator[str]:
@@ -222,7 +224,8 @@ def lives(isle: Island, i: int) -> Iterator[str]:
         last, back = rows[k : k + 2]
         since = rows[spans(isolated[: k + 1, j])[-1][0]]
         lied = np.flatnonzero(~isle.honest[: since + 1, j]).max(initial=0)
-        if not isle.honest[since : back + 1, i].all() or reinstated(isle, j, lied, back + SETTLE):
+        ordered = reinstated(isle, j, lied, back + SETTLE) or reinstated(isle, i, since, back)
+        if ordered or not isle.honest[since : back + 1, i].all():
             continue
         if k + 1 not in wiped:
             yield f"{node} has lost its isolation of {isle.nodes[j]} in round {back}"
@@ -357,7 +360,7 @@ def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
             rows = [row for row in isle.left_out if (row["i"], row["j"]) == (i, j)]
             out = [row["left_out"] for row in rows if row["round"] <= due][-1:] == [True]
             out |= isle.holds[due, i, j] == HIJACKED or not screened
-            if isle.holds[due, i, j] == TRUSTED or not out:
+            if (isle.linked[i, j] and isle.holds[due, i, j] not in LEFT_OUT) or not out:
                 yield f"{isle.nodes[i]} does not leave {isle.nodes[j]} out by round {due}"
 
 
@@ -383,7 +386,7 @@ def caught(isle: Island) -> Iterator[str]:
 
 def outside_limits(isle: Island) -> dict[str, np.ndarray]:
     over = isle.honest & (abs(isle.column["share"]) > isle.grid.limits["share"] + 1e-9)
-    found = {"share": over, "voltage": isle.grid.past_limits(isle.voltage)}
+    found = {"share": over, "voltage": isle.grid.past_limits(isle.voltage) & isle.grid.is_bus}
     return {what: out & (np.arange(isle.rounds) >= SETTLE)[:, None] for what, out in found.items()}
 
 

@@ -57,7 +57,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     if not any(
         (folder / name).exists() for name in ("run.json", "rounds.parquet", "events.parquet")
     ):
-        cause = "it holds no run.json and no records" if folder.is_dir() else "no such folder"
+        cause = "it holds no run.json and no records" if folder.exists() else "no such folder"
         raise InputError(f"{folder}: not a run folder: {cause}")
     altered = manifest.problems(folder)
     damage = [line for line in altered if line.startswith(("run.json", "scenario.toml"))]

@@ -13,7 +13,6 @@ from gridsieve.judge.terms import (
     LEFT_OUT,
     PHYSICS,
     SUSPECT,
-    TIMELY,
     TRUSTED,
     Array,
 )
@@ -47,9 +46,7 @@ class Exclusion:
         if self._takes_readings:
             trusts[new] = held == TRUSTED
         own = chunk.held[:, self._edges]
-        # Until a message has had the time to arrive, a neighbor is rightly stale.
-        heard = windows.streak(setting.timeline.connects[:, self._edges][chunk.stretch]) > TIMELY
-        trusts[:, self._neighbors] |= (own == TRUSTED) | (heard & (own & LEFT_OUT == 0))
+        trusts[:, self._neighbors] |= own & LEFT_OUT == 0
         isolated = (own == HIJACKED) & chunk.healthy[:, self._neighbors]
         enough = isolated.sum(axis=1) > setting.case.settings.control.f
         lagging = (trusts & chunk.healthy & chunk.running).any(axis=1) & enough
