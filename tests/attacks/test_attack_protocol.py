@@ -205,6 +205,16 @@ def test_a_slandered_node_that_falls_silent_is_stale_unless_over_f_accuse_it(lia
     assert (held[-1], run.verdict.promises["stale"]) == (mark, "held")
 
 
+@pytest.mark.parametrize("paused", [False, True], ids=["at the order", "during a pause"])
+def test_an_isolation_that_reaches_the_disk_as_it_is_lifted_marks_nobody(paused):
+    lie = hijack("a", 100, "offset", until=101) | {"share": 0.1}
+    slow = {"at": 90, "do": "disk", "nodes": "b", "fault": "slow", "delay_ms": 100}
+    pause = [{"at": 105, "until": 140, "do": "pause", "nodes": "b"}] * paused
+    for at in range(106, 126):
+        events = [slow, lie, *pause, reinstate("a", at)]
+        assert attempt(island("abcd", "ab bc cd da", events, 150)).promises["stale"] == "held"
+
+
 def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_messages():
     events = [hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01}, reinstate("b", 200)]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []

@@ -193,14 +193,16 @@ def test_the_operator_reinstates_a_node_for_good():
         assert rig.uses("b", "a")
 
 
-def test_a_reinstatement_waits_for_the_disk_too():
+def test_a_reinstatement_takes_effect_at_once_and_is_stored_when_the_disk_works_again():
     rig = with_liar()
     rig["b"].disk.full = True
     rig.hand(rig.order("a"), "abcd")
-    for _ in rig.each(60):
-        assert not rig.uses("b", "a")
+    assert rig.run(1).story("b", "a") == "stale"
+    assert rig.run(60).uses("b", "a")
     rig["b"].disk.full = False
-    assert rig.run(20).uses("b", "a")
+    rig.run(20).cut("ab cb db")
+    rig.start("b")  # with nobody to tell it of the order
+    assert "hijacked" not in rig.run(30).story("b", "a")
 
 
 def test_a_lie_from_before_the_cleaning_is_not_held_against_a_node():

@@ -150,7 +150,7 @@ class Controller:
 
     def order(self, round: i64, order: bytes) -> None:
         """Take an order from the operator, before a round."""
-        self.isolation.order(order, starting=self._serial == 0)
+        self.isolation.order(order)
 
     def _forget_old_keys(self) -> None:
         if self.isolation.rekeyed:

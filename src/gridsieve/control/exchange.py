@@ -232,7 +232,7 @@ class Exchange:
         isolation = self._isolation
         heard = awaited = silent = False
         for peer in self._peers:
-            if isolation.isolated[peer.index] or isolation.pending[peer.index]:
+            if isolation.has_accused(peer.index):
                 continue
             if round - peer.heard_at > STALE_ROUNDS:
                 silent = True

@@ -2,8 +2,8 @@
 
 A record is *current* while both of its nodes have the generations that it names, so an order
 voids all that the cleaned node's old key signed, and all that was held against it. Everything
-takes effect when it is heard, except this node's own verdict `hijacked`: that begins and ends
-only once its cause, with the evidence, is on the disk.
+takes effect when it is heard, except this node's own verdict `hijacked`: that begins only once
+its record, with the evidence, is on the disk.
 """
 
 from typing import final
@@ -13,7 +13,7 @@ from mypy_extensions import i64
 from gridsieve.control.commits import Commits
 from gridsieve.control.frame import Malformed
 from gridsieve.control.keys import Keyring
-from gridsieve.control.records import ORDER_BYTES, Record, sign_isolation, topic_in, topic_of
+from gridsieve.control.records import ORDER_BYTES, Record, sign_isolation, topic_in
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Site
 
@@ -44,23 +44,15 @@ class Isolation:
             self.hear(sign_isolation(self._keyring, subject, round, reason, evidence))
 
     def has_accused(self, subject: i64) -> bool:
-        """Whether it has a proof against a neighbor that no order voids."""
-        held = self.records.get(topic_of(self._site.index, subject))
-        return self.pending[subject] or (held is not None and held.whole)
+        """Whether it has a proof against a neighbor, on the disk or on its way there."""
+        return self.pending[subject] or bool(self.isolated[subject])
 
-    def order(self, order: bytes, starting: bool = False) -> None:
-        """Take an order from the operator. One for this node ends in its new signing key.
-
-        A node that is ``starting`` has reported nothing yet, and so need not report an isolation
-        that only an old disk still holds.
-        """
+    def order(self, order: bytes) -> None:
+        """Take an order from the operator. One for this node ends in its new signing key."""
         self.hear(order[:ORDER_BYTES])
         if order[ORDER_BYTES:] and self._keyring.adopt(order[ORDER_BYTES:]):
             self.rekeyed.append(self._site.index)
             self.version += 1
-        for neighbor in self._site.neighbors if starting else []:
-            if topic_of(self._site.index, neighbor) not in self.records:
-                self.isolated[neighbor] = ""
 
     def hear(self, signed: bytes) -> bool:
         """Take a record from anybody. True if it is news. No bad record is held against a relay."""
@@ -154,7 +146,7 @@ class Isolation:
             }
             for neighbor in self._site.neighbors:
                 if cleaned in (self._site.index, neighbor):
-                    self.pending[neighbor] = False
+                    self.isolated[neighbor], self.pending[neighbor] = "", False
         against, by = [0] * len(self.excluded), [0] * len(self.excluded)
         for held in self.records.values():
             against[held.subject] += not held.is_order
@@ -164,14 +156,11 @@ class Isolation:
         self.version += 1
 
     def _note_stored(self, record: Record) -> None:
-        me = self._site.index
         if record.is_order:
             for old in list(self._on_disk.values()):
                 if record.subject in (old.accuser, old.subject):
                     self.commits.retire(self._on_disk.pop(old.topic))
-                    if old.accuser == me:
-                        self.isolated[old.subject] = ""
-        elif record.accuser == me and not self._is_void(record):
+        elif record.accuser == self._site.index and not self._is_void(record):
             self.isolated[record.subject] = record.reason
             self.pending[record.subject] = False
             self._publish(record)

@@ -91,7 +91,7 @@ class Links:
         if not frame.unseal(self._keyring.links[neighbor.slot]):
             self.exchange.unsealed(round, frame.dump())  # anybody can send that: it proves nothing
             return
-        # The verdict outlasts its proof while an order waits for the disk, and a new lie needs one.
+        # An isolation that came back without its evidence is no proof, so a new lie needs one.
         proven = neighbor.accused and self._isolation.has_accused(sender)
         packet = self._incoming
         try:
@@ -224,8 +224,7 @@ class Links:
             if left_out != board.entries[node].left_out:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
-            # An order voids the proof at once, and the verdict only when it is on the disk.
-            hijacked = excluded or (bool(isolation.isolated[node]) and isolation.has_accused(node))
+            hijacked = excluded or bool(isolation.isolated[node])
             board.note_standing(node, left_out, doubts.disputed[node], hijacked)
             neighbor = self._by_index[node]
             if neighbor is None:

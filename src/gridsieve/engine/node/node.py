@@ -133,11 +133,14 @@ class Node:
             self._send_through(malware, round, sample, inbox)
 
     def begin(self, round: i64, sample: Sample | None) -> None:
-        if self._writing:
-            self.confirm(round, 0.0)
         try:
             while self._orders and self._orders[0][0] <= round:
                 self._controller.order(round, self._orders.pop(0)[1])
+        except (Exception, SystemExit) as error:
+            raise self._blame_policy(error) from error
+        if self._writing:  # after the orders, which may void an isolation that it has synced
+            self.confirm(round, 0.0)
+        try:
             self._controller.begin(round, sample)
         except (Exception, SystemExit) as error:
             raise self._blame_policy(error) from error
