@@ -18,11 +18,12 @@ from mypy_extensions import i64
 from gridsieve._native import memory
 from gridsieve._native.udp import Port
 from gridsieve.control.frame import WORD_BYTES, Frame
+from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.control.sample import Sample
 from gridsieve.engine.live import wires
 from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
-from gridsieve.engine.live.observer import GapTimer, Observer, SyncTimer
+from gridsieve.engine.live.observer import CoreWaits, Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
 from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, StatusPages
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
@@ -78,7 +79,8 @@ class ControllerLoop:
         self._lag = Lag(page, 0)
         self._observer = observer
         self._timer = SyncTimer(observer, name)
-        self._gaps = GapTimer(observer, name)
+        self._name = name
+        self._waits = CoreWaits()
         self._port = port
         self._take = port.take
         self._send = port.send
@@ -115,10 +117,14 @@ class ControllerLoop:
             inbox: list[bytes] | None = None
             if skipped or not node.is_plain():
                 inbox = self._take_all()  # first, so that none is from after the round
+            if skipped or round & 63 == 0:
+                self._waits.mark()
+            if inbox is not None:
                 skipped = max(0, i64(clock.position() - phase) - round)
             self._lag.note(skipped)
-            if skipped or round & 63 == 0:
-                self._gaps.see(round, skipped, late, clock.period)
+            if skipped > TIMELY_ROUNDS:
+                waited = self._waits.rounds(clock.period)
+                self._observer.gap(self._name, round, round + skipped, waited, late > clock.period)
             round += skipped
             if round >= end or round >= clock.end:
                 break

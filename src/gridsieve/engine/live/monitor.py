@@ -76,7 +76,6 @@ class Monitor:
         self._by_number = {int(end.link.number): end for end in ends}
         self._ticks: i64 = TICKS if ends else 1
         self._waits = CoreWaits()
-        self._waited_s = 0.0  # after the last look at the clock
         self._steal = StealWatch(observer.tell)
         self._steal_due: i64 = 0
         self.heartbeats: Heartbeats | None = None
@@ -113,13 +112,11 @@ class Monitor:
 
     def _next(self, round: i64) -> i64:
         """Skip to the present. Slow code starves a monitor too, so its wait for a core is told."""
-        waited_s = self._waited_s + self._waits.mark()
+        self._waits.mark()
         now: i64 = math.floor(self._clock.position())
-        self._waited_s = 0.0
         if now <= round:
             return round
-        self._waited_s = self._waits.mark()  # on either side of that look, so it counts for both
-        waited = (waited_s + self._waited_s) / self._clock.period
+        waited = self._waits.rounds(self._clock.period)
         self._observer.tell(Observation("monitor_gap", round, now, detail=f"{waited:.1f}"))
         return now
 

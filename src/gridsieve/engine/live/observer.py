@@ -9,7 +9,6 @@ from typing import Final, final
 import msgspec
 from mypy_extensions import i64
 
-from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.engine.live.scheduler import current_core
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder.segment import Observation
@@ -30,6 +29,11 @@ class Observer:
     def tell(self, observation: Observation) -> None:
         self._write(msgspec.json.encode(observation) + b"\n")
 
+    def gap(self, node: str, start: int, until: int, waited: float, overran: bool) -> None:
+        """If the node's own code had control, only a stall of this very core can have held it."""
+        detail = f"{int(waited)} {current_core() if overran else ''}"
+        self.tell(Observation("waited", start, until, node, detail=detail))
+
     def unsent(self, round: int, error: OSError) -> None:
         """The way to another host may fail, and heartbeats measure that. Within one, it may not."""
         text = f"cannot send to {error.filename}: {error.strerror}"
@@ -42,39 +46,25 @@ class Observer:
 
 @final
 class CoreWaits:
-    """The kernel's count of how long this process was ready to run, and had no core."""
+    """The kernel's count of how long this process was ready to run, and had no core.
+
+    A wait can fall between a look at the clock and one at this count. So call ``mark`` before
+    the look at the clock, and ask after it: such a wait then counts on both sides.
+    """
 
     def __init__(self) -> None:
         self._schedstat = os.open("/proc/self/schedstat", os.O_RDONLY)
-        self._marked_s = self._total_s()
+        self._before_s = self._marked_s = self._total_s()
 
-    def mark(self) -> float:
-        """The seconds since the last mark."""
-        before, self._marked_s = self._marked_s, self._total_s()
-        return self._marked_s - before
+    def mark(self) -> None:
+        self._before_s, self._marked_s = self._marked_s, self._total_s()
+
+    def rounds(self, period: float) -> float:
+        """Since the mark before the last."""
+        return (self._total_s() - self._before_s) / period
 
     def _total_s(self) -> float:
         return int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
-
-
-@final
-class GapTimer:
-    """Passes on what the kernel knows of a controller's gap. That alone excuses nothing."""
-
-    def __init__(self, observer: Observer, node: str) -> None:
-        self._observer = observer
-        self._node = node
-        self._waits = CoreWaits()
-
-    def see(self, round: i64, skipped: i64, late_s: float, period: float) -> None:
-        """Call this at each gap, and now and then. ``late_s`` is that of the round before."""
-        waited = int(self._waits.mark() / period)
-        if skipped > TIMELY_ROUNDS:
-            # If its own code had control, only a stall of this very core can have held it up.
-            detail = f"{waited} {current_core() if late_s > period else ''}"
-            self._observer.tell(
-                Observation("waited", round, round + skipped, self._node, None, detail)
-            )
 
 
 @final
