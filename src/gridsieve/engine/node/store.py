@@ -53,8 +53,12 @@ class Record(NamedTuple):
     payload: bytes
 
     def encode(self) -> bytes:
-        body = _HEADER.pack(_MAGIC, FORMAT, len(self.payload), *self[:-1]) + self.payload
-        return _CHECKSUM.pack(crc32(body)) + body
+        return _encoded(*self)
+
+
+def _encoded(page: int, part: int, parts: int, sequence: int, round: int, payload: bytes) -> bytes:
+    body = _HEADER.pack(_MAGIC, FORMAT, len(payload), page, part, parts, sequence, round) + payload
+    return _CHECKSUM.pack(crc32(body)) + body
 
 
 class Contents(NamedTuple):
@@ -151,14 +155,6 @@ def _notice(first: Record, found: dict[int, Record]) -> list[Record]:
     return parts
 
 
-class _Staged(NamedTuple):
-    """A write that waits for its sync."""
-
-    setpoint: float
-    fresh: dict[bytes, range]
-    evicted: list[bytes]
-
-
 class Store:
     """An open store. A commit is ``write`` and then ``sync``; either may raise ``OSError``."""
 
@@ -178,7 +174,8 @@ class Store:
         self._size = len(image)
         self._goal = -(-self._size // PAGE) * PAGE  # the size to grow to, even after a failure
         self._anchored = survey.sequence > 0  # no record is written before that
-        self._staged = _Staged(self._setpoint, {}, [])
+        # The write that waits for its sync: its setpoint, new notices, and evicted ones.
+        self._staged: tuple[float, dict[bytes, range], list[bytes]] = self._setpoint, {}, []
 
         # The last process may have died before its sync, or after one that failed. Linux then
         # goes on showing pages that are not on the disk, and syncs them only if they are rewritten.
@@ -204,6 +201,21 @@ class Store:
         self.sequence += 1
         if math.isnan(setpoint):
             setpoint = self._setpoint
+        fresh: dict[bytes, range] = {}
+        if notices or len(retired) or self._stale:  # most commits are of a setpoint alone
+            fresh = self._write_notices(round, notices, retired)
+        else:
+            self._prepare(1)
+        evicted = self._evictions()
+        payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
+        self._file.write(
+            self._slot * PAGE, _encoded(self._slot, 0, 1, self.sequence, round, payload)
+        )
+        self._staged = setpoint, fresh, evicted
+
+    def _write_notices(
+        self, round: int, notices: list[bytes], retired: Sequence[bytes]
+    ) -> dict[bytes, range]:
         for notice in retired:
             if notice in self._held or notice in notices:
                 self._retired[notice] = None
@@ -214,24 +226,21 @@ class Store:
                 piece = notice[part * _ROOM : (part + 1) * _ROOM]
                 record = Record(page, part, len(own), self.sequence, round, piece)
                 pages[page] = record.encode().ljust(PAGE, b"\0")
-        self._reserve(max(pages, default=0) + 1)
-        self._anchor()
+        self._prepare(max(pages, default=0) + 1)
         self._stale.update(pages)
         for page in sorted(pages):
             self._file.write(page * PAGE, pages[page])
-        evicted = self._evictions()
-        payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
-        slot = Record(self._slot, 0, 1, self.sequence, round, payload)
-        self._file.write(self._slot * PAGE, slot.encode())
-        self._staged = _Staged(setpoint, fresh, evicted)
+        return fresh
 
     def sync(self) -> None:
         """Make the last write durable. After a failure, the next write reuses its pages."""
         self._file.sync()
         self._setpoint, fresh, evicted = self._staged
-        self._staged = _Staged(self._setpoint, {}, [])
+        self._staged = self._setpoint, {}, []
         self._slot = 1 - self._slot
         self._stale.clear()
+        if not fresh and not evicted:
+            return
         self._held.update(fresh)
         taken = {page for own in fresh.values() for page in own}
         self._end = max(self._end, max(taken, default=0) + 1)
@@ -263,6 +272,10 @@ class Store:
         if MAX_PAGES - self._end + len(self._free) >= _SPARE:
             return []
         return list(islice((notice for notice in self._retired if notice in self._held), _SPARE))
+
+    def _prepare(self, pages: int) -> None:
+        self._reserve(pages)
+        self._anchor()
 
     def _anchor(self) -> None:
         if not self._anchored:
