@@ -28,7 +28,6 @@ from gridsieve.control.params import (
     TURNS_AHEAD,
 )
 from gridsieve.control.reading import Reading, in_turn, sign_reading, with_drop
-from gridsieve.control.seal import verify_signature
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site
 
@@ -41,7 +40,7 @@ class Origin:
 
     def __init__(self, index: i64) -> None:
         self.index = index
-        self.twin: Reading | None = None  # a second reading for the standing one's turn
+        self.second: Reading | None = None  # a second reading for the standing one's turn
         self.number: i64 = 0  # its place in the log
         self.holders: i64 = _NOBODY  # those known to have what stands
         self.unchecked: Reading | None = None
@@ -73,6 +72,7 @@ class Flooding:
         board: Board,
     ) -> None:
         self.standing: list[Reading | None] = [None] * site.grid.size  # checked, by origin
+        self.parsed: list[Reading | None] = [None] * site.grid.size  # the last, checked or not
         self.forgeries: list[tuple[int, Reading]] = []  # with each relay's slot; to be taken away
         self._site = site
         self._incarnation = incarnation
@@ -95,7 +95,7 @@ class Flooding:
     def forget(self, round: i64, node: i64) -> None:
         """The node has a new key, which voids all that its old one signed and acknowledged."""
         origin = self._origins[node]
-        self.standing[node] = origin.twin = origin.unchecked = None
+        self.standing[node] = origin.second = origin.unchecked = None
         self._board.expect(node, round)
         for slot, neighbor in enumerate(self._site.neighbors):
             if node in (neighbor, self._site.index):
@@ -156,6 +156,8 @@ class Flooding:
             reading = sign_reading(
                 key, grid, me, generation, turn, date, voltage, share, doubts, self.drops()
             )
+            reading.note_signer(key)
+            self.parsed[me] = reading
             self._accept(round, self._origins[me], reading, _NOBODY)
         elif not self._board.entries[me].live:
             self._board.post(me, date, voltage, share, 0, voltage, share)  # unsigned, for now
@@ -173,13 +175,13 @@ class Flooding:
             at -= 1
         while at < len(log):
             origin = log[at]
-            reading, twin = self.standing[origin.index], origin.twin
+            reading, second = self.standing[origin.index], origin.second
             if reading is not None and origin.index != neighbor and not origin.holders >> slot & 1:
-                if not packet.has_room_for(1 if twin is None else 2):
+                if not packet.has_room_for(1 if second is None else 2):
                     break
                 packet.readings.append(reading)
-                if twin is not None:
-                    packet.readings.append(twin)
+                if second is not None:
+                    packet.readings.append(second)
             link.sent = origin.number
             at += 1
         link.drained = at == len(log)
@@ -205,12 +207,13 @@ class Flooding:
         origin = self._origins[reading.origin]
         waiting = origin.unchecked
         if waiting is not None and self._is_news(round, reading):
-            if waiting.says_the_same(reading) and waiting.signed == reading.signed:
+            if reading.is_copy_of(waiting):
                 origin.relays |= 1 << slot
                 return
             self._check(round, origin, waiting)  # or a forgery could push it out unchecked
         if not self._is_news(round, reading):
-            if reading is self.standing[origin.index] and origin.twin is None:
+            standing = self.standing[origin.index]
+            if standing is not None and origin.second is None and reading.is_copy_of(standing):
                 origin.holders |= 1 << slot
         elif not in_turn(reading, self._site.grid):
             self.forgeries.append((slot, reading))
@@ -220,17 +223,17 @@ class Flooding:
             origin.unchecked, origin.relays = reading, 1 << slot
 
     def _is_news(self, round: i64, reading: Reading) -> bool:
-        """An old reading is still news while it could be the twin of one that counts."""
+        """An old reading is still news while it could void one that counts."""
         standing = self.standing[reading.origin]
         if standing is not None and reading.turn <= standing.turn:
-            single = self._origins[reading.origin].twin is None
+            single = self._origins[reading.origin].second is None
             return single and reading.turn == standing.turn and not reading.says_the_same(standing)
         oldest = max(0, round - READING_LIFE_ROUNDS)
         return reading.turn >= self._site.grid.turn(reading.origin, oldest)
 
     def _check(self, round: i64, origin: Origin, reading: Reading) -> None:
         origin.unchecked = None
-        if verify_signature(self._keyring.public[origin.index], reading.signed):
+        if reading.is_signed_by(self._keyring.public[origin.index]):
             self._accept(round, origin, reading, origin.relays)
             return
         for slot in range(i64(len(self._receipts))):
@@ -242,11 +245,11 @@ class Flooding:
         standing = self.standing[node]
         self._doubts.watch_reading(node, date, reading.voltage, reading.doubts)
         if standing is not None and standing.turn == reading.turn:
-            origin.twin, origin.holders = reading, _NOBODY
+            origin.second, origin.holders = reading, _NOBODY
             self._board.void(node)
             self._doubts.disregard(node)
         else:
-            self.standing[node], origin.twin, origin.holders = reading, None, holders
+            self.standing[node], origin.second, origin.holders = reading, None, holders
             my_voltage, my_share = sensors.voltage_at(date), sensors.share_at(date)
             self._board.post(
                 node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share

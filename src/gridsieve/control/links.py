@@ -95,7 +95,7 @@ class Links:
         proven = neighbor.accused and self._isolation.has_accused(sender)
         packet = self._incoming
         try:
-            read_packet(frame, self._site.grid, self.flooding.standing, packet)
+            read_packet(frame, self._site.grid, self.flooding.parsed, packet)
         except Malformed:
             if self._screens and not proven:
                 self._accuse(round, neighbor, MALFORMED, evidence_of_malformed(frame.dump()))

@@ -9,7 +9,7 @@ from typing import Final, final
 
 from librt.strings import read_f64_le
 from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.frame import LARGEST_BODY, WORD_BYTES, Frame, Malformed, whole
 from gridsieve.control.message import (
@@ -43,7 +43,6 @@ _STEERING: Final = 16
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Packet:
     def __init__(self, message: Message) -> None:
         self.message = message
@@ -132,7 +131,8 @@ def write_packet(packet: Packet, frame: Frame) -> None:
 def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: Packet) -> None:
     """Fill ``packet`` from a body. Raises Malformed, and nothing else, whatever the bytes are.
 
-    ``known`` has a reading or None for each origin, so that a copy of one makes no object.
+    ``known`` has a reading or None for each origin, so that a copy of one makes no object. Any
+    other takes its place there.
     """
     message, words, size = packet.message, frame.words, frame.size()
     if not WORD_BYTES * (_HEAD - 1) <= size <= LARGEST_BODY:
@@ -177,9 +177,11 @@ def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: P
         packet.readings.clear()
     last = at + READING_WORDS * readings
     while at < last:
-        reading = known[whole(words[at + ORIGIN], grid.size - 1)]
+        origin = whole(words[at + ORIGIN], grid.size - 1)
+        reading = known[origin]
         if reading is None or not reading.lies_at(words, at):
             reading = Reading(words[at : at + READING_WORDS], grid)
+            known[origin] = reading
         packet.readings.append(reading)
         at += READING_WORDS
     packet.records = frame.dump()[size - records :] if records else b""

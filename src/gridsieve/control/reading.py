@@ -1,5 +1,6 @@
 """A node's signed word on its own sensors, and on whom it doubts. Everybody passes it on."""
 
+from math import copysign
 from typing import Final, final
 
 from librt.strings import BytesWriter, read_f64_le, write_f64_le
@@ -7,8 +8,9 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.frame import WORD_BYTES, Malformed, whole
+from gridsieve.control.keys import PUBLIC_KEY_BYTES
 from gridsieve.control.params import LARGEST, TURNS_AHEAD, clip
-from gridsieve.control.seal import SIGNATURE_BYTES, sign
+from gridsieve.control.seal import SIGNATURE_BYTES, sign, verify_signature
 from gridsieve.control.site import Grid
 
 MOST_ROUNDS: Final = 1 << 48
@@ -26,7 +28,7 @@ READING_WORDS: Final = ORIGIN + 8
 
 # One word holds the voltage drops to the first few of ``grid.wired``, as a signed byte each.
 _MOST_DROPS: Final = 6
-_DROP_STEP: Final = 0.002
+_DROP_STEP_VOLTAGE: Final = 0.002
 
 
 @final
@@ -45,15 +47,29 @@ class Reading:
         if not (abs(self.voltage) <= LARGEST and abs(self.share) <= LARGEST):
             raise Malformed("a reading is not a number, or out of all bounds")
         self.drops = whole(words[_DROPS], (1 << 8 * _MOST_DROPS) - 1)
-        witnessed = grid.witnessed[self.origin]
-        bits = whole(words[_DOUBTS], (1 << len(witnessed)) - 1)
         self.doubts: tuple[int, ...] = ()
-        if bits:
+        self._signer: bytes | None = None
+        if words[_DOUBTS] != 0.0:
+            witnessed = grid.witnessed[self.origin]
+            bits = whole(words[_DOUBTS], (1 << len(witnessed)) - 1)
             self.doubts = tuple(sorted([n for k, n in enumerate(witnessed) if bits >> k & 1]))
 
     @property
     def signed(self) -> bytes:
         return _packed(self.words)
+
+    def is_signed_by(self, public_key: bytes) -> bool:
+        """The nodes of a virtual island may hold one object, and then share this check."""
+        if self._signer is not None and self._signer == public_key:
+            return True
+        if not verify_signature(public_key, self.signed):
+            return False
+        self._signer = public_key
+        return True
+
+    def note_signer(self, signing_key: bytes) -> None:
+        """For the node that has just signed it."""
+        self._signer = signing_key[-PUBLIC_KEY_BYTES:]
 
     def says_the_same(self, other: "Reading") -> bool:
         """Whether all but the signatures are equal."""
@@ -62,11 +78,16 @@ class Reading:
                 return False
         return True
 
+    def is_copy_of(self, other: "Reading") -> bool:
+        if self is other or self.lies_at(other.words, 0):
+            return True
+        return self.says_the_same(other) and self.signed == other.signed
+
     def lies_at(self, words: vec[float], start: i64) -> bool:
-        """Whether these words are this reading. A signature's words need not be numbers."""
+        """Whether these words are surely this reading, bit for bit. A NaN leaves that open."""
         for at in range(READING_WORDS):
             mine, theirs = self.words[at], words[start + at]
-            if mine != theirs and (mine == mine or theirs == theirs):
+            if mine != theirs or copysign(1.0, mine) != copysign(1.0, theirs):
                 return False
         return True
 
@@ -74,14 +95,14 @@ class Reading:
 def with_drop(drops: i64, place: i64, drop: float) -> i64:
     if place >= _MOST_DROPS:
         return drops
-    steps = i64(clip(drop / _DROP_STEP, -127.0, 127.0) + 256.5) & 255
+    steps = i64(clip(drop / _DROP_STEP_VOLTAGE, -127.0, 127.0) + 256.5) & 255
     return drops & ~(255 << 8 * place) | steps << 8 * place
 
 
 def drop_at(drops: i64, place: i64) -> float:
     """By how much the origin's line current puts that far end below its own bus."""
     steps = drops >> 8 * place & 255 if place < _MOST_DROPS else 0
-    return _DROP_STEP * float(steps - 256 if steps > 127 else steps)
+    return _DROP_STEP_VOLTAGE * float(steps - 256 if steps > 127 else steps)
 
 
 def in_turn(reading: Reading, grid: Grid) -> bool:

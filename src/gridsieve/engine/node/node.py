@@ -18,6 +18,7 @@ from mypy_extensions import i64
 from gridsieve.attacks import Malware
 from gridsieve.control.controller import Controller
 from gridsieve.control.frame import Frame
+from gridsieve.control.reading import Reading
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node.weather import NO_LIE, Weather
 from gridsieve.errors import SimulatorError
@@ -108,9 +109,17 @@ class Node:
         if self._program is not None:
             self._program.close()
 
+    def share_readings(self, parsed: list[Reading | None]) -> None:
+        """Nodes that are given one list parse and check a reading once. That changes no result."""
+        self._controller.links.flooding.parsed = parsed
+
     def is_isolating(self) -> bool:
         """Whether a record waits for the write that is out."""
         return self._writing and self._controller.isolation.commits.has_records()
+
+    def is_idle(self) -> bool:
+        """Whether nothing goes on between its rounds: no write, and no code of a user's."""
+        return not self._writing and self._program is None and self.is_plain()
 
     def is_plain(self) -> bool:
         """Whether nothing keeps its samples or datagrams, so that they may be written over."""

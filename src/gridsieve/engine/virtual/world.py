@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.frame import Frame
+from gridsieve.control.reading import Reading
 from gridsieve.control.sample import Sample
 from gridsieve.engine.node import timeline
 from gridsieve.engine.node.drive import Drive
@@ -76,6 +77,7 @@ class World:
         ends = connect([kit.neighbors for kit in kits])
         self.stations = [Station(kit, ends[kit.place], announce) for kit in kits]
         self._spare = Frame()
+        self._readings: list[Reading | None] = [None] * len(kits)
         self._plant = Plant(scenario, scenario.islands[0])
         self._plant_rows: list[bytes] = []
         self._window: i64 = 0  # its first round
@@ -194,3 +196,5 @@ class World:
         station.node = Node(
             kit, incarnation, writer, station.log, self._notes, station.announce, self._build
         )
+        if station.node.is_plain():  # other code could write into a reading
+            station.node.share_readings(self._readings)
