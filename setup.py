@@ -23,6 +23,7 @@ COMPILED = [
     "engine/virtual/world.py",
     "engine/live/affinity.py",
     "engine/live/clock.py",
+    "engine/live/footprint.py",
     "engine/live/heartbeats.py",
     "engine/live/loops.py",
     "engine/live/monitor.py",

@@ -8,8 +8,11 @@
 #include <Python.h>
 
 #include <errno.h>
+#include <stddef.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
 
 typedef struct { char *bytes; Py_ssize_t size; } Span;
 
@@ -55,17 +58,47 @@ static PyObject *append(PyObject *module, PyObject *const *args, Py_ssize_t coun
     Py_RETURN_NONE;
 }
 
-static PyObject *sleep_until(PyObject *module, PyObject *view) {
+/* The cache lines to fetch after each sleep. An address that has gone stale does no harm. */
+enum { LINE = 64, MOST_LINES = 1024, LARGEST = 7 * LINE };
+static int line_count;
+static uintptr_t lines[MOST_LINES];
+
+/* Of a large block, a round uses the head, and some place that changes. */
+static void list_lines(const void *block, size_t size) {
+    uintptr_t end = (uintptr_t)block + (size > LARGEST ? LINE / 2 : size);
+    for (uintptr_t at = (uintptr_t)block & -LINE; at < end && line_count < MOST_LINES; at += LINE)
+        if (line_count == 0 || lines[line_count - 1] != at) lines[line_count++] = at;
+}
+
+static PyObject *expect(PyObject *module, PyObject *objects) {
+    if (!PyList_Check(objects)) return refuse("a list");
+    line_count = 0;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(objects); i++) {
+        PyObject *object = PyList_GET_ITEM(objects, i);
+        size_t size = Py_TYPE(object)->tp_basicsize, each = Py_TYPE(object)->tp_itemsize;
+        if (PyMemoryView_Check(object)) size = offsetof(PyMemoryViewObject, view.itemsize);
+        else if (each && !PyLong_Check(object)) size += each * Py_SIZE(object);
+        list_lines(object, size);
+        if (PyList_Check(object))
+            list_lines(((PyListObject *)object)->ob_item, Py_SIZE(object) * sizeof object);
+    }
+    Py_RETURN_NONE;
+}
+
+/* Handing over the GIL, and the C library's own wrapper, each touch several cold pages. */
+static PyObject *sleep_until(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Span span;
-    if (!open_span(view, &span) || span.size != sizeof(double)) return refuse("a view of a double");
+    if (count < 1 || count > 2 || !open_span(args[0], &span) || span.size != sizeof(double))
+        return refuse("a view of a double, and perhaps whether to keep the GIL");
     double *seconds = (double *)span.bytes;
-    struct timespec time;
-    for (int outcome = *seconds > 0.0 ? EINTR : 0; outcome == EINTR;) {
-        time = (struct timespec){(time_t)*seconds, (long)((*seconds - (time_t)*seconds) * 1e9)};
-        Py_BEGIN_ALLOW_THREADS
-        outcome = clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
-        Py_END_ALLOW_THREADS
-        if (outcome == EINTR && PyErr_CheckSignals() < 0) return NULL;
+    struct timespec time = {(time_t)*seconds, (long)((*seconds - (time_t)*seconds) * 1e9)};
+    for (int early = *seconds > 0.0; early;) {
+        PyThreadState *state = args[count - 1] == Py_True ? NULL : PyEval_SaveThread();
+        early = syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) &&
+                errno == EINTR;
+        for (int i = 0; i < line_count; i++) __builtin_prefetch((void *)lines[i]);
+        if (state != NULL) PyEval_RestoreThread(state);
+        if (early && PyErr_CheckSignals() < 0) return NULL;
     }
     clock_gettime(CLOCK_MONOTONIC, &time);
     *seconds = time.tv_sec + time.tv_nsec / 1e9;
@@ -75,7 +108,8 @@ static PyObject *sleep_until(PyObject *module, PyObject *view) {
 static PyMethodDef functions[] = {
     {"copy", (PyCFunction)(void (*)(void))copy, METH_FASTCALL, NULL},
     {"append", (PyCFunction)(void (*)(void))append, METH_FASTCALL, NULL},
-    {"sleep_until", sleep_until, METH_O, NULL},
+    {"expect", expect, METH_O, NULL},
+    {"sleep_until", (PyCFunction)(void (*)(void))sleep_until, METH_FASTCALL, NULL},
     {NULL},
 };
 

@@ -6,5 +6,8 @@ def copy(target: memoryview[Any], source: memoryview[Any], /) -> None: ...
 def append(ring: memoryview[Any], count: memoryview[Any], /, *parts: bytes | memoryview) -> None:
     """Write on from ``count`` bytes, modulo the ring's size, and only then raise that count."""
 
-def sleep_until(seconds: memoryview[Any], /) -> None:
+def expect(objects: list[object], /) -> None:
+    """Prefetch the memory of these objects after each sleep. It keeps no reference to them."""
+
+def sleep_until(seconds: memoryview[Any], keep_gil: bool = False, /) -> None:
     """Sleep until this double on the monotonic clock, and replace it with the time of waking."""

@@ -8,7 +8,7 @@ whatever was lost before it.
 from typing import Final, final
 
 from librt.vecs import append, pop, vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 from gridsieve.control.params import NEVER
 
@@ -23,7 +23,6 @@ _NO_FIELDS: Final[dict[str, int]] = {}
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Message:
     """Filled anew in each round. A plug-in's own fields are ``message["name"]``."""
 

@@ -3,13 +3,12 @@
 from typing import Final, final
 
 from librt.vecs import vec
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import i64
 
 CURRENT_LIMIT: Final = 1.5
 
 
 @final
-@mypyc_attr(acyclic=True)
 class Sample:
     """One round's sensor readings and the converter's own state, all per unit.
 

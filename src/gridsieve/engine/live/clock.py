@@ -44,6 +44,7 @@ class SharedClock:
         self.end: i64 = 0  # the first round that is not to be run
         self.orders: i64 = 0  # how many bytes the file of orders holds
         self.roaming: i64 = 0  # the round until which no controller is to be pinned
+        self.alone = False  # no other thread has work, so a sleep may keep the interpreter's lock
         self.reached = 0.0  # the position at which the last wait ended
 
     def set(self, epoch: float, period: float) -> None:
@@ -111,5 +112,5 @@ class SharedClock:
 
     def _sleep(self, due: float) -> float:
         self._time[0] = due
-        _sleep_until(self._time_view)
+        _sleep_until(self._time_view, self.alone)
         return self._time[0]

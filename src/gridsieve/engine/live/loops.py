@@ -7,7 +7,9 @@ due. A late plant steps through every round that it owes, since nobody has seen 
 from __future__ import annotations
 
 import math
+import os
 import signal
+import threading
 from collections.abc import Callable
 from typing import Final, final
 
@@ -20,7 +22,7 @@ from gridsieve._native.udp import Port
 from gridsieve.control.frame import WORD_BYTES, Frame
 from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.control.sample import Sample
-from gridsieve.engine.live import wires
+from gridsieve.engine.live import footprint, wires
 from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.observer import CoreWaits, Observer, SyncTimer
@@ -36,6 +38,8 @@ PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its control
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
+_SURVEY_ROUNDS: Final = 1024  # between two looks at which objects a round uses
+_FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
 # Bound once, so that compiled callers look nothing up.
 _copy: Final = memory.copy
 
@@ -85,6 +89,7 @@ class ControllerLoop:
         self._take = port.take
         self._send = port.send
         self._phase = phase
+        self._survey_at: i64 = _FIRST_SURVEY + os.getpid() % _FIRST_SURVEY
         self._lines: i64 = lines
         self._inbox = Frame(UDP_LIMIT)
         self._waiting = False  # whether that holds a datagram for the next round
@@ -111,7 +116,9 @@ class ControllerLoop:
         count: i64 = 0
         obeyed: i64 = 0
         late = 0.0
+        unthreaded = threading.active_count() <= 2  # but for the writer
         while round < end:
+            clock.alone = unthreaded and node.is_idle()
             clock.wait(float(round) + phase)
             skipped = max(0, i64(clock.reached - phase) - round)
             inbox: list[bytes] | None = None
@@ -155,6 +162,9 @@ class ControllerLoop:
                 pass  # an isolation may have waited behind that write
             round += 1
             count += 1
+            if count % _SURVEY_ROUNDS == self._survey_at:
+                footprint.expect([self, node, frames])
+        clock.alone = False
         return count
 
     def _step_in_place(self, node: Node, round: i64, sample: Sample | None) -> None:

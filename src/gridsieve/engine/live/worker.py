@@ -24,6 +24,7 @@ from gridsieve._native import heap
 from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
+from gridsieve.engine.live import footprint
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.drill import drill
 from gridsieve.engine.live.heartbeats import Heartbeats
@@ -139,6 +140,7 @@ class ControllerConfig(NamedTuple):
         gc.collect()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
+        footprint.expect([loop, node])
         gc.freeze()
         if birth.restart is None:
             port.receive()  # at a rejoin this is much, and takes long
