@@ -1,6 +1,6 @@
 # One log per host, and faults that the run measures itself
 
-[real-machines.md](real-machines.md) has the later runs, which changed the rejoin, the witnesses and the slowdown.
+[real-machines.md](real-machines.md) has the later runs, which changed the rejoin, the witnesses and the slowdown. [witnessed-gaps.md](witnessed-gaps.md) replaces the allowances around a stall.
 
 ## The problem
 
