@@ -135,6 +135,17 @@ def test_liars_are_not_trusted_while_their_long_evidence_comes_back(tmp_path):
     assert explain(tmp_path, "i/M").exit_code == 0
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_long_evidence_does_not_delay_a_record_on_its_first_link(seed):
+    links = [(liar, accuser) for liar in "KLMN" for accuser in "abcde"]
+    links += [(other, "h") for other in "abcdek"]
+    events = [{"at": 100, "do": "hijack", "nodes": "KLMN", "attack": BLOAT}]
+    settings = {"seed": seed, "control": {"f": 4}, "network": {"loss": 0.19}}
+    trial = attempt(island("KLMNabcdehk", links, events, 260, **settings))
+    assert (trial.failures, trial.outside) == ([], [])
+    assert 0 < trial.margins["caught: rounds until the island leaves it out"] < 0.5
+
+
 # Known misses. docs/promises.md says why no rule mends them.
 
 

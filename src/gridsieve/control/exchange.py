@@ -68,11 +68,15 @@ class Offer:
         """Whether the neighbor lacks only evidence, of which it would be one keeper more."""
         return not self.direct and self.their_rank >= 2 * self.record.version
 
-    def is_lost(self, neighbor: int) -> bool:
-        """Whether it is the neighbor's own isolation, and that has not even its bare form."""
+    def goes_ahead_bare(self, neighbor: int, room: i64) -> bool:
+        """Whether the neighbor lacks even the bare form, and must not wait for the evidence.
+
+        A liar chooses how long that is. And a node that has lost its own record is joining.
+        """
         record = self.record
-        own = record.accuser == neighbor and not record.is_order
-        return own and self.their_rank < 2 * record.version
+        if not self.direct or record.is_order or self.their_rank >= 2 * record.version:
+            return False
+        return record.accuser == neighbor or len(record.signed) > room
 
     def data(self) -> bytes:
         return self.record.signed if self.direct or self.is_spare() else self.record.bare
@@ -196,12 +200,11 @@ class Exchange:
         parts = [peer.page(round)]
         room -= len(parts[0])
         due = peer.due(round, self._isolation.crowded)
-        for offer in due:
-            if offer.is_lost(peer.index):  # its evidence may take longer than the neighbor waits
-                piece = _piece(offer.record.bare, 0)
-                if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:
-                    parts.append(piece)
-                    room -= len(piece)
+        for offer in [each for each in due if each.goes_ahead_bare(peer.index, room)]:
+            piece = _piece(offer.record.bare, 0)
+            if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:
+                parts.append(piece)
+                room -= len(piece)
         for offer in due:
             data = offer.data()
             offer.piece %= _count(data)
