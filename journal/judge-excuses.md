@@ -1,5 +1,6 @@
 # What the judge excuses
 
+The latest list is in [Reading the promises against the judge](judge-audit.md).
 The rules on `safe`, quiet, stalls and lapses have since changed: see [A verdict that cannot hide harm](verdict-and-harm.md).
 
 About 18% of fuzz seeds left an assumption for a time, and nobody knew how much that hid. We recorded

@@ -1,5 +1,7 @@
 # A verdict that cannot hide harm
 
+Several of its readings were later narrowed: see [Reading the promises against the judge](judge-audit.md).
+
 At 199df50 a run could print "All seven promises held" beside a converter at 1.43 times its rating.
 The judge did what the promises said, and the promises were wrong. Each excuse was sound for the
 controller, and each also hid the grid:

@@ -1,6 +1,7 @@
 """For each clause of `stale`, a record that breaks it, and one that only just does not."""
 
 import pytest
+from judge_rigs import broken
 from judge_spoiling import fails, holds, pair
 
 
@@ -27,7 +28,9 @@ def test_no_honest_node_is_isolated(run, round, observer, subject):
 def test_nor_one_that_was_reinstated_whatever_ails_its_observer(run, fault):
     run.measure(fault, 960, 995, "holm/2")
     run.mark(1000, "holm/2", "holm/3", "hijacked")
-    assert run.judge().false_isolations == 1
+    verdict = run.judge()
+    assert verdict.false_isolations == 1
+    assert "rounds until a reinstatement" not in {clause for _, clause in broken(verdict)}
 
 
 def test_a_liars_verdicts_do_not_count(run):

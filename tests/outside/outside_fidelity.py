@@ -84,7 +84,8 @@ def sensors(isle: Island) -> Iterator[str]:
 
 def messages(isle: Island) -> Iterator[str]:
     """Nobody hears over a link that is cut, or too slow, or from a node that is down."""
-    could = lately(isle.audible, 11 if isle.folder.virtual else 20).sum(axis=1)
+    dated_ahead = lately(isle.audible & ~isle.honest[:, :, None], 20)
+    could = (lately(isle.audible, 11 if isle.folder.virtual else 20) | dated_ahead).sum(axis=1)
     yield from first(isle, isle.column["heard"] > could, "heard what cannot have come")
     if isle.folder.virtual and not isle.scenario["network"]["spike_rate"]:
         sure = ~lately(~(isle.lossless & isle.connects & isle.honest[:, :, None]), 20)

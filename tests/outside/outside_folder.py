@@ -183,6 +183,7 @@ class Island:
                 self.alive[start:end, i] = False
                 self.crashes += [(i, start, event["kind"])] * (do == "crash")
         self.running = self.alive.copy()
+        self.on_record = self.ran.copy()  # and no earlier verdict of that life is lost
         for fault in self.faults:
             kind, start, end, i = fault["kind"], fault["round"], fault["until"], fault["i"]
             edges |= {start, end}
@@ -192,6 +193,7 @@ class Island:
             elif kind in ("restart", "lost", "skipped", "no_plant"):
                 self.running[start:end, i] = False
             if kind in ("restart", "lost"):
+                self.on_record[start:end, i] = False
                 empty = "empty" in (fault["detail"] or "")
                 self.crashes.append((i, start, "empty" if empty else "measured"))
         self.sound = self.breaks == 0

@@ -147,7 +147,7 @@ def hold(isle: Island) -> Iterator[str]:
     alone = ~lately(usable.any(axis=2), 20) | ~lately(isle.column["heard"] != 0, 10)
     alone |= ~lately((isle.linked & ~np.isin(isle.holds, (STALE, HIJACKED))).any(axis=2), 20)
     alone[:20] = False
-    judged = isle.honest & isle.ran
+    judged = isle.honest & isle.on_record
     yield from first(isle, judged & alone & (isle.status == OK), "alone but ok")
     holding = judged & (alone | (isle.status == DEGRADED))
     yield from stirs(isle, holding, "a holding")

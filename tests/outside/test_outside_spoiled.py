@@ -122,3 +122,15 @@ def test_altered_evidence_is_noticed(shell, sound, offset):
     assert "w/2" in shell("verify", "run", expect=3).stdout
     reseal(folder)
     shell("verify", "run", expect=3 if offset else 1)  # a damaged page, or none at all
+
+
+def test_rows_that_outlive_their_verdicts_are_left_out_only_under_a_lost_fault(sound, shell):
+    folder = shutil.copytree(sound, shell.folder / "lossy")
+    rewrite(folder, "verdicts", lambda rows: rows.query("observer != 'w/3' or round > 100"))
+    assert any(text.startswith("hold") for text in check(folder))
+    lost = {"round": 0, "node": "w/3", "kind": "lost", "detail": "records"}
+    schema = pq.read_schema(folder / "faults.parquet")
+    pq.write_table(pa.Table.from_pylist([lost], schema), folder / "faults.parquet")
+    reseal(folder)
+    (folder / "summary.json").write_text(shell("verify", folder, "--json").stdout)
+    assert check(folder) == []

@@ -73,14 +73,16 @@ class Isolations:
         return not (self._orders(edge, -1, round) and self._timeline.is_honest(subject, round))
 
     def lifted(self, edge: int, round: int) -> bool:
-        """Whether an order has by now ended the last isolation of a subject that stays clean."""
+        """Whether an order, by now on the disk, ended the last isolation of a clean subject."""
         ends = [spell.until for spell in self._spells[edge] if spell.start <= round]
         if not ends or ends[-1] > round or ends[-1] in self._restarts(edge):
             return False
         since = self._timeline.during(ends[-1], self._timeline.rounds)
         clean = self._timeline.honest[since, self._graph.subject[edge]].all()
-        synced = not self._timeline.disk[self._timeline.at(ends[-1]), self._graph.observer[edge]]
-        return bool(clean) and synced and self._orders(edge, -1, ends[-1])
+        timeline, observer = self._timeline, self._graph.observer[edge]
+        able = timeline.running[:, observer] & (timeline.disk[:, observer] == 0)
+        stored = timeline.first_spell(able, ends[-1], ORDER, round - ORDER) is not None
+        return bool(clean) and stored and self._orders(edge, -1, ends[-1])
 
     def _synced(self, chunk: Chunk) -> None:
         rows = chunk.changes
@@ -114,6 +116,10 @@ class Isolations:
         clean = (ordered & honest[:, graph.subject])[chunk.stretch]
         able = chunk.honest & chunk.active & (self._timeline.disk[chunk.stretch] == 0)
         overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
+        for edge in np.flatnonzero(overdue.any(axis=0)).tolist():
+            for start, until in self._spells[edge]:
+                if not self._orders(edge, start, until):  # a false isolation, which is promise 4's
+                    overdue[(chunk.rounds >= start) & (chunk.rounds < until), edge] = False
 
         def describe(_: int, edge: int) -> tuple[str, str]:
             observer, subject = graph.ends(edge)
