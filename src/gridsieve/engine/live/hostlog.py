@@ -14,7 +14,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.segment import SegmentKey
 
-BATCH_BYTES = 4 << 20
+BATCH_BYTES = 1 << 20  # sending or taking one needs several copies, and malloc keeps that room
 
 
 class _Index:
