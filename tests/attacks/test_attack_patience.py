@@ -146,6 +146,29 @@ def test_long_evidence_does_not_delay_a_record_on_its_first_link(seed):
     assert 0 < trial.margins["caught: rounds until the island leaves it out"] < 0.5
 
 
+def test_a_mended_neighbor_and_a_new_liar_vouch_for_no_share_on_a_thin_board():
+    bias = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": -0.008}
+    events = [
+        {"at": 100, "until": 399, "do": "cut", "nodes": "wAB"},
+        {"at": 120, "do": "trip", "nodes": "A"},
+        {"at": 390, "until": 400, "nodes": "A"} | bias,
+        hijack("L", 400, "byzantine", first={"share": 1.0, "relay": "none"}),
+    ]
+    scenario = island("wLABabcde", "wL wA wB La ab bc cd de", events, 600)
+    assert attempt(scenario).promises["range"] == "held"
+
+
+def test_a_lone_nodes_own_reading_of_a_mended_fault_widens_no_range():
+    """A tripped converter cannot notice the drift, which uses up its turns to sign."""
+    fault = {"do": "sensor", "sensor": "voltage", "fault": "drift", "size": -0.0003}
+    events = [
+        {"at": 10, "do": "trip", "nodes": "w"},
+        {"at": 20, "do": "cut", "nodes": "w"},
+        {"at": 100, "until": 412, "nodes": "w"} | fault,
+    ]
+    assert attempt(island("wabcd", "wa ab bc cd", events, 520)).promises["range"] == "held"
+
+
 # Known misses. docs/promises.md says why no rule mends them.
 
 
@@ -190,16 +213,3 @@ def test_a_bus_is_safe_through_repeated_overloads(behind_a_joining_neighbor):
 def test_plain_slander_by_30_liars_at_once_holds_up_no_true_isolation():
     scenario = murmured([offset("X", 110)], 200, HEALTHY[:4], 100, 39, control={"f": 3})
     assert attempt(scenario).promises["caught"] == "held"
-
-
-@miss("a mended neighbor's last reading and a new liar pass for more than f neighbors")
-def test_a_mended_neighbor_and_a_new_liar_vouch_for_no_share_on_a_thin_board():
-    bias = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": -0.008}
-    events = [
-        {"at": 100, "until": 399, "do": "cut", "nodes": "wAB"},
-        {"at": 120, "do": "trip", "nodes": "A"},
-        {"at": 390, "until": 400, "nodes": "A"} | bias,
-        hijack("L", 400, "byzantine", first={"share": 1.0, "relay": "none"}),
-    ]
-    scenario = island("wLABabcde", "wL wA wB La ab bc cd de", events, 600)
-    assert attempt(scenario).promises["range"] == "held"

@@ -118,6 +118,7 @@ class Board:
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
         self.median_gap = 0.0  # of the shares, likewise
         self.median_share = 0.0
+        self.common_voltage = 1.0  # which connected nodes can all report
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
         self.low_share = self.high_share = 0.0
         self._grid = site.grid
@@ -196,11 +197,13 @@ class Board:
         # If over half of the island is healthy, and heard or awaited, only the rest of the board
         # can be false, and the point of that interval that is nearest to nominal is safe too.
         rest = max(0, voltages.count + self._awaited - (size >> 1) - 1)
-        nearest_nominal = self._mine.voltage
+        self.low_voltage, self.high_voltage = voltages.low(minority), voltages.high(minority)
+        self.common_voltage = self._mine.voltage
         if 2 * rest < voltages.count:
-            nearest_nominal = clip(1.0, voltages.low(rest), voltages.high(rest))
-        self.low_voltage = min(voltages.low(minority), nearest_nominal)
-        self.high_voltage = max(voltages.high(minority), nearest_nominal)
+            common = self.common_voltage = clip(1.0, voltages.low(rest), voltages.high(rest))
+            # Only toward nominal: it may rest on this node's own reading of a fault that is over.
+            self.low_voltage = min(self.low_voltage, max(common, 1.0))
+            self.high_voltage = max(self.high_voltage, min(common, 1.0))
         self.low_share, self.high_share = shares.low(minority), shares.high(minority)
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         if self._grid.converters < size:
@@ -221,7 +224,7 @@ class Board:
         return self._vouched_high
 
     def _vouched(self, sign: float) -> float:
-        """Take the shares for lies, from one end on, until that refutes the assumptions."""
+        """Take others' shares for lies, from one end on, until that refutes the assumptions."""
         entries = self.entries
         supposed = Supposition(self._grid, self._me, [entry.live for entry in entries])
         for node, entry in enumerate(entries):
@@ -230,9 +233,10 @@ class Board:
         if not supposed.refuted():
             ranked = [(sign * each.share, at) for at, each in enumerate(entries) if each.counted]
             for share, node in sorted(ranked):
-                supposed.add(node)
-                if supposed.refuted():
-                    return sign * share
+                if node != self._me:
+                    supposed.add(node)
+                    if supposed.refuted():
+                        return sign * share
         return sign * LARGEST
 
     def _set_awaited(self, entry: Entry, awaited: bool) -> None:

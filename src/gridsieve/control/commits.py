@@ -4,17 +4,13 @@ It only says what to store. Its caller writes, syncs and confirms, one commit at
 """
 
 from math import isnan, nan
-from typing import Final, final
+from typing import final
 
 from mypy_extensions import i64
 
 from gridsieve.control.output import Commit
+from gridsieve.control.params import COMMIT_ROUNDS, OVERDUE_ROUNDS, RETRY_ROUNDS
 from gridsieve.control.records import Record
-
-# Promise 5 allows 100 rounds between commits.
-_OVERDUE_ROUNDS: Final = 96
-_COMMIT_ROUNDS: Final = _OVERDUE_ROUNDS // 2  # the other half is for a slow sync
-_RETRY_ROUNDS: Final = 8  # from the start of a failed commit, so a slow failure is retried at once
 
 
 @final
@@ -52,7 +48,7 @@ class Commits:
 
     def overdue(self, round: i64) -> bool:
         """Whether the disk has been failing for so long that the setpoint must not move."""
-        return round - self.confirmed_at >= _OVERDUE_ROUNDS
+        return round - self.confirmed_at >= OVERDUE_ROUNDS
 
     def settled(self) -> bool:
         """Whether the disk has answered in this life, and holds every record."""
@@ -68,7 +64,7 @@ class Commits:
             return None
         if round < self._due_at and (self.failing or not self._queue):
             return None
-        self._due_at = round + _COMMIT_ROUNDS - (round + self._phase) % _COMMIT_ROUNDS
+        self._due_at = round + COMMIT_ROUNDS - (round + self._phase) % COMMIT_ROUNDS
         if setpoint == self.committed and not self._queue and not self._outdated:
             self.confirmed_at = round
             return None
@@ -93,7 +89,7 @@ class Commits:
             self._queue = records + self._queue
             self._retired = commit.retired + self._retired
             self._outdated = True
-            self._due_at = self._out_at + _RETRY_ROUNDS
+            self._due_at = self._out_at + RETRY_ROUNDS
             return []
         self.confirmed_at, self._synced = round, commit.setpoint
         self._outdated = holding and not isnan(self.committed) and commit.setpoint != self.committed

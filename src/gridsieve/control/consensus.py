@@ -18,6 +18,7 @@ from gridsieve.control.params import (
     EASE_PER_ROUND,
     INPUT_WEIGHT,
     LARGEST,
+    LIFE_BLOCKS,
     MARGIN,
     NEVER,
     REACH_SHARE,
@@ -44,26 +45,27 @@ def average(last: float, own_input: float, quoted: vec[float], aim: float) -> fl
 class Hull:
     """The least and the greatest of the ends that it was given in the last few blocks of rounds."""
 
-    def __init__(self) -> None:
+    def __init__(self, blocks: i64 = SAFE_BLOCKS) -> None:
+        self._blocks = blocks
         self.low = LARGEST
         self.high = -LARGEST
-        self._lows = vec[float]([LARGEST] * SAFE_BLOCKS)
-        self._highs = vec[float]([-LARGEST] * SAFE_BLOCKS)
+        self._lows = vec[float]([LARGEST] * blocks)
+        self._highs = vec[float]([-LARGEST] * blocks)
         self._block: i64 = NEVER
 
     def widen(self, round: i64, low: float, high: float) -> None:
         block = round // BLOCK_ROUNDS
         if block != self._block:
             self._drop_old(block)
-        at = block % SAFE_BLOCKS
+        at = block % self._blocks
         self._lows[at], self._highs[at] = min(self._lows[at], low), max(self._highs[at], high)
         self.low, self.high = min(self.low, low), max(self.high, high)
 
     def _drop_old(self, block: i64) -> None:
-        for new in range(max(self._block, block - SAFE_BLOCKS) + 1, block + 1):
-            self._lows[new % SAFE_BLOCKS], self._highs[new % SAFE_BLOCKS] = LARGEST, -LARGEST
+        for new in range(max(self._block, block - self._blocks) + 1, block + 1):
+            self._lows[new % self._blocks], self._highs[new % self._blocks] = LARGEST, -LARGEST
         self._block, self.low, self.high = block, LARGEST, -LARGEST
-        for at in range(i64(SAFE_BLOCKS)):
+        for at in range(self._blocks):
             self.low, self.high = min(self.low, self._lows[at]), max(self.high, self._highs[at])
 
 
@@ -79,10 +81,14 @@ class Estimator:
         self._low_voltage = self._high_voltage = 1.0
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
+        self._unsure = Hull(LIFE_BLOCKS)  # what the shares' safe interval has left out of late
 
     def fill(self, board: Board, message: Message) -> None:
         voltage, share, round = message.voltage, message.share, message.round
-        ease = 1.0 if self._round == NEVER else EASE_PER_ROUND
+        ease = EASE_PER_ROUND
+        if self._round == NEVER:
+            ease = 1.0
+            self._unsure.widen(round, -LARGEST, LARGEST)
         self._round = round
         self._mean_offset += ease * (board.mean_offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
@@ -90,8 +96,9 @@ class Estimator:
         doubts_itself = message.flags & SENSOR_FAULT != 0
         restores = board.majority and not doubts_itself
         self._lift += ease * ((1.0 if restores else 0.0) - self._lift)
-        self._low_voltage += ease * (board.low_voltage - self._low_voltage)
-        self._high_voltage += ease * (board.high_voltage - self._high_voltage)
+        common = board.common_voltage
+        self._low_voltage += ease * (min(board.low_voltage, common) - self._low_voltage)
+        self._high_voltage += ease * (max(board.high_voltage, common) - self._high_voltage)
 
         # The wires show a load step at once and the board later, so only a gap that has lasted
         # is followed in full.
@@ -121,9 +128,13 @@ class Estimator:
             message.room_down += min(low - share, 0.0)
             message.room_up += max(high - share, 0.0)
 
-        voltages, shares = self._voltages, self._shares
-        voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
+        # A reading outlasts its fault, so a mended node and a new liar can pass for two liars at
+        # once. The links therefore vouch for an estimate only if they have for a reading's life.
+        voltages, shares, unsure = self._voltages, self._shares, self._unsure
+        unsure.widen(round, max(high, share), min(low, share))
+        low, high = min(board.low_share, unsure.high), max(board.high_share, unsure.low)
         shares.widen(round, min(low, share), max(high, share))
+        voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
         message.low_voltage, message.high_voltage = voltages.low, voltages.high
         message.low_share, message.high_share = shares.low, shares.high
 

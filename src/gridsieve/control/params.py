@@ -16,6 +16,8 @@ HOLD_ROUNDS: Final = 20
 """A silent neighbor is stale within this time."""
 FREE_ROUNDS: Final = 50
 """A converter must protect the grid once it has had a healthy neighbor for this long."""
+UNCOMMITTED_ROUNDS: Final = 100
+"""A moving setpoint is committed within this time."""
 MOST_AHEAD_ROUNDS: Final = 5
 """By which a neighbor's clock may lead."""
 NOISE_SIGMAS: Final = 4.0
@@ -92,6 +94,14 @@ BLOCK_ROUNDS: Final = 2 * MOST_AHEAD_ROUNDS
 """The grain of the memory of safe intervals: one block covers any skew of the clocks."""
 SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS - 1
 """That are remembered, with one left over for that skew."""
+LIFE_BLOCKS: Final = READING_LIFE_ROUNDS // BLOCK_ROUNDS + 1
+"""That always span a reading's life."""
+OVERDUE_ROUNDS: Final = UNCOMMITTED_ROUNDS - 4
+"""With no commit for so long, the setpoint stops. A few rounds are left for lateness."""
+COMMIT_ROUNDS: Final = OVERDUE_ROUNDS // 2
+"""Between commits. The other half is for a slow sync."""
+RETRY_ROUNDS: Final = STALE_ROUNDS // 2
+"""From the start of a failed commit to the next, so that a slow failure is retried at once."""
 GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2
 """Between gates at rest. Each costs a hash."""
 GATE_LIFE_ROUNDS: Final = STALE_ROUNDS + GATE_RENEWAL_ROUNDS
