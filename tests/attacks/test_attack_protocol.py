@@ -3,6 +3,7 @@
 from itertools import pairwise
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from gridsieve import api
@@ -138,6 +139,39 @@ def test_replayed_readings_records_and_datagrams_harm_nobody_across_restarts():
     unbroken(island("abcdef", "ab bc cd de ef fa bf", events, 450))
 
 
+def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk():
+    events = [
+        {"at": 0, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 450},
+        hijack("L", 250, "Flicker", period=9, age=9),
+        {"at": 400, "do": "load", "nodes": "w", "scale": 6.5},
+    ]
+    unbroken(island("wLabc", "wL La ab bc ca", events, 700))
+
+
+def test_two_nodes_behind_a_liar_that_withholds_an_order_agree():
+    events = [
+        hijack("L", 100, "Heir"),
+        hijack("a", 100, "Leak", until=150),
+        reinstate("a", 150),
+        hijack("b", 400, "Leak"),
+    ]
+    unbroken(island("vwLab", "vw wL La Lb", events, 600))
+
+
+@pytest.mark.parametrize("seed", [63000047, 63000050, 63000052])
+def test_liars_cannot_swing_each_others_converters_faster_than_the_filter_follows(seed):
+    tactics = {"first": {"relay": "none", "voltage": 0.292}, "second": {"share": 0.975}}
+    gang = hijack([0, *range(8, 14)], 20, "byzantine", puppets=True, switch="voltage", **tactics)
+    step = {"at": 260, "do": "load", "nodes": range(8), "scale": 2.0}
+    events = [each | {"nodes": [f"isle/{k}" for k in each["nodes"]]} for each in (step, gang)]
+    isle = {"name": "isle", "degree": 3, "load": 0.55}
+    tables = {"rounds": 760, "network": {"loss": 0.05, "spike_rate": 0.01}, "island": [isle]}
+    drawn = api.build(tables | {"seed": 63000047, "event": events})
+    trial = attempt(msgspec.structs.replace(drawn, seed=seed))
+    assert [each for each in trial.failures if each.promise != "agreement"] == []
+    assert trial.outside == []
+
+
 # Known misses. The journal says why each is not mended.
 
 
@@ -171,16 +205,6 @@ def test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_range():
     events = [hijack(["n0"], 100, "byzantine", first={"voltage": 0.05}), slow, step]
     links = list(pairwise(names))
     assert attempt(island(names, links, events, 260)).promises["range"] == "held"
-
-
-@miss("a sync that lands during a hold may not move the setpoint")
-def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk():
-    events = [
-        {"at": 0, "do": "disk", "nodes": "w", "fault": "slow", "delay_ms": 450},
-        hijack("L", 250, "Flicker", period=9, age=9),
-        {"at": 400, "do": "load", "nodes": "w", "scale": 6.5},
-    ]
-    unbroken(island("wLabc", "wL La ab bc ca", events, 700))
 
 
 def test_a_liar_that_is_left_out_and_falls_silent_stays_caught():
@@ -218,14 +242,3 @@ def test_an_isolation_that_reaches_the_disk_as_it_is_lifted_marks_nobody(paused)
 def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_messages():
     events = [hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01}, reinstate("b", 200)]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
-
-
-@miss("a piece of two follows its liar, and its share estimates part")
-def test_two_nodes_behind_a_liar_that_withholds_an_order_agree():
-    events = [
-        hijack("L", 100, "Heir"),
-        hijack("a", 100, "Leak", until=150),
-        reinstate("a", 150),
-        hijack("b", 400, "Leak"),
-    ]
-    unbroken(island("vwLab", "vw wL La Lb", events, 600))

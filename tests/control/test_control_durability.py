@@ -7,6 +7,8 @@ from operator import ne
 import pytest
 from control_rig import NAMES, Disk, Rig, false_share, with_liar
 
+from gridsieve.control.commits import Commits
+from gridsieve.control.params import RETRY_ROUNDS
 from gridsieve.control.records import sign_isolation, sign_order
 
 
@@ -289,3 +291,13 @@ def test_no_node_reinstates_itself():
     rig.run(20).hand(rig.order("d"), "bd")
     assert rig.run(60).story("b", "a") == ""
     assert not rig.uses("b", "a")
+
+
+def test_a_node_that_may_soon_hold_does_not_hammer_a_failing_disk():
+    commits, tries = Commits(1.0, 0), []
+    for round in range(3 * RETRY_ROUNDS):
+        commits.hasten(round)
+        if commits.take(round, 1.01) is not None:
+            tries.append(round)
+            commits.confirm(round, ok=False, holding=False)
+    assert tries == [0, RETRY_ROUNDS, 2 * RETRY_ROUNDS]

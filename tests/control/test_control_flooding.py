@@ -82,6 +82,13 @@ def test_a_restarted_node_is_handed_the_whole_board_and_signs_no_turn_twice():
     assert rig["a"].controller.links.flooding.standing[5].turn > spent + TURNS_AHEAD
 
 
+def test_a_restarted_node_counts_itself_while_it_has_no_turn_to_sign():
+    rig = Rig(4, chain(4)).run(200)
+    rig.start("a")
+    assert "a" in rig.run(1).board("a")
+    assert rig["a"].controller.links.flooding.standing[0] is None
+
+
 def test_a_silent_nodes_reading_runs_out_everywhere_in_the_same_round():
     rig = Rig(4, chain(4)).run(100)
     rig["a"].running = False

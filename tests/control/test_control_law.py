@@ -55,13 +55,21 @@ def site():
 
 @given(st.lists(st.floats(0.9, 1.1), min_size=1, max_size=4), st.lists(VALUES, max_size=3))
 def test_whatever_a_minority_posts_the_safe_share_stays_within_the_healthy(site, healthy, lies):
-    board = Board(site)
+    board, round = Board(site), params.RANGE_WINDOW_ROUNDS  # nobody is awaited any more
     for node, value in enumerate(healthy + lies):
-        board.post(node, 0, value, value, 0, 1.0, 0.5)
-    board.refresh(0)
+        board.post(node, round, value, value, 0, 1.0, 0.5)
+    board.refresh(round)
     assert board.low_share >= min(healthy) and board.high_share <= max(healthy)
     if len(healthy) == 4:
         assert min(healthy) <= board.low_voltage <= board.high_voltage <= max(healthy)
+
+
+def test_at_the_start_a_liar_that_is_heard_first_draws_no_voltage_toward_nominal(site):
+    board = Board(site)
+    board.post(site.index, 0, 0.96, 0.5, 0, 0.96, 0.5)
+    board.post(site.neighbors[0], 0, 1.04, 0.5, 0, 0.96, 0.5)
+    board.refresh(0)
+    assert board.high_voltage <= 0.96
 
 
 @given(st.data(), st.lists(st.sampled_from([None, 0.2, 0.5, 0.8]), min_size=7, max_size=7))

@@ -14,7 +14,6 @@ from mypy_extensions import i64
 from gridsieve.control.doubts import Supposition
 from gridsieve.control.params import (
     LARGEST,
-    NEVER,
     READING_LIFE_ROUNDS,
     UNVOUCHED_SHARE,
     between,
@@ -80,7 +79,7 @@ class Entry:
     """One node's reading, beside what this node sensed at the same date."""
 
     def __init__(self) -> None:
-        self.date: i64 = NEVER
+        self.date: i64 = 0
         self.voltage = 0.0
         self.share = 0.0
         self.drops: i64 = 0
@@ -91,7 +90,7 @@ class Entry:
         self.hijacked = False  # by this node's own proof, or the records of more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
-        self.awaited = False  # its node got a new key at that date, and has not been heard since
+        self.awaited = True  # its node started or got a new key at that date, and is not yet heard
         self.stand_ins: list[StandIn] | None = None  # unless its voltage counts in full
 
 
@@ -114,6 +113,7 @@ class Board:
     def __init__(self, site: Site) -> None:
         size = site.grid.size
         self.entries = [Entry() for _ in range(size)]  # by index
+        self.missing = 0.0  # the part of the island that is not counted
         self.majority = False  # over half of the island is counted
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
         self.median_gap = 0.0  # of the shares, likewise
@@ -130,8 +130,8 @@ class Board:
         # For the mean, which would otherwise fetch every entry in every round.
         self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
         self._doubtful = vec[bool]([False] * size)  # it has stand-ins, or is disputed
-        self._awaited: i64 = 0
-        self._expiry: i64 = _NOT_YET
+        self._awaited: i64 = size
+        self._expiry: i64 = READING_LIFE_ROUNDS
         self._changed = False
         self._regrouped = True
 
@@ -208,6 +208,7 @@ class Board:
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         if self._grid.converters < size:
             self.median_share = self._converters_median(self.median_share)
+        self.missing = float(size - voltages.count) / float(size)
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
         self._vouched_low = self._vouched_high = nan

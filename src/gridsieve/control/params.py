@@ -43,10 +43,14 @@ CHECKS_PER_ROUND: Final = 6
 """Of signatures: 120 microseconds at most. With 4, an island of 64 settles later."""
 EASE_PER_ROUND: Final = 0.06
 """Of a change in the board's figures. It hides that news reaches nodes at different times."""
+THIN_PART: Final = 0.125
+"""With this much of the island off the board, the median jumps, and is reported eased."""
 INPUT_WEIGHT: Final = 0.5
 """Of the board's figure in an average, against one neighbor's."""
 REACH_SHARE: Final = 0.02
 """How far a node follows a figure that may be old, or that liars may have chosen."""
+STRIDE_SHARE: Final = 0.1
+"""The most that a share's error counts for, unless it cancels the lift. More outruns filters."""
 PULL_PER_ROUND: Final = 0.5
 """Of the share's error: a quarter of the gain at which a lone integrator swings."""
 LIFT_PER_ROUND: Final = 0.7

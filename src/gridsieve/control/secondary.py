@@ -14,7 +14,9 @@ from gridsieve.control.params import (
     REACH_SHARE,
     SAG_VOLTAGE,
     SHED_PER_ROUND,
+    STRIDE_SHARE,
     URGE_PER_ROUND,
+    between,
     clip,
 )
 from gridsieve.control.site import Grid
@@ -40,10 +42,15 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     A minority's board may be all lies, so it restores no voltage.
     """
     error_share -= grid.noise_discount * clip(error_share, -grid.share_noise, grid.share_noise)
-    error = 1.0 - message.est_voltage
-    sag = error - clip(error, -SAG_VOLTAGE, SAG_VOLTAGE)
-    lift = LIFT_PER_ROUND * grid.droop * error + URGE_PER_ROUND * sag
-    return PULL_PER_ROUND * grid.share_gains[message.sender] * error_share + message.lift * lift
+    # Liars can choose a hijacked node's errors, and its converter must not outrun the others'
+    # filters. So a sag counts only as far as its own bus shows one, and the share has a stride.
+    error = clip(1.0 - message.est_voltage, -SAG_VOLTAGE, SAG_VOLTAGE)
+    sag = between(1.0 - message.est_voltage - error, 0.0, 1.0 - message.voltage)
+    lift = message.lift * (LIFT_PER_ROUND * grid.droop * (error + sag) + URGE_PER_ROUND * sag)
+    gain = PULL_PER_ROUND * grid.share_gains[message.sender]
+    limited = message.at_floor or message.at_ceiling  # then a move changes no current
+    stride = inf if limited else gain * STRIDE_SHARE
+    return clip(gain * error_share + lift, min(lift, 0.0) - stride, max(lift, 0.0) + stride)
 
 
 def filtered(grid: Grid, message: Message, move: float) -> float:
@@ -54,12 +61,11 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
     move = _keeping_inside(grid, message, move, message.lowest_voltage, message.highest_voltage)
     move = _keeping_inside(grid, message, move, voltage, voltage)
 
-    # The converter stays inside its rating. Past the margin it sheds twice as fast, as it would
-    # otherwise trail a falling voltage by more than the margin ...
+    # The converter stays inside its rating ...
     most_share = grid.share_limit - 2.0 * MARGIN - grid.accuracy.current_rounding
     gain = SHED_PER_ROUND * grid.impedances[message.sender]
-    down, up = most_share + share, most_share - share
-    move = clip(move, -gain * min(down, 2.0 * down), gain * min(up, 2.0 * up))
+    down, up = _hastened(grid, most_share + share), _hastened(grid, most_share - share)
+    move = clip(move, -gain * down, gain * up)
 
     # ... unless shedding more would only bring its bus down.
     least = SHED_PER_ROUND * (grid.low_voltage - 3.0 * MARGIN - voltage)
@@ -68,6 +74,16 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
 
     lowest, highest = setpoint_bounds(grid, grid.share_limit)
     return clip(message.setpoint_before + move, lowest, highest)
+
+
+def _hastened(grid: Grid, room: float) -> float:
+    """An excess counts twice, or the share would trail a falling voltage by more than the margin.
+
+    Beyond the margin that takes a converter that lags, as a quick one would overshoot and ring.
+    """
+    if room >= 0.0:
+        return room
+    return room + min(max(room, -2.0 * MARGIN), room * min(2.0 * grid.lag, 1.0))
 
 
 def _keeping_inside(grid: Grid, message: Message, move: float, low: float, high: float) -> float:
