@@ -1,6 +1,7 @@
 """A node's keys. A reinstatement replaces one node's, and with them those of its links."""
 
 import struct
+from functools import lru_cache
 from hashlib import blake2b
 from typing import Final, final
 
@@ -16,6 +17,8 @@ PUBLIC_KEY_BYTES: Final = 32
 MAC_KEY_BYTES: Final = 16
 
 _LINK_END: Final = struct.Struct("<BI")  # a node and its generation
+# This costs as much as the exchange, and each neighbor in a virtual island needs the same.
+_exchange_key: Final = lru_cache(maxsize=256)(crypto_sign_ed25519_pk_to_curve25519)
 
 
 @final
@@ -66,7 +69,7 @@ class Keyring:
         """X25519 between both ends' current keys, so neither end's old key opens the link."""
         shared = crypto_scalarmult(
             crypto_sign_ed25519_sk_to_curve25519(self.signing),
-            crypto_sign_ed25519_pk_to_curve25519(self.public[neighbor]),
+            _exchange_key(self.public[neighbor]),
         )
         ends = sorted([int(self.index), neighbor])
         context = b"".join([_LINK_END.pack(end, self.generations[end]) for end in ends])
