@@ -70,3 +70,8 @@ The figure of 5 µs a controller-round belongs to small runs on a busy machine. 
 The gain is from finding pieces once for alike stretches, running the load flow only where no other cause applies, and skipping columns that
 never change; we did not time them apart. The profile is now flat. Its largest parts are decoding Parquet and, for a small run, parsing the scenario.
 Storing chunks column by column made the reductions faster, but transposing cost as much, so it was dropped.
+
+## Stored and live runs
+
+Of 300 fuzzed folders that 199df50 wrote (seeds 0 to 299), 17 were `broken` before this audit and 18 after. The new one has true shares apart
+beside a disk that cannot commit. The directed reinstatements also ran live, 45 of them on an overloaded machine, and none broke a promise.
