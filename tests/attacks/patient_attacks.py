@@ -1,6 +1,7 @@
 """Plug-in attacks of the second review. journal/controller-second-review.md has their story."""
 
 from gridsieve.attacks.attack import Attack, fit
+from gridsieve.attacks.readings import Signer
 from gridsieve.attacks.slander import Slander
 
 
@@ -32,6 +33,20 @@ class Murmur(Attack):
     def tamper(self, slot, packet):
         self.slander.spread(slot, packet)
         fit(packet)
+
+
+class Chatter(Attack):
+    """Signs a voltage that is too high in every turn, once for each of its ``faces``."""
+
+    def start(self):
+        self.signer = Signer(self)
+
+    def plan(self, truth):
+        shares = [truth.share + 1e-6 * face for face in range(self.options["faces"])]
+        self.signer.offer(*[(truth.voltage + 0.04, share) for share in shares], eager=True)
+
+    def tamper(self, slot, packet):
+        self.signer.swap(packet, self.round)
 
 
 class Bloat(Attack):

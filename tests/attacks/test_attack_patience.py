@@ -169,6 +169,25 @@ def test_a_lone_nodes_own_reading_of_a_mended_fault_widens_no_range():
     assert attempt(island("wabcd", "wa ab bc cd", events, 520)).promises["range"] == "held"
 
 
+def test_spare_evidence_does_not_keep_readings_from_a_long_island():
+    gang, spine, hubs = [*GANG, "g30"], HEALTHY[:5], HEALTHY[5:13]
+    links = [(gang[k], gang[(k + step) % 31]) for k in range(31) for step in (1, 2, 3, 7)]
+    links += [*pairwise(spine), ("g0", "h2"), ("g15", "h1"), ("g7", "h3")]
+    links += [(spine[0 if k % 2 else 4], hub) for k, hub in enumerate(hubs)]
+    links += [(hubs[k % 8], leaf) for k, leaf in enumerate(HEALTHY[13:])]
+    attacks = [
+        (gang, MURMUR, {"reason": 1, "evidence": 2000}),
+        (gang[:19], f"{PLUG_INS}:Chatter", {"faces": 1}),
+        (gang[19:], f"{PLUG_INS}:Chatter", {"faces": 2}),
+    ]
+    events = [
+        {"at": 50, "do": "hijack", "nodes": nodes, "attack": attack, "options": options}
+        for nodes, attack, options in attacks
+    ]
+    trial = attempt(island([*HEALTHY, *gang], links, events, 320, network={"loss": 0.19}))
+    assert (trial.failures, trial.outside) == ([], [])
+
+
 # Known misses. docs/promises.md says why no rule mends them.
 
 

@@ -189,7 +189,13 @@ class Exchange:
             self._unsealed_at = round
             self._isolation.hear(datagram[-ORDER_BYTES - TAG_BYTES : -TAG_BYTES])
 
-    def fill(self, round: i64, slot: i64, room: i64) -> bytes:
+    def is_urgent(self, round: i64, slot: i64) -> bool:
+        """Whether either end may lack more than spare evidence."""
+        peer = self._peers[slot]
+        silent = round - peer.heard_at > STALE_ROUNDS
+        return silent or (peer.their_digest ^ self.digest(slot)) & _URGENT != 0
+
+    def fill(self, round: i64, slot: i64, room: i64, readings_wait: bool) -> bytes:
         """What to send a neighbor in this round, at the very end of the datagram's body."""
         peer = self._peers[slot]
         if round - peer.heard_at > STALE_ROUNDS:
@@ -200,6 +206,8 @@ class Exchange:
         parts = [peer.page(round)]
         room -= len(parts[0])
         due = peer.due(round, self._isolation.crowded)
+        if readings_wait:
+            due = [offer for offer in due if not offer.is_spare()]
         for offer in [each for each in due if each.goes_ahead_bare(peer.index, room)]:
             piece = _piece(offer.record.bare, 0)
             if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:

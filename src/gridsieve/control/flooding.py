@@ -187,6 +187,10 @@ class Flooding:
         link.drained = at == len(log)
         packet.upto = link.sent
 
+    def is_behind(self, slot: i64) -> bool:
+        """Whether the last datagram to this neighbor had no room for all that was due."""
+        return not self._receipts[slot].drained
+
     def drops(self) -> i64:
         """What its lines say of their far ends, in case those nodes' own readings are lost."""
         grid, me = self._site.grid, self._site.index

@@ -169,11 +169,23 @@ class Links:
                 packet.readings.clear()
             packet.records = b""
             packet.records_digest = self.exchange.digest(slot)
-            packet.records = self.exchange.fill(round, slot, packet.room_for_records())
-            self.flooding.fill(round, slot, packet)
+            self._fill(round, slot, packet)
             frame = self._output.frames[slot]
             write_packet(packet, frame)
             frame.seal(self._keyring.links[slot])
+
+    def _fill(self, round: i64, slot: i64, packet: Packet) -> None:
+        """Records go before readings. Spare evidence takes only the room that readings leave, as
+        liars can make enough of it to fill a link for hundreds of rounds."""
+        exchange, flooding = self.exchange, self.flooding
+        if exchange.is_urgent(round, slot):
+            room, behind = packet.room_for_records(), flooding.is_behind(slot)
+            packet.records = exchange.fill(round, slot, room, behind)
+            flooding.fill(round, slot, packet)
+        else:
+            flooding.fill(round, slot, packet)
+            if packet.has_room_for_records():
+                packet.records = exchange.fill(round, slot, packet.room_for_records(), False)
 
     def _adopt(self, round: i64, neighbor: Neighbor, packet: Packet) -> None:
         message = packet.message

@@ -68,6 +68,11 @@ class Packet:
         words = _UNFRAGMENTED_WORDS - _FEWEST_READINGS * READING_WORDS - self._words()
         return max(WORD_BYTES * words, _FEWEST_RECORD_BYTES)
 
+    def has_room_for_records(self) -> bool:
+        """Whether the readings have left the least room that records need."""
+        left = WORD_BYTES * (_UNFRAGMENTED_WORDS - self._words())
+        return not self.readings or left >= _FEWEST_RECORD_BYTES
+
     def has_room_for(self, readings: i64) -> bool:
         """Readings alone never fragment a datagram, unless it would otherwise take too few."""
         if self._words() + readings * READING_WORDS <= _UNFRAGMENTED_WORDS:
