@@ -165,6 +165,21 @@ def test_no_voltmeter_reading_reaches_the_law_unless_it_is_sound(value, limited)
     assert abs(sensors.low_voltage) <= 1000 and abs(sensors.high_voltage) <= 1000
 
 
+@pytest.mark.parametrize("follows", [0.0, 1.0], ids=["setpoint still", "setpoint follows"])
+@pytest.mark.parametrize("pace", [0.0001, 0.002])
+def test_an_asked_share_stays_within_the_noise_of_what_was_lately_true(follows, pace):
+    site = Rig()["a"].site
+    sensors, draw, truths = Sensors(site), random.Random(1), []
+    droop, noise = site.grid.droop, site.grid.accuracy.voltage_noise
+    for round in range(4000):
+        swing = pace * abs(round % 200 - 100)
+        read = 1 + swing + noise * max(-4.0, min(4.0, draw.gauss()))
+        sensors.sense(Sample(round, read, 1e-6 * round, 0.0, 1 + follows * swing, [0.0], True, True))
+        truths = [*truths[-20:], (follows - 1) * swing / droop]
+        room = 4 * noise / droop + 1e-9
+        assert min(truths) - room <= sensors.asked_share <= max(truths) + room or round < 20
+
+
 def test_limits_trips_and_open_lines_raise_no_doubt():
     events = [
         {"at": 70, "until": 200, "do": "limit", "nodes": "a", "max_kw": 5},

@@ -19,7 +19,7 @@ from gridsieve.control.params import BIAS_SIGMAS, CREEP_STEPS, EASE_PER_ROUND, N
 from gridsieve.control.site import Grid
 
 _SPAN_SAMPLES: Final = int(1.0 / EASE_PER_ROUND)  # that a running mean covers
-_MEAN_NOISE: Final = sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))  # of one sample's
+MEAN_NOISE: Final = sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))  # of one sample's
 
 
 @final
@@ -47,7 +47,7 @@ class Residual:
         self._rounding += current_gain * accuracy.current_rounding
         noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
         # The rounding of doubles is all that a perfect sensor has.
-        self._most_noise = BIAS_SIGMAS * _MEAN_NOISE * noise + 1e-8
+        self._most_noise = BIAS_SIGMAS * MEAN_NOISE * noise + 1e-8
         self._step = max(STEP_SHARE * grid.droop, sqrt(2.0) * self._most_noise)
         self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
         self._round: i64 = NEVER

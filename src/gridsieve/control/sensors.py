@@ -12,6 +12,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.params import (
+    BIAS_SIGMAS,
     EASE_PER_ROUND,
     LARGEST,
     NEVER,
@@ -21,7 +22,7 @@ from gridsieve.control.params import (
     STUCK_SAMPLES,
     clip,
 )
-from gridsieve.control.residual import Residual
+from gridsieve.control.residual import MEAN_NOISE, Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Grid, Site
 
@@ -30,6 +31,7 @@ _FULL_SCALE: Final = LARGEST / 2.0
 _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
+_SPARE_NOISE: Final = 1.0 - BIAS_SIGMAS * MEAN_NOISE / NOISE_SIGMAS  # the part that a mean leaves
 
 
 def droop_room(grid: Grid, voltage: float, current: float) -> float:
@@ -67,7 +69,7 @@ class Sensors:
         ]
         self._heeded = vec[float](self._parts)
         self._low_reference = self._high_reference = 1.0
-        self._smooth_voltage = 1.0
+        self._smooth_voltage, self._smooth_drop = 1.0, 0.0
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
         self._raw_voltage = self._raw_current = 0.0
         self._repeats: i64 = 0
@@ -167,11 +169,14 @@ class Sensors:
         self.limited = sample.at_floor or sample.at_ceiling
         implied = voltage + grid.droop * current
         self.reference = clip(implied, self._low_reference, self._high_reference)
-        # Dividing by the droop would make much of the voltmeter's noise.
-        noise = NOISE_SIGMAS * grid.accuracy.voltage_noise
-        smooth = self._smooth_voltage + EASE_PER_ROUND * (voltage - self._smooth_voltage)
-        self._smooth_voltage = clip(smooth, voltage - noise, voltage + noise)
-        asked = (sample.setpoint - self._smooth_voltage) / grid.droop
+        # Dividing by the droop would make much of the voltmeter's noise. But a smooth voltage lags,
+        # so its drop must be near those that were read of late, or between them and this one.
+        noise, drop = NOISE_SIGMAS * grid.accuracy.voltage_noise, sample.setpoint - voltage
+        self._smooth_voltage = _smoothed(self._smooth_voltage, voltage, noise)
+        self._smooth_drop = _smoothed(self._smooth_drop, drop, noise)
+        least = min(drop, self._smooth_drop - _SPARE_NOISE * noise)
+        most = max(drop, self._smooth_drop + _SPARE_NOISE * noise)
+        asked = clip(sample.setpoint - self._smooth_voltage, least, most) / grid.droop
         if self.limited:
             least = -_FULL_SCALE if sample.at_floor else current
             most = _FULL_SCALE if sample.at_ceiling else current
@@ -187,6 +192,10 @@ class Sensors:
             far = voltage - self._heeded[line] * self._resistances[line] * self.lines[line]
             low, high = min(low, far), max(high, far)
         self.low_voltage, self.high_voltage = _on_scale(low), _on_scale(high)
+
+
+def _smoothed(last: float, reading: float, noise: float) -> float:
+    return clip(last + EASE_PER_ROUND * (reading - last), reading - noise, reading + noise)
 
 
 def _on_scale(reading: float) -> float:

@@ -142,7 +142,7 @@ def peaceful(scenario: Scenario, island: str | None, victim: str | None) -> list
     return [
         structs.replace(
             part,
-            events=[e for e in part.events if e.named and e.do not in ("hijack", "reinstate")],
+            events=[e for e in part.events if e.named and not e.kind.changes_honesty],
         )
         for part in split(scenario)
         if part.islands[0] in islands
