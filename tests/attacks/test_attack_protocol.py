@@ -242,3 +242,15 @@ def test_an_isolation_that_reaches_the_disk_as_it_is_lifted_marks_nobody(paused)
 def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_messages():
     events = [hijack("a", 100, "spoof", until=110, spare=1) | {"share": 0.01}, reinstate("b", 200)]
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
+
+
+@miss("a doubt that is signed at the end of its 130 rounds counts for 130 more behind a cut")
+def test_a_mended_node_is_trusted_in_time_although_its_doubters_are_cut_off():
+    bias = {"sensor": "voltage", "fault": "bias", "size": 0.03}
+    events = [
+        {"at": 250, "until": 330, "do": "trip", "nodes": "m"},
+        {"at": 300, "until": 305, "do": "sensor", "nodes": "m"} | bias,
+        {"at": 410, "do": "load", "nodes": "a", "scale": 2.0},
+        {"at": 425, "do": "cut", "nodes": "mn"},
+    ]
+    assert attempt(island("ambnc", "am mb mn ab bc ac", events, 700)).promises["caught"] == "held"
