@@ -1,5 +1,7 @@
 # Isolation records, and a new key at each reinstatement
 
+An order [now ends an isolation at once](self-doubt.md#an-order-and-a-write), without waiting for the disk.
+
 ## The problem
 
 At 199df50 an isolation went no further than its observer's neighbors, and an order changed no keys. Three short attacks used that.

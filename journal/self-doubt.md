@@ -74,7 +74,44 @@ This has a price. An honest node that over `f` liars have accused now stays `sus
 the observer, so one must give. We chose the one inside the assumptions, and the other is not *only* late. Both judges now accept `suspect` for a
 silent honest node, but only while over `f` of its neighbors are hijacked.
 
+## An order and a write
+
+An isolation used to end only once the order was on the disk, as it begins only once its record is. Nothing needs that: an order proves
+itself, and a restarted node is handed it again. It did harm, though. A node with a full disk kept a cleaned neighbor out for as long as that lasted.
+Ending it at once deleted two special cases, one for a starting node and one for a verdict that had outlasted its proof.
+
+Reading that code showed a **false isolation**, which the judge had excused until then. A node learned that its write had ended before it read the
+round's orders. If it had been paused with the write out, or the two came in one round, it marked a node `hijacked` that was honest again. Orders now come first.
+
+I drew short lies with a reinstatement close behind, among crashes, pauses, cuts and bad disks (seeds from 81500000).
+
+| | runs | an honest node is isolated | not trusted again in time |
+|---|---|---|---|
+| before | 351 | 2 | 2 |
+| 21e284c | 1,219, with those | 0 | 0 |
+
+## The asked share
+
+A converter at a limit reports what its droop line asks for, from a smoothed voltage that is kept within 4 deviations of the sample. While a tripped
+converter's setpoint follows a moving bus, the smoothed voltage lags by all 4, and the sample's own noise comes on top. Once the judge allowed only the
+data sheet's errors, that broke `range` in 3 fuzzed seeds (80008347, 80020908 and 80022383), about 1 in 1,000.
+
+The drop from setpoint to voltage is now smoothed too, and bounds the result: it lies near that mean, or between it and the sample. I tried three widths.
+
+| the room around the mean | result |
+|---|---|
+| none | No break, but the mean's lag entered the loop. Two kept cases broke `agreement`, and a quiet island's estimates parted by 0.0053. |
+| 2 deviations | One kept case still broke, by 1.11 times the tolerance. |
+| 2.9: the 4 of a sample, less 6 of the mean's own | The kept cases hold. It is the most that the bound allows, so the least change, and I should have begun with it. |
+
+With a quarter of the converters tripped around a load step (487 runs, seeds from 81600000), the breaks went from 5 to 0. The kept case
+`a-majority-of-meters-creeps` is near its limit in any form: over 8 seeds it used 0.61 to 0.93 of the tolerance before, and 0.61 to 1.29 after. Of 500 fuzzed
+seeds from 81000000, one more broke `agreement`, with share estimates 0.00524 apart.
+
 ## What is left of `caught`
+
+A doubt is held for 130 rounds, and a signed copy counts for 130 more. Behind a cut, a mended node can thus be `suspect` for over 200. Holding it for only
+70 would mend that, but a liar at rest would then be cleared between two heartbeats. A signed doubt would have to carry its cause's date. That was not built.
 
 | miss | the honest world that looks the same |
 |---|---|

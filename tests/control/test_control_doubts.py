@@ -174,7 +174,8 @@ def test_an_asked_share_stays_within_the_noise_of_what_was_lately_true(follows, 
     for round in range(4000):
         swing = pace * abs(round % 200 - 100)
         read = 1 + swing + noise * max(-4.0, min(4.0, draw.gauss()))
-        sensors.sense(Sample(round, read, 1e-6 * round, 0.0, 1 + follows * swing, [0.0], True, True))
+        setpoint = 1 + follows * swing
+        sensors.sense(Sample(round, read, 1e-6 * round, 0.0, setpoint, [0.0], True, True))
         truths = [*truths[-20:], (follows - 1) * swing / droop]
         room = 4 * noise / droop + 1e-9
         assert min(truths) - room <= sensors.asked_share <= max(truths) + room or round < 20
