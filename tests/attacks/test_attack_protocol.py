@@ -13,11 +13,12 @@ from gridsieve.tools.fuzz.trial import attempt
 PLUG_INS = Path(__file__).with_name("crafty_attacks.py")
 
 
-def island(names, links, events, rounds, **top):
+def island(names, links, events, rounds, kw=None, **top):
     """Buses named by letters and wired in that order. Links are written "ab bc"."""
+    ratings = dict.fromkeys(names, 50) | (kw or {})
     isle = {
         "name": "i",
-        "buses": [{"name": name, "rating_kw": 50, "load_kw": 20} for name in names],
+        "buses": [{"name": n, "rating_kw": r, "load_kw": 2 * r / 5} for n, r in ratings.items()],
         "lines": [{"from": a, "to": b, "ohm": 0.04} for a, b in pairwise(names)],
         "links": [list(pair) for pair in (links.split() if isinstance(links, str) else links)],
     }
@@ -125,6 +126,28 @@ def test_a_setpoint_that_starts_to_move_as_a_slow_sync_ends_is_committed_in_time
         hijack("b", 450, "offset") | {"share": 0.1},
     ]
     unbroken(island("abcd", "ab bc cd da", events, 800))
+
+
+@pytest.mark.parametrize(
+    ("links", "cleaned"), [("wL wa ab bc", "w"), ("wa ab bc aL", "a")], ids=["it", "its neighbor"]
+)
+@pytest.mark.parametrize("step_at", [385, 402])
+def test_a_new_key_keeps_no_running_node_from_shedding_an_overload(links, cleaned, step_at):
+    events = [
+        {"at": 250, "do": "crash", "nodes": "L"},
+        reinstate(cleaned, 400),
+        {"at": step_at, "do": "load", "nodes": "w", "scale": 6.5},
+    ]
+    trial = attempt(island("wLabc", links, events, 500))
+    # The bus is slow to recover from so great a step, with or without the order.
+    assert [each for each in trial.failures if not each.kind.startswith("safe: a voltage")] == []
+
+
+def test_a_false_majority_cannot_move_large_converters_faster_than_a_small_ones_filter():
+    flips = {"first": {"voltage": 1}, "second": {"voltage": -1}, "switch": "clock", "period": 60}
+    events = [hijack("XYZ", 100, "byzantine", **flips)]
+    trial = attempt(island("abXYZ", "ab bX XY YZ", events, 600, kw={"a": 10, "b": 100}))
+    assert [each for each in trial.failures if each.kind.startswith("safe: a share")] == []
 
 
 def test_replayed_readings_records_and_datagrams_harm_nobody_across_restarts():

@@ -301,3 +301,12 @@ def test_a_node_that_may_soon_hold_does_not_hammer_a_failing_disk():
             tries.append(round)
             commits.confirm(round, ok=False, holding=False)
     assert tries == [0, RETRY_ROUNDS, 2 * RETRY_ROUNDS]
+
+
+def test_a_very_slow_write_of_the_same_setpoint_gains_no_time_to_move():
+    commits = Commits(1.0, 0)
+    commits.take(0, 1.01)
+    commits.confirm(1, ok=False, holding=False)
+    assert commits.take(10, 1.0) is not None  # what the failure left on the disk is unknown
+    commits.confirm(110, ok=True, holding=False)
+    assert commits.overdue(110)

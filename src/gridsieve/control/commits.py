@@ -91,7 +91,9 @@ class Commits:
             self._outdated = True
             self._due_at = self._out_at + RETRY_ROUNDS
             return []
-        self.confirmed_at, self._synced = round, commit.setpoint
+        # A write of the same setpoint gains no time for the moves that were made while it was out.
+        self.confirmed_at = self._out_at if commit.setpoint == self.committed else round
+        self._synced = commit.setpoint
         self._outdated = holding and not isnan(self.committed) and commit.setpoint != self.committed
         if self._outdated:
             self._due_at = round

@@ -157,12 +157,12 @@ class Controller:
             for node in self.isolation.take_rekeyed():
                 self.links.forget(node)
                 if node == self.site.index:
-                    self._rejoin()
+                    # It has lost no record, and the grid counts on it, so it does not wait again.
+                    self.own.joined, self._woke_at = False, self.own.round
 
     def _rejoin(self) -> None:
-        """After a start, a pause, a new key or a time without samples, nothing known is current."""
-        self.own.joined = False
-        self._woke_at = self.own.round
+        """After a start, a pause or a time without samples, nothing known is current."""
+        self.own.joined, self._woke_at = False, self.own.round
         self.links.exchange.wake(self.own.round)
 
     def _describe(self, message: Message) -> None:

@@ -90,9 +90,11 @@ class Neighbor:
         self.previous = message
 
     def forget(self) -> None:
-        """Nothing that it said under its old key counts."""
+        """Nothing that it said under its old key counts. If it was in use, it keeps its grace."""
         self.message, self.previous = Message(self.index), Message(self.index)
-        self.dated = self.timely_at = self.relayed_at = NEVER
+        self.dated = self.timely_at = NEVER
+        if not self.relays:
+            self.relayed_at = NEVER
         self.hears_us = False
         self.doubt = None
 
