@@ -1,5 +1,7 @@
 # The campaigns on the new law
 
+[A later entry](range-and-strides.md) limits what the links vouch for, and says which breaks of `range` no rule can mend.
+
 [A later entry](self-doubt.md) traces and mends the two new kinds of the second 5,000.
 
 ## The problem

@@ -1,5 +1,7 @@
 # What the law still got wrong
 
+[A later entry](range-and-strides.md) limits what the links vouch for, and says which breaks of `range` no rule can mend.
+
 Three ordinary grids that 199df50 handled broke `agreement` under [the law](small-law.md), and so did about 30 of the 5,000
 scenarios of 199df50's fuzzer. I traced them by kind, put each rule behind a switch, and ran the known failures with and without it.
 

@@ -277,3 +277,22 @@ def test_a_mended_node_is_trusted_in_time_although_its_doubters_are_cut_off():
         {"at": 425, "do": "cut", "nodes": "mn"},
     ]
     assert attempt(island("ambnc", "am mb mn ab bc ac", events, 700)).promises["caught"] == "held"
+
+
+@miss("on the slowest links a healthy reading runs out just before the next arrives")
+def test_a_bare_majority_on_slow_and_lossy_links_keeps_the_voltage_in_range():
+    gang, healthy = [f"g{k}" for k in range(31)], [f"h{k}" for k in range(33)]
+    spine, hubs = healthy[:5], healthy[5:13]
+    links = sorted(
+        {tuple(sorted((gang[k], gang[(k + s) % 31]))) for k in range(31) for s in (1, 2, 3, 7)}
+    )
+    links += [*pairwise(spine), ("g0", "h2"), ("g15", "h1"), ("g7", "h3")]
+    links += [(spine[0 if k % 2 else 4], hub) for k, hub in enumerate(hubs)]
+    links += [(hubs[k % 8], leaf) for k, leaf in enumerate(healthy[13:])]
+    events = [
+        hijack(gang, 50, "byzantine", first={"voltage": 0.04}),
+        {"at": 0, "do": "link", "nodes": healthy, "delay_ms": 50, "loss": 0.19},
+        {"at": 300, "do": "load", "nodes": healthy + gang, "scale": 1.2},
+    ]
+    scenario = island(healthy + gang, links, events, 400, network={"loss": 0.19})
+    assert attempt(scenario).promises["range"] != "broken"
