@@ -1,5 +1,7 @@
 # The virtual engine: one island at a time, in whole rounds
 
+[virtual-cost.md](virtual-cost.md) has the later account of a round, and how datagrams pass now.
+
 The target was 40 µs of CPU for each controller-round with records, the same for any size of fleet,
 and the same bytes on any number of cores.
 
