@@ -102,10 +102,16 @@ and the jump reaches nodes some rounds apart. I ran each of the 50 on two other 
 Easing the aim slows a minority that already creeps. At 0.06 a drifting share leaves its estimate behind the memory of its samples, and a kept case failed. At 0.12 that passes,
 and 7 of 68 of these runs fail where 6 did. The price is a later agreement of the estimates when liars are left out: on 16 nodes, at worst 37 rounds after a step where it was 27.
 
+## What it gained
+
+The 48 runs of the search's files overload no converter now, where 21 did. Of the scenarios that had failed `agreement` or at a bus, 42 of 58 from the fuzzer still fail,
+13 of 20 from 199df50's fuzzer, and 9 of 18 of the search's files with up to three liars. Seeds 82000000 to 82000499 fail 5 times, as before under the same judge:
+the break of `range` has gone, and one of `agreement` is new. So the gain in `agreement` is small.
+
 ## Left
 
 - A liar that moves a thin board's median by 0.05 still parts the estimates for a few rounds.
 - A converter that is frozen on a full disk keeps its share apart, where the others could have matched it with the mean up to 0.01 off. Liars could claim such a state.
-- With half or more of an island lying, 6 of 60 random islands of 3 to 9 still overload an honest converter without a cause, by up to 0.1 for a few rounds.
-  Before, 61 of 300 did, by up to 0.25. I suspect small converters beside large ones, as the stride takes no account of ratings.
+- With half or more of an island lying, 23 of 300 random islands of 3 to 9 still overload an honest converter without a cause, by up to 0.19.
+  Before, 61 did, by up to 0.25. With the largest minority, 0 of 499 do. I suspect small converters beside large ones, as the stride takes no account of ratings.
 - A bus recovers slowly near an overload.

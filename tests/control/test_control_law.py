@@ -14,7 +14,7 @@ import gridsieve
 from docs import generate
 from gridsieve.control import params
 from gridsieve.control.board import Board
-from gridsieve.control.consensus import Hull, average
+from gridsieve.control.consensus import Estimator, Hull, average
 from gridsieve.control.message import Message
 from gridsieve.control.reading import drop_at, with_drop
 from gridsieve.control.secondary import filtered
@@ -99,6 +99,21 @@ def test_more_than_f_neighbors_vouch_for_a_share_that_counting_cannot(site):
         board.post(node, 0, 1.0, 0.4, 0, 1.0, 0.9)
     board.refresh(0)
     assert board.vouched_low() == 0.4 < board.low_share
+
+
+def test_what_the_links_vouch_for_is_reported_only_after_a_readings_life(site):
+    board, estimator, message = Board(site), Estimator(site.grid), Message(site.index)
+    message.voltage, message.share, start = 1.0, 0.9, params.RANGE_WINDOW_ROUNDS
+    for round in range(2 * start):
+        board.post(site.index, round, 1.0, 0.9, 0, 1.0, 0.9)
+        for node in site.neighbors[: site.grid.f + 1]:
+            board.post(node, round, 1.0, 0.9 if round < start else 0.4, 0, 1.0, 0.9)
+        board.refresh(round)
+        message.round = round
+        estimator.fill(board, message)
+        if round < start + params.READING_LIFE_ROUNDS:
+            assert message.low_share == 0.9
+    assert message.low_share == 0.4
 
 
 def test_a_safe_interval_is_forgotten_in_time_however_many_rounds_are_skipped():
