@@ -106,7 +106,10 @@ and 7 of 68 of these runs fail where 6 did. The price is a later agreement of th
 
 The 48 runs of the search's files overload no converter now, where 21 did. Of the scenarios that had failed `agreement` or at a bus, 42 of 58 from the fuzzer still fail,
 13 of 20 from 199df50's fuzzer, and 9 of 18 of the search's files with up to three liars. Seeds 82000000 to 82000499 fail 5 times, as before under the same judge:
-the break of `range` has gone, and one of `agreement` is new. So the gain in `agreement` is small.
+the break of `range` has gone, and one of `agreement` is new. So the gain in the fuzzer is small.
+
+`python -m studies search --seed 82100000 --scale 0.144` at 9fb4334 ran 960 fresh trials each with up to one, three and seven liars. They failed 2, 0 and 52 times,
+and overloaded no converter. Both with one liar are true shares apart. The one that was kept has a driven converter hold a bus at its limit, and fails under the earlier law too.
 
 ## Left
 
