@@ -10,7 +10,6 @@
 #include <arpa/inet.h>
 #include <errno.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "frame.h"
@@ -76,7 +75,7 @@ static Py_ssize_t next_size(Port *port) {
         parts[i][1] = (struct iovec){port->tails + i * TAIL, TAIL};
         messages[i].msg_hdr = (struct msghdr){.msg_iov = parts[i], .msg_iovlen = 2};
     }
-    int count = syscall(SYS_recvmmsg, port->descriptor, messages, BATCH, MSG_DONTWAIT, NULL);
+    int count = recvmmsg(port->descriptor, messages, BATCH, MSG_DONTWAIT, NULL);
     for (; port->landed < count; port->landed++)
         port->sizes[port->landed] = messages[port->landed].msg_len;
     return count > 0 ? (Py_ssize_t)port->sizes[0] : -1;
@@ -123,7 +122,7 @@ typedef struct {
 static void flush(Port *port, Batch *batch) {
     for (int done = 0; done < batch->count;) {
         struct mmsghdr *first = &batch->messages[done];
-        int sent = syscall(SYS_sendmmsg, port->descriptor, first, batch->count - done, MSG_DONTWAIT);
+        int sent = sendmmsg(port->descriptor, first, batch->count - done, MSG_DONTWAIT);
         if (sent < 0 && errno != EAGAIN && errno != ENOBUFS && errno != ENOMEM) {
             batch->failure = errno;
             batch->failed = ((struct sockaddr_in *)first->msg_hdr.msg_name)->sin_addr;
