@@ -68,6 +68,13 @@ class Offer:
         """Whether the neighbor lacks only evidence, of which it would be one keeper more."""
         return not self.direct and self.their_rank >= 2 * self.record.version
 
+    def can_wait(self, neighbor: int, crowded: list[bool]) -> bool:
+        """Whether it yields to readings: spare evidence, or what no healthy screen signs."""
+        record = self.record
+        if record.is_order or record.accuser == neighbor:
+            return False
+        return self.is_spare() or self.wordy or crowded[record.accuser]
+
     def goes_ahead_bare(self, neighbor: int, room: i64) -> bool:
         """Whether the neighbor lacks even the bare form, and must not wait for the evidence.
 
@@ -205,9 +212,10 @@ class Exchange:
             return b""
         parts = [peer.page(round)]
         room -= len(parts[0])
-        due = peer.due(round, self._isolation.crowded)
+        crowded = self._isolation.crowded
+        due = peer.due(round, crowded)
         if readings_wait:
-            due = [offer for offer in due if not offer.is_spare()]
+            due = [offer for offer in due if not offer.can_wait(peer.index, crowded)]
         for offer in [each for each in due if each.goes_ahead_bare(peer.index, room)]:
             piece = _piece(offer.record.bare, 0)
             if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:

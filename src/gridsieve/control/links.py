@@ -175,8 +175,8 @@ class Links:
             frame.seal(self._keyring.links[slot])
 
     def _fill(self, round: i64, slot: i64, packet: Packet) -> None:
-        """Records go before readings. Spare evidence takes only the room that readings leave, as
-        liars can make enough of it to fill a link for hundreds of rounds."""
+        """Records go before readings. Spare evidence and slander take only the room that readings
+        leave, as liars can make enough of either to fill a link for hundreds of rounds."""
         exchange, flooding = self.exchange, self.flooding
         if exchange.is_urgent(round, slot):
             room, behind = packet.room_for_records(), flooding.is_behind(slot)
