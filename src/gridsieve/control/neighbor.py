@@ -7,9 +7,9 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     its isolation is being written              suspect    the disk confirms
     its isolation came back without evidence    suspect    that has come too
     its isolation is on disk                    hijacked   the operator reinstates the node
+    it is heard to doubt its own sensors        faulty     it no longer does
     over f of its neighbors have isolated it    suspect    the operator reinstates the node
     its newest message is over 17 rounds old    stale      a timely one arrives
-    it doubts its own sensors                   faulty     it no longer does
     others' doubts have named it                suspect    those have run out
     it is catching up                           stale      it has
     the policy doubts its values                suspect    the policy is content
@@ -112,12 +112,13 @@ class Neighbor:
         return self.usable and -MOST_AHEAD_ROUNDS <= round - self.message.round <= STALE_ROUNDS
 
     def read_off(self, round: i64) -> Finding:
+        audible = self.audible(round)
+        if audible and not self.accused and self.message.flags & SENSOR_FAULT:
+            return BROKEN
         if self.on_record is not None:
             return self.on_record
-        if not self.audible(round):
+        if not audible:
             return _SILENT
-        if self.message.flags & SENSOR_FAULT:
-            return BROKEN
         if self.on_board is not None:
             return self.on_board
         if self.message.flags & JOINING:
