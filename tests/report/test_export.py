@@ -60,19 +60,17 @@ def test_features_are_what_was_sent(attacked, out):
         np.testing.assert_allclose(rows[rows.node == node].neighbors_est_share, median)
 
 
-@pytest.mark.parametrize(("policy", "round"), [("screened", 60), ("average", 64)])
-def test_a_liar_that_skips_rounds_and_overlapping_faults(policy, round, tmp_path):
-    """Once liars are left out, `screened` reports a smoother estimate than it sends."""
+def test_a_liar_that_skips_rounds_and_overlapping_faults(tmp_path):
     faced = HIJACK | {"attack": "two_faced", "every": 4}
     pause = {"at": 80, "until": 90, "do": "pause", "nodes": [LIAR]}
     garbage = {"at": 60, "do": "hijack", "nodes": ["isle/c"], "attack": "garbage"}
-    result = run(tmp_path / "run", faced, pause, garbage, rounds=100, control={"policy": policy})
+    result = run(tmp_path / "run", faced, pause, garbage, rounds=100)
     export(result.folder, tmp_path / "out")
     rows = read(tmp_path / "out" / "labelled.csv").query("node == @LIAR").set_index("round")
     assert rows.index[rows.lying].tolist() == [60, 64, 68, 72, 76, 92, 96]
     assert rows.loc[85, ["label", "is_hijack", "is_pause"]].tolist() == ["hijack", True, True]
     own = result.frame("rounds").query("node == @LIAR").set_index("round").est_share
-    assert abs(rows.sent_est_share[round] - own[round]) == pytest.approx(0.125)
+    assert abs(rows.sent_est_share[64] - own[64]) == pytest.approx(0.125)
 
 
 def test_a_long_hijack_has_features_in_every_row(tmp_path):

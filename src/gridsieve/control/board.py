@@ -113,7 +113,6 @@ class Board:
     def __init__(self, site: Site) -> None:
         size = site.grid.size
         self.entries = [Entry() for _ in range(size)]  # by index
-        self.missing = 0.0  # the part of the island that is not counted
         self.majority = False  # over half of the island is counted
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
         self.median_gap = 0.0  # of the shares, likewise
@@ -208,7 +207,6 @@ class Board:
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         if self._grid.converters < size:
             self.median_share = self._converters_median(self.median_share)
-        self.missing = float(size - voltages.count) / float(size)
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
         self._vouched_low = self._vouched_high = nan

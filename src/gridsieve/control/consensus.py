@@ -23,7 +23,6 @@ from gridsieve.control.params import (
     NEVER,
     REACH_SHARE,
     SAFE_BLOCKS,
-    THIN_PART,
     between,
     clip,
 )
@@ -80,7 +79,6 @@ class Estimator:
         # The board's figures, eased.
         self._mean_offset = self._lasting_gap = self._lift = 0.0
         self._low_voltage = self._high_voltage = 1.0
-        self._share, self._share_ease = 0.0, 1.0  # the estimate, eased on a thin board
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
         self._unsure = Hull(LIFE_BLOCKS)  # what the shares' safe interval has left out of late
@@ -92,8 +90,6 @@ class Estimator:
             ease = 1.0
             self._unsure.widen(round, -LARGEST, LARGEST)
         self._round = round
-        # Any slower, and a drifting share would leave its estimate behind the memory of samples.
-        self._share_ease = min(max(1.0 - board.missing / THIN_PART, 2.0 * ease), 1.0)
         self._mean_offset += ease * (board.mean_offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
@@ -146,8 +142,7 @@ class Estimator:
     def in_range(self, message: Message) -> tuple[float, float]:
         """The estimates to report. The eased interval is the same at all nodes, so they agree."""
         voltage = clip(message.est_voltage, self._low_voltage, self._high_voltage)
-        self._share += self._share_ease * (message.est_share - self._share)
         return (
             clip(voltage, message.low_voltage, message.high_voltage),
-            clip(self._share, message.low_share, message.high_share),
+            clip(message.est_share, message.low_share, message.high_share),
         )

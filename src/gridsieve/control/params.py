@@ -43,8 +43,6 @@ CHECKS_PER_ROUND: Final = 6
 """Of signatures: 120 microseconds at most. With 4, an island of 64 settles later."""
 EASE_PER_ROUND: Final = 0.06
 """Of a change in the board's figures. It hides that news reaches nodes at different times."""
-THIN_PART: Final = 0.125
-"""With this much of the island off the board, the median jumps, and is reported eased."""
 INPUT_WEIGHT: Final = 0.5
 """Of the board's figure in an average, against one neighbor's."""
 REACH_SHARE: Final = 0.02
