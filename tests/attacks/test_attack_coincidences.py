@@ -1,0 +1,170 @@
+"""Attacks that need two things at once. journal/controller-third-review.md has what each did."""
+
+from itertools import combinations, pairwise
+from pathlib import Path
+
+import pytest
+from test_attack_patience import BLOAT, DAWDLE, GANG, HEALTHY, PLUG_INS, offset
+from test_attack_protocol import hijack, island, miss, reinstate, unbroken
+
+from gridsieve import api, scenario
+from gridsieve.control.controller import Controller
+from gridsieve.control.screen import FORGED_READING
+from gridsieve.engine import virtual
+from gridsieve.tools.explain import explain
+from gridsieve.tools.fuzz.trial import attempt
+
+ODD, HECKLE = (f"{Path(__file__).with_name('odd_attacks.py')}:{name}" for name in ("Odd", "Heckle"))
+
+
+def plug_in(nodes, at, attack, until=None, **options):
+    return hijack(nodes, at, "", until, **options) | {"attack": attack}
+
+
+def bias(node, sensor, size):
+    fault = {"sensor": sensor, "fault": "bias", "size": size}
+    return {"at": 300, "do": "sensor", "nodes": node} | fault
+
+
+def verdicts(case, folder):
+    api.run(case, folder, engine="virtual", workers=1, report=False)
+    return api.open_run(folder, workers=1).table("verdicts").to_pylist()
+
+
+def last_of(rows, observer, subject):
+    pair = f"i/{observer}", f"i/{subject}"
+    return [row["verdict"] for row in rows if (row["observer"], row["subject"]) == pair][-1]
+
+
+def odd_case():
+    events = [
+        plug_in("L", 0, ODD, until=120),
+        reinstate("L", 120),
+        plug_in("L", 121, ODD),
+        {"at": 110, "until": 125, "do": "pause", "nodes": "a"},
+        {"at": 150, "until": 155, "do": "crash", "nodes": "b", "disk": "empty"},
+        reinstate("c", 180),
+    ]
+    network = {"loss": 0.1, "duplicate": 0.1, "spike_rate": 0.02}
+    return island("Labcd", "La Lb ab ac bc cd", events, 260, network=network)
+
+
+def test_odd_signatures_and_records_get_no_relay_blamed():
+    unbroken(odd_case())
+
+
+def test_they_do_the_same_when_no_reading_is_shared_and_every_tag_is_worked_out(tmp_path):
+    case, manifests = odd_case(), []
+    for name, build in (("shared", None), ("apart", Controller)):
+        (out := tmp_path / name).mkdir()
+        (out / "scenario.toml").write_text(scenario.dumps(case))
+        virtual.run(case, out, workers=1, sync=False, build=build)
+        lines = (out / "manifest.sha256").read_text().splitlines()
+        manifests.append([line for line in lines if line.endswith(("parquet", "store"))])
+    assert len(manifests[0]) > 10
+    assert manifests[0] == manifests[1]
+
+
+def test_a_forgery_that_differs_only_inside_a_nan_convicts_its_relay_alone(tmp_path):
+    case = island("Labcd", "La Lb ab bc cd", [plug_in("L", 100, ODD, forges=100)], 160)
+    rows = [row for row in verdicts(case, tmp_path) if row["verdict"] == "hijacked"]
+    found = sorted((row["observer"], row["subject"], row["reason"]) for row in rows)
+    assert found == [("i/a", "i/L", FORGED_READING), ("i/b", "i/L", FORGED_READING)]
+    assert explain(tmp_path, "i/L").exit_code == 0
+
+
+@pytest.fixture(scope="module")
+def heard_bare_and_then_lost(tmp_path_factory):
+    crash = {"at": 104, "until": 120, "do": "crash", "nodes": "w", "disk": "empty"}
+    case = island("wLabc", "wL wa ab bc", [plug_in("L", 100, BLOAT, until=101), crash], 260)
+    return last_of(verdicts(case, tmp_path_factory.mktemp("bare")), "w", "L")
+
+
+def test_a_liar_stays_left_out_if_only_the_bare_record_outlived_the_disk(heard_bare_and_then_lost):
+    assert heard_bare_and_then_lost in ("suspect", "hijacked")
+
+
+def test_a_slandered_node_with_a_broken_sensor_is_faulty():
+    events = [
+        {"at": 280, "until": 320, "do": "trip", "nodes": "m"},
+        bias("m", "voltage", 0.03),
+        hijack("XY", 300, "byzantine", first={"isolate": True}),
+    ]
+    unbroken(island("mabcdXY", "ma ab bc cd mX mY", events, 400))
+
+
+def test_bare_slander_does_not_keep_readings_from_a_long_island():
+    gang, spine, hubs = [*GANG, "g30"], HEALTHY[:5], HEALTHY[5:13]
+    links = [*combinations(gang[:20], 2), ("g0", "g20"), *pairwise(gang[20:])]
+    links += [*pairwise(spine), ("g0", "h2"), ("g22", "h1"), ("g28", "h3")]
+    links += [(spine[0 if k % 2 else 4], hub) for k, hub in enumerate(hubs)]
+    links += [(hubs[k % 8], leaf) for k, leaf in enumerate(HEALTHY[13:])]
+    events = [
+        plug_in(gang, 50, f"{PLUG_INS}:Chatter", faces=1),
+        plug_in(gang[1:20], 50, HECKLE, reason="x" * 130),
+    ]
+    unbroken(island([*HEALTHY, *gang], links, events, 320, network={"loss": 0.19}))
+
+
+# Known misses. The journal says why each is not mended.
+
+
+@miss("its evidence was on no other disk, so the liar stays suspect")
+def test_an_isolation_that_a_neighbor_heard_bare_comes_back_in_full(heard_bare_and_then_lost):
+    assert heard_bare_and_then_lost == "hijacked"
+
+
+@miss("a lie under the old key proves nothing, as the observer's own malware had that key")
+def test_a_lie_of_one_round_is_caught_although_its_observer_is_reinstated_as_it_arrives():
+    unbroken(
+        island("wLabc", "wL wa ab bc", [offset("L", 100, until=101), reinstate("w", 101)], 130)
+    )
+
+
+@miss("they look like a load step, and one far end cannot outvote the node")
+def test_two_faults_that_cancel_at_a_bus_with_one_line_are_noticed():
+    events = [bias("w", "voltage", 0.021), bias("w", "current", -0.42)]
+    unbroken(island("wabcd", "wa wb ab bc cd", events, 360))
+
+
+@miss("a node whose one healthy neighbor is still joining must hold, though it counts as free")
+def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other():
+    events = [
+        plug_in("L", 100, DAWDLE),
+        {"at": 380, "until": 400, "do": "pause", "nodes": "a"},
+        offset("b", 400),
+        {"at": 402, "do": "load", "nodes": "w", "scale": 6.5},
+    ]
+    unbroken(island("wLabc", "wa wb ac bc aL", events, 460, control={"f": 2}))
+
+
+@miss("the filter assumes that other converters move slowly, and a false majority steers them")
+def test_a_false_majority_overloads_no_honest_converter():
+    up, down = ({"voltage": way, "share": 100 * way, "relay": "none"} for way in (1, -1))
+    events = [hijack("XYZ", 0, "byzantine", first=up, second=down, switch="clock", period=60)]
+    case = island("abXYZ", "ab bX XY YZ", events, 500, kw={"a": 10, "b": 100})
+    assert [each for each in attempt(case).failures if "a share" in each.kind] == []
+
+
+@miss("a hub's quotes leave room for two readings in a datagram, so some run out on their way")
+def test_a_bare_majority_around_a_hub_keeps_the_voltage_in_range():
+    gang = [*GANG, "g30"]
+    links = [("h0", other) for other in [*HEALTHY[1:32], "g0"]] + [("h1", "h32")]
+    links += [(gang[(k - 1) // 5], gang[k]) for k in range(1, 31)]
+    events = [hijack(gang, 50, "byzantine", first={"voltage": 0.04})]
+    trial = attempt(island([*HEALTHY, *gang], links, events, 400, network={"loss": 0.05}))
+    assert trial.promises["range"] != "broken"
+
+
+@miss("a node that has isolated over f counts as a slanderer, so its records wait for readings")
+def test_a_hub_that_has_isolated_over_f_liars_gets_that_back_over_full_links():
+    gang, healthy = [*GANG, "g30", "g31"], HEALTHY[:30]
+    links = [("h0", other) for other in [*healthy[1:], "g0", "X", "Y"]]
+    links += [(gang[(k - 1) // 5], gang[k]) for k in range(1, 32)]
+    events = [
+        plug_in(gang, 20, f"{PLUG_INS}:Chatter", faces=2),
+        offset("XY", 200, until=202),
+        {"at": 260, "until": 265, "do": "crash", "nodes": ["h0"], "disk": "empty"},
+    ]
+    case = island([*healthy, *gang, "X", "Y"], links, events, 380, seed=2, network={"loss": 0.19})
+    assert attempt(case).promises["durable"] == "held"
