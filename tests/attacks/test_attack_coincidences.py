@@ -146,7 +146,6 @@ def test_a_false_majority_overloads_no_honest_converter():
     assert [each for each in attempt(case).failures if "a share" in each.kind] == []
 
 
-@miss("a hub's quotes leave room for two readings in a datagram, so some run out on their way")
 def test_a_bare_majority_around_a_hub_keeps_the_voltage_in_range():
     gang = [*GANG, "g30"]
     links = [("h0", other) for other in [*HEALTHY[1:32], "g0"]] + [("h1", "h32")]
@@ -156,7 +155,6 @@ def test_a_bare_majority_around_a_hub_keeps_the_voltage_in_range():
     assert trial.promises["range"] != "broken"
 
 
-@miss("a node that has isolated over f counts as a slanderer, so its records wait for readings")
 def test_a_hub_that_has_isolated_over_f_liars_gets_that_back_over_full_links():
     gang, healthy = [*GANG, "g30", "g31"], HEALTHY[:30]
     links = [("h0", other) for other in [*healthy[1:], "g0", "X", "Y"]]

@@ -68,12 +68,12 @@ class Offer:
         """Whether the neighbor lacks only evidence, of which it would be one keeper more."""
         return not self.direct and self.their_rank >= 2 * self.record.version
 
-    def can_wait(self, neighbor: int, crowded: list[bool]) -> bool:
-        """Whether it yields to readings: spare evidence, or what no healthy screen signs."""
-        record = self.record
-        if record.is_order or record.accuser == neighbor:
-            return False
-        return self.is_spare() or self.wordy or crowded[record.accuser]
+    def can_wait(self, crowded: list[bool]) -> bool:
+        """Whether it yields to readings: spare evidence, or what looks like slander.
+
+        An accuser's own never does, however many it has signed: its neighbors keep the copies.
+        """
+        return not self.direct and (self.is_spare() or self.wordy or crowded[self.record.accuser])
 
     def goes_ahead_bare(self, neighbor: int, room: i64) -> bool:
         """Whether the neighbor lacks even the bare form, and must not wait for the evidence.
@@ -215,7 +215,7 @@ class Exchange:
         crowded = self._isolation.crowded
         due = peer.due(round, crowded)
         if readings_wait:
-            due = [offer for offer in due if not offer.can_wait(peer.index, crowded)]
+            due = [offer for offer in due if not offer.can_wait(crowded)]
         for offer in [each for each in due if each.goes_ahead_bare(peer.index, room)]:
             piece = _piece(offer.record.bare, 0)
             if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:

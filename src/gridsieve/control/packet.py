@@ -19,7 +19,7 @@ from gridsieve.control.message import (
     SENSOR_FAULT,
     Message,
 )
-from gridsieve.control.params import LARGEST, MOST_AHEAD_ROUNDS, STALE_ROUNDS
+from gridsieve.control.params import CHECKS_PER_ROUND, LARGEST, MOST_AHEAD_ROUNDS, STALE_ROUNDS
 from gridsieve.control.reading import MOST_ROUNDS, ORIGIN, READING_WORDS, Reading
 from gridsieve.control.site import Grid
 
@@ -74,10 +74,12 @@ class Packet:
         return not self.readings or left >= _FEWEST_RECORD_BYTES
 
     def has_room_for(self, readings: i64) -> bool:
-        """Readings alone never fragment a datagram, unless it would otherwise take too few."""
+        """Readings fragment a datagram only if it would otherwise take too few. Without records
+        that is fewer than its receiver can check, or a hub's quotes would hold the board up."""
         if self._words() + readings * READING_WORDS <= _UNFRAGMENTED_WORDS:
             return True
-        few = len(self.readings) + readings <= _FEWEST_READINGS
+        fewest: i64 = _FEWEST_READINGS if self.records else CHECKS_PER_ROUND
+        few = len(self.readings) + readings <= fewest
         return few and self.spare_bytes() >= WORD_BYTES * readings * READING_WORDS
 
     def _words(self) -> i64:
