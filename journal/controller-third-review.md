@@ -27,7 +27,8 @@ the point nearest to nominal. So every way to fill or narrow a link is an attack
 
 ## What works, and is not mended
 
-Each is a strict `xfail`.
+Each is a strict `xfail`, but for the first two, which c30d28c mended after the review: an accuser's own records never wait,
+and a datagram without records takes as many readings as its receiver can check.
 
 - **A healthy node's records that wait for readings,** new with 88cbb6f. A node that has truly isolated over `f` liars counts as a slanderer.
   If it is a hub of 32 and equivocators keep its links full, its records do not leave. It lost its disk 60 rounds later, and **`durable`** broke in 3 of 4 runs,
@@ -44,7 +45,7 @@ Each is a strict `xfail`.
   | 16 | 0.05 and 0.19 | 0 of 4; but 1 of 1 at 0.19 if 21 of the liars equivocate |
 
   With room for at least six readings (`_FEWEST_READINGS`), `range` held in 7 of 7 runs that had broken, and `agreement` in 6. A hub's datagrams
-  then fragment. That cost was not measured, and the change was not made.
+  then fragment. That cost was not measured.
 - **A bare majority on the slowest links.** Over 8 hops that are each 5 rounds late and lose 19%, `range` broke by 0.010 with no congestion.
   An entry that has run out could stay awaited for longer, but a minority piece must agree within 200 rounds.
 - **Half of the island lies.** Promise 7 protects converters from any number of liars, but the fuzzer and the search stop at a minority.

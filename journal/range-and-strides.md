@@ -102,6 +102,11 @@ and the jump reaches nodes some rounds apart. I ran each of the 50 on two other 
 Easing the aim slows a minority that already creeps. At 0.06 a drifting share leaves its estimate behind the memory of its samples, and a kept case failed. At 0.12 that passes,
 and 7 of 68 of these runs fail where 6 did. The price is a later agreement of the estimates when liars are left out: on 16 nodes, at worst 37 rounds after a step where it was 27.
 
+**The easing was taken out again (85ca371).** It changed only the figure that a node records and is judged by, and not the one that it sends and steers by.
+A test of the export noticed: a liar's `sent_est_share` was 0.12506 from its recorded estimate, where the lie was 0.125. Honest rows would have been given as sent when they were not.
+With it, share estimates parted in 17 of 5,000 fuzzed runs (from 90000000); without it, in 29 (from 91000000). Under the search it was 17, 11 and 318 with one, three and seven liars,
+against 4, 30 and 442, again on other seeds. So it did gain. Easing the estimate inside the update, where receivers redo it, is the form that could stay.
+
 ## What it gained
 
 The 48 runs of the search's files overload no converter now, where 21 did. Of the scenarios that had failed `agreement` or at a bus, 42 of 58 from the fuzzer still fail,

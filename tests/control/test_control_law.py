@@ -64,6 +64,15 @@ def test_whatever_a_minority_posts_the_safe_share_stays_within_the_healthy(site,
         assert min(healthy) <= board.low_voltage <= board.high_voltage <= max(healthy)
 
 
+@given(st.lists(st.floats(0.9, 1.1), min_size=4, max_size=4), st.lists(VALUES, max_size=3))
+def test_nor_does_the_safe_voltage_leave_them_while_nodes_are_awaited(site, healthy, lies):
+    board = Board(site)
+    for node, value in enumerate(healthy + lies):
+        board.post(node, 0, value, value, 0, 1.0, 0.5)
+    board.refresh(0)
+    assert board.low_voltage >= min(healthy) and board.high_voltage <= max(healthy)
+
+
 def test_at_the_start_a_liar_that_is_heard_first_draws_no_voltage_toward_nominal(site):
     board = Board(site)
     board.post(site.index, 0, 0.96, 0.5, 0, 0.96, 0.5)
