@@ -150,9 +150,10 @@ The build called 12e4172 was made before a rebase: it is 1892cea with that one c
 - **117: one sample was 11 rounds old.** The network had stalled for about 10 rounds, which makes only 4 heartbeats overdue, and the rule wanted 6. The threshold
   had been copied from the other witnesses. Derived, it is 3.
 
-**162: the checker disagrees, and this is open.** Host 0 lost its disk, and 26 s later its backup was destroyed, so its first 1,552 rounds are gone. The next
+**162: the checker was wrong.** Host 0 lost its disk, and 26 s later its backup was destroyed, so its first 1,552 rounds are gone. The next
 53 survived. The judge leaves them out, as the verdicts that they follow from are lost. The checker judges them, and finds `hold` and `caught` broken there.
-That explanation fits its findings, but was not checked row by row. Fetching the old log back after an empty disk would have saved the rows.
+It read the lost `trusted` rows as `stale`. Removing a log's first ten segments on one machine gave the same finding on `hold`, and none once the checker was mended.
+A `lost` fault now lasts from a log's first hole until the next restart, and a host fetches its old log back after an empty disk.
 
 **187 counts one liar as uncaught.** Three neighbors isolated it within 2 rounds. The fourth's host was destroyed, and its log ends 2 rounds after the lie.
 `caught` held. That liar began 24 rounds before the host died, and so is not among those below.
@@ -160,7 +161,9 @@ That explanation fits its findings, but was not checked row by row. Fetching the
 **A failure at the moment of attack.** 158 liars with a neighbor in reach began within 20 rounds of a host's last heartbeat, or of its pause: 117 on a clean network (median 1, worst 2),
 and 41 under loss (median 2, worst 4). In 183, 184 and 186 the fault came too late for any.
 
-**133** had no ordered fault, but 16 measured ones, and so `agreement` was judged in 68% against the virtual engine's 81%. That misses the aim of 3 points, and is the truth about those machines.
+**133** had no ordered fault, but 16 measured ones, and so `agreement` was judged in 68% against the virtual engine's 81%. That misses the aim of 3 points.
+Nine times, samples to or from one host grew 11 to 18 rounds old, and each time ended the quiet of the islands that it touched. Its 6 to 10 round syncs ended none.
+Only the first had a `silence`; the others had a weaker witness: three overdue heartbeats, or a stall of 5 rounds.
 
 ## Thirty minutes
 
@@ -173,3 +176,20 @@ of the log that host 6 had lost with its disk. Three more hosts were called "sti
 `gather --hosts` then found everything, and the run held again, with `durable` judged in 99.5% instead of 96%. The checker, given one island at a time because it cannot load
 120 million rows, found nothing in that second folder; its comparisons with the summary were not run, and it ran out of memory on the first. The collector now keeps asking every host.
 That mend is tested on one machine only.
+
+## After the campaign
+
+[witnessed-gaps.md](witnessed-gaps.md) made the rule for a gap stricter. Two more things changed.
+
+**A replacement waits for its backups.** It had asked only those that had already greeted it, and for one second, so on a busy machine its plant
+resumed from nominal. Now it passes over only a backup that cannot be reached.
+
+**The launcher's memory.** Its index took 8 MB for an hour of one log, and now takes 1. That was not all of the 37 MB: each copy of a whole log in batches of 4 MB
+left a launcher up to 21 MB larger, so a batch is now 1 MB. That last change was not measured. On one machine with 160 controllers, a launcher went from 105.0 to 105.2 MB in 5 minutes.
+
+| run | commit | faults | verdict |
+|---|---|---|---|
+| 200 | 4db8a72 | six pauses, two empty disks (one under loss), an even partition | **inconclusive**: a race in the new witness, since mended |
+| 201 | 1408533 | 15 pauses, seven power losses, three partitions | held |
+
+The empty disks lost 22 and 24 rounds of rows, or 0.3 s. The checker was not run on these two. The 20 faulted runs, the ten without a fault and the 30 minutes have not been repeated in full.
