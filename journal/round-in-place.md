@@ -1,5 +1,7 @@
 # A live round in place, and what is left of it
 
+[A cold round](cold-round.md) continues this, and brings back a narrower prefetch.
+
 With the new controller (`89e44d6`), 1,000 processes at rest on 16 cores cost 177 µs a round, beside a C floor of 42, and missed 12% of their rounds.
 The target was 1.6 floors. We reached 2.4 to 2.8. *Quiet* below is a 32-core Zen 3 with nothing else on it, though its host had other tenants.
 *Busy* is a Zen 5 that other programs filled, where only figures taken side by side mean anything.
