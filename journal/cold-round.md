@@ -1,7 +1,7 @@
 # A cold round: what it waits for, and why the start still misses
 
 1,000 controllers on 16 cores cost 2.7 to 3.5 floors at `5c4f6d0`, and every run was inconclusive. **Neither target was reached.**
-*Busy* is a Zen 5 beside other programs, where a 2 MB pointer chase took up to 180 ns a step. *Quiet* is a Zen 3 with 32 cores to itself.
+*Busy* is a Zen 5 beside other programs, where a 2 MB pointer chase took up to 180 ns a step. *Quiet* is an EPYC of family 25 with 32 cores to itself.
 
 Separate busy runs of one build differed by a third. So builds were dealt to the fork servers of one run, 360 controllers on 8 cores,
 and each thread's time was read from `schedstat`. Differences under 2% are still noise. Each comparison is of one or two runs.
@@ -45,7 +45,7 @@ A table is now 128 KiB a key. The changes to readings left the rounds, plant and
 | under attack | 3.14, 3.11, 3.42 | 3.10, 3.19, 3.10 | 6.4, 7.0, 13 | 6.5, 5.4, 7.8 | 2.9, 2.9, 7.6 | 2.0, 2.3, 2.9 |
 
 The medians fell by 1 to 4%, which is inside the old range. All eighteen runs were inconclusive, most for a gap in a controller's or a plant's rounds.
-My wrong guess was that gains on the busy machine would carry over. The quiet one has no IFMA, and likely loses less to its caches.
+My wrong guess was that gains on the busy machine would carry over. The quiet one is probably a Zen 3, without IFMA, and may lose less to its caches. Neither was checked.
 
 ## Why the targets are missed
 
