@@ -42,3 +42,18 @@ know it, and on real converters (small-law.md).
 The interval that neighbors vouch for (law-repairs.md) mended three regressions of `agreement`. The second review then broke `range` through it,
 with a mended sensor and a new liar. I kept it, because four other attacks break `range` without it, most through the same gap: who is
 compromised changes within a reading's life. One rule for that gap is what is needed.
+
+## After the repairs and the judge's audit
+
+| commit | first seed | failed, of 5,000 | `range`, `hold`, `stale`, `durable` or a plain lie | the search: 1, 3 and 7 liars |
+|---|---|---|---|---|
+| 9fb4334 | 90000000 | 42 | 0 | 18, 11, 395 |
+| 85ca371, without the eased share | 91000000 | 54 | 0 | 5, 36, 485 |
+| c30d28c | 92000000 | 47 | 0 | 9, 54, 414 |
+
+No search broke one of those four either, or overloaded a converter without a cause. With one seed of the search a row, its counts vary more than the commits do.
+199df50's scenarios fail 44 times at 85ca371, where they failed 22. True shares apart went from 2 to 21, and 19 of those have a full disk, which the judge used to excuse.
+Seed 92001938 holds a converter at a share of up to 1.5 between rounds 447 and 556 with no cause. That is not traced. Its first failure, of `agreement`, shrinks to seven crashes and a full disk on a tree of 31 nodes.
+
+Of the `garbage` case, only the attack changed. A neighbor had got an untagged datagram and a well-formed one dated ahead, and an honest network can bring both.
+Each sealed datagram now carries a false estimate too. So the attack is easier to catch than it was, and a wild round number alone is no longer among its datagrams.

@@ -26,3 +26,11 @@ and 4 GB of memory for 20 workers. Disk is the limit: 41 GB while log and tables
   together. Only dropping the log before the manifest is synced would halve the peak, and a power loss could then lose the run.
 
 Not measured: a run whose overload makes verdicts change all the time. `gather` holds all rows of `verdicts.parquet` in one process.
+
+## The hour itself
+
+`bench endurance`, seed 670484549, at 85ca371, on 24 cores while fuzzing kept the other 8 busy. Gathering, judging, a second `verify` and the short virtual run took under 6 minutes together,
+and `verify` 260 MiB. A controller-round cost 127 µs, and 0.083% of rounds were missed.
+
+The verdict was inconclusive: controller i3/5 lacks rows from round 357297, and no fault accounts for that. The launcher was flat at 122 MiB through the second quarter, and averaged 132 in the last.
+Neither is traced, because the folder was not kept: `--keep` copies it, and the disk had no room for that. It should move the folder instead.
