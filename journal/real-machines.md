@@ -192,4 +192,23 @@ left a launcher up to 21 MB larger, so a batch is now 1 MB. That last change was
 | 200 | 4db8a72 | six pauses, two empty disks (one under loss), an even partition | **inconclusive**: a race in the new witness, since mended |
 | 201 | 1408533 | 15 pauses, seven power losses, three partitions | held |
 
-The empty disks lost 22 and 24 rounds of rows, or 0.3 s. The checker was not run on these two. The 20 faulted runs, the ten without a fault and the 30 minutes have not been repeated in full.
+The empty disks lost 22 and 24 rounds of rows, or 0.3 s. The checker was not run on these two.
+
+Eight runs then followed at 85ca371, side by side. The four faulted ones had 4,000 rounds and one schedule, each with its own order of hosts: an even partition, a power loss,
+a pause, a slow disk, an empty disk, another under loss, a clock step, and a partition over the end. No host was destroyed. The others had 3,000 rounds.
+
+| run | verdict | slowdown | rounds to isolation: median, most | rows lost with an empty disk: clean, under loss | `agreement` judged, below virtual | CPU, µs | checker's findings |
+|---|---|---|---|---|---|---|---|
+| 300 | held | 1.3 | 1, 61 | 9, 21 rounds | | 147 | none |
+| 301 | held | 1.3 | 1, 3 | 3, 22 | | 155 | none |
+| 302 | **none in time** | 1 | | | | | |
+| 303 | held | 1.3 | 1, 24 | 4, 41 | | 168 | none |
+| 330 | held | 1.3 | 1, 2 | | 0.2 points | 137 | none |
+| 331 | held | 1.3 | 1, 5 | | **3.6** | 166 | none |
+| 332 | held | 1.4 | 1, 8 | | 0.8 | 157 | none |
+| 333 | held | 1.3 | 1, 1 | | 2.1 | 156 | none |
+
+**302** ended sooner than the others, so one host started again about 2 s before the end. Host 0 was still collecting 55 s later, when the machines were given back.
+By the code, a host whose first round lies past the end waits for plants that will never step, for all of `--wait`, and then reports a failure.
+
+**331** had no measured fault but slow syncs. The 20 faulted runs, the ten without a fault and the 30 minutes have not been repeated in full.
