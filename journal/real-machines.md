@@ -209,7 +209,7 @@ a pause, a slow disk, an empty disk, another under loss, a clock step, and a par
 | 333 | held | 1.3 | 1, 1 | | 2.1 | 156 | none |
 
 **302** ended sooner than the others, so one host started again about 2 s before the end. Host 0 was still collecting 55 s later, when the machines were given back.
-The likely cause, reproduced on one machine and not yet mended: a host whose first round lies past the end waits for all of `--wait` for workers that will never run.
-Host 0 then gives its verdict late, and that host exits with 3.
+The likely cause, reproduced on one machine: a host whose first round lay past the end waited for all of `--wait` for workers that would never run.
+Host 0 then gave its verdict late, and that host exited with 3. Such a host now ends at once. That has been tried on one machine only.
 
 **331** had no measured fault but slow syncs. The 20 faulted runs, the ten without a fault and the 30 minutes have not been repeated in full.

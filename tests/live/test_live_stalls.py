@@ -92,3 +92,22 @@ def test_a_replacement_waits_for_a_slow_backup_and_resumes_its_plant(part, write
     rows = sorted(first.rows("plant", node="isle-0/0"), key=lambda row: row["round"])
     count = sum(row["round"] <= killed for row in rows)
     assert rows[count]["setpoint"] == rows[count - 1]["setpoint"] != 1
+
+
+SLOW_TO_START = """
+import time
+from gridsieve.engine.live.keytables import KeyTables
+fill = KeyTables.fill
+KeyTables.fill = lambda self: (time.sleep(4), fill(self))
+"""
+
+
+def test_a_host_that_is_ready_only_after_the_end_ends_too(part, write, tmp_path):
+    write(scenario(200))
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_START)
+    first, second = (part(index, 2, *SPREAD, "--wait", 9) for index in range(2))
+    first.reach(40)
+    second.kill(first)
+    second = part(1, 2, *SPREAD, "--wait", 9, env={"PYTHONPATH": str(tmp_path)})
+    second.ends(0)
+    first.ends(0)

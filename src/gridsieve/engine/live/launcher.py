@@ -389,7 +389,7 @@ class Launcher:
         clock, stop = group.clock, self._dispatcher.orders.stop
         if (
             time.monotonic() < clock.due(float(clock.end + 1)) + TICK_S
-            or group.slowest()[0] < clock.end
+            or max(group.slowest()[0], clock.first) < clock.end  # it may have rejoined too late
         ):
             return None
         return "finished" if stop is None or clock.end == self._part.scenario.rounds else stop.end
