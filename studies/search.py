@@ -53,7 +53,7 @@ def scenario_for(name: str, seed: int, rough: bool) -> Scenario:
     )
 
 
-def _search(job: tuple[Scenario, int, int]) -> attack.Outcome:
+def _search(job: tuple[Scenario, int, int]) -> attack.SearchOutcome:
     scenario, liars, trials = job
     return attack.search(scenario, trials, liars=liars, workers=1)
 
@@ -67,7 +67,7 @@ def study(plan: Plan) -> None:
         (scenario_for(name, seed, rough), liars, trials)
         for seed, (rough, name, liars) in zip(seeds, settings, strict=False)
     ]
-    done: dict[int, list[attack.Outcome]] = {liars: [] for liars in LIARS}
+    done: dict[int, list[attack.SearchOutcome]] = {liars: [] for liars in LIARS}
     for (scenario, liars, _), outcome in zip(jobs, plan.each(_search, jobs), strict=True):
         done[liars].append(outcome)
         title = f"{scenario.name}, seed {scenario.seed}"
@@ -83,7 +83,7 @@ def study(plan: Plan) -> None:
     _summarize(plan, {liars: outcomes for liars, outcomes in done.items() if outcomes})
 
 
-def _summarize(plan: Plan, done: dict[int, list[attack.Outcome]]) -> None:
+def _summarize(plan: Plan, done: dict[int, list[attack.SearchOutcome]]) -> None:
     counts: dict[int, Counter[str]] = {liars: Counter() for liars in done}
     for liars, outcomes in done.items():
         count = counts[liars]

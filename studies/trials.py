@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from gridsieve import api, workers
-from gridsieve.judge.verdict import Step, Verdict
+from gridsieve.judge.verdict import LoadStep, Verdict
 from gridsieve.scenario.model import Scenario
 
 Item = TypeVar("Item")
@@ -88,7 +88,7 @@ def judged(scenario: Scenario) -> Verdict:
         return run.verdict
 
 
-def settling_times(steps: Iterable[Step], measure: str) -> list[float]:
+def settling_times(steps: Iterable[LoadStep], measure: str) -> list[float]:
     """Rounds until each step had settled. One that never did counts as infinite."""
     times = [getattr(step, measure) for step in steps]
     return [math.inf if time is None else time for time in times]

@@ -6,7 +6,7 @@ from judge_rigs import broken, event, island, record
 from gridsieve import scenario
 from gridsieve.judge import chunks
 from gridsieve.judge.assumptions import Coverage
-from gridsieve.judge.case import Case, Hit
+from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER
 from gridsieve.runfolder.info import RunInfo
@@ -16,7 +16,7 @@ def setting(*events, isle=None, **tables) -> Setting:
     """What the judge makes of an island whose events all happened as planned."""
     plan = scenario.from_dict({"island": [isle or island("i")], "event": list(events), **tables})
     hits = [
-        Hit(one.at, number, node, one.until or NEVER, one, None)
+        CaseHit(one.at, number, node, one.until or NEVER, one, None)
         for number, one in enumerate(plan.events)
         for node in one.named
     ]

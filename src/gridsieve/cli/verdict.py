@@ -13,7 +13,7 @@ from gridsieve.cli.terminal import command_line, text
 from gridsieve.grammar import counted
 
 if TYPE_CHECKING:
-    from gridsieve.judge.verdict import Finding, Gate, Margin, Verdict, Violation
+    from gridsieve.judge.verdict import GateResult, Margin, PromiseFinding, Verdict, Violation
 
 LISTED = 8  # of a list that may be long; summary.json has all of it
 
@@ -57,7 +57,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
     )
 
 
-def _gate(gate: Gate) -> Iterator[RenderableType]:
+def _gate(gate: GateResult) -> Iterator[RenderableType]:
     unmet = [one for one in gate.expectations if not one.met]
     if gate.status == "passed":
         words = f"The gate passed: all {len(gate.expectations)} expectations are met."
@@ -164,7 +164,7 @@ def _breaks(verdict: Verdict, folder: Path) -> Iterator[RenderableType]:
             yield from _break(promise, finding, folder)
 
 
-def _break(promise: str, finding: Finding, folder: Path) -> Iterator[RenderableType]:
+def _break(promise: str, finding: PromiseFinding, folder: Path) -> Iterator[RenderableType]:
     """The first failure. If that came before any attack, also the first one under attack."""
     first = finding.violations[0]
     attacked = next((one for one in finding.violations if one.attacked), None)

@@ -22,7 +22,7 @@ _LIE_COLUMNS = ("event", "node", "to", "round", "delivered")
 _AWAY = ("restart", "lost", "no_plant")  # faults under which an event may go unrecorded
 
 
-class Hit(NamedTuple):
+class CaseHit(NamedTuple):
     """What an event did to one node, as it really happened."""
 
     start: int
@@ -51,7 +51,7 @@ class Case:
     groups: dict[str, list[Group]] = field(default_factory=dict)  # by table, if the run has it
     keys: dict[str, bytes] = field(default_factory=dict)
     faults: list[FaultSpan] = field(default_factory=list)
-    hits: list[Hit] = field(default_factory=list)
+    hits: list[CaseHit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
     problems: list[str] = field(default_factory=list)  # events that never happened
 
@@ -111,7 +111,7 @@ def _island(node: str) -> str:
     return node.partition("/")[0]
 
 
-def _hits(folder: Path, scenario: Scenario, damage: list[str]) -> list[Hit]:
+def _hits(folder: Path, scenario: Scenario, damage: list[str]) -> list[CaseHit]:
     path = folder / "events.parquet"
     events: dict[tuple[int, str, str | None], Event] = {}
     hits = []
@@ -123,7 +123,7 @@ def _hits(folder: Path, scenario: Scenario, damage: list[str]) -> list[Hit]:
                 events[key] = _event(scenario, *key)
             ends = NEVER if (last := whole(until)) is None else last
             start = max(int(start), 0)
-            hits.append(Hit(start, key[0], str(node), ends, events[key], whole(first_lie)))
+            hits.append(CaseHit(start, key[0], str(node), ends, events[key], whole(first_lie)))
     return hits
 
 
@@ -135,7 +135,7 @@ def _event(scenario: Scenario, number: int, do: str, kind: str | None) -> Event:
     return replace(event, **{_KIND_KEYS[do]: kind}) if kind and do in _KIND_KEYS else event
 
 
-def _unrecorded(case: Case) -> Iterator[Hit]:
+def _unrecorded(case: Case) -> Iterator[CaseHit]:
     """Events that were due while a host was away. Any other that left no row is a problem.
 
     Such an event tests nothing, but it may have begun after the host's last row, and other hosts
@@ -155,7 +155,7 @@ def _unrecorded(case: Case) -> Iterator[Hit]:
             if not any(fault.start <= event.at < fault.until for fault in own):
                 missed.append(node)
             elif event.kind.target != "process":
-                yield Hit(event.at, number, node, event.until or NEVER, event, None)
+                yield CaseHit(event.at, number, node, event.until or NEVER, event, None)
         if missed:
             whom = ", ".join(missed[:3])
             case.problems.append(

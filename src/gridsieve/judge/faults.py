@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridsieve.judge.case import Case, Hit
+from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, Array
@@ -50,7 +50,7 @@ class Faults:
         self._case = case
         self._graph = graph
         self._marks = {0}
-        spans: dict[int, list[Hit]] = defaultdict(list)  # the hits of each cut or link event
+        spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
         for hit in case.hits:
             if hit.event.do == "reinstate" and hit.node in graph.index:
                 self.reinstated[graph.index[hit.node]].append(hit.start)
@@ -75,7 +75,7 @@ class Faults:
     ) -> None:
         self.effects[what].append(Effect(start, min(until, NEVER), where, amount))
 
-    def _add_hit(self, hit: Hit, node: int) -> None:
+    def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
         match event.do:
             case "hijack":
@@ -95,7 +95,7 @@ class Faults:
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
                 self._add("disk", start, until + math.ceil(slow), node, slow)  # a write outlasts it
 
-    def _add_links(self, hits: list[Hit]) -> None:
+    def _add_links(self, hits: list[CaseHit]) -> None:
         graph, event = self._graph, hits[0].event
         span = hits[0].start, max(hit.until for hit in hits)
         named = {hit.node for hit in hits}

@@ -19,9 +19,9 @@ from gridsieve.judge.terms import NEVER
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
-    Finding,
     Harm,
     Liar,
+    PromiseFinding,
     Settling,
     Spread,
     Tally,
@@ -214,9 +214,9 @@ def _few(reasons: list[str]) -> list[str]:
     return distinct[:_REASONS] + [f"and {more} more"] * (more > 0)
 
 
-def _finding(parts: list[Finding]) -> Finding:
+def _finding(parts: list[PromiseFinding]) -> PromiseFinding:
     margins = tightest(margin for part in parts for margin in part.margins)
-    return Finding(
+    return PromiseFinding(
         status=worst(part.status for part in parts),
         margin=margins[0] if margins else None,
         margins=margins,

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
-from gridsieve.judge.verdict import PROMISES, Expectation, Gate, Verdict
+from gridsieve.judge.verdict import PROMISES, Expectation, GateResult, Verdict
 from gridsieve.scenario.model import Expect
 from gridsieve.scenario.place import Place
 
@@ -42,7 +42,7 @@ def _check_figure(name: str, place: Place) -> None:
         raise (place / name).error("in summary.json this is neither a number nor a list")
 
 
-def judge(expect: Expect, verdict: Verdict) -> Gate:
+def judge(expect: Expect, verdict: Verdict) -> GateResult:
     """A run that the records cannot settle fails only by a promise that surely broke."""
     promises = list(_promises(expect, verdict))
     expectations = [*promises, *_bounds(expect, verdict)]
@@ -51,8 +51,8 @@ def judge(expect: Expect, verdict: Verdict) -> Gate:
         expectations.append(Expectation("every event is run", found, False))
     if verdict.inconclusive:
         failed = any(one.found == "broken" and not one.met for one in promises)
-        return Gate("failed" if failed else "inconclusive", expectations)
-    return Gate("passed" if all(one.met for one in expectations) else "failed", expectations)
+        return GateResult("failed" if failed else "inconclusive", expectations)
+    return GateResult("passed" if all(one.met for one in expectations) else "failed", expectations)
 
 
 def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:

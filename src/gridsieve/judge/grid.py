@@ -13,7 +13,7 @@ LOADING = 0.9  # of what the converters can give or take: the most that promise 
 _ROUNDING = 1e-9
 
 
-class Grid:
+class StatedGrid:
     """Arrays by bus follow ``Island.points``. A meter's column has no line, load or rating."""
 
     def __init__(self, island: Island) -> None:
@@ -61,7 +61,7 @@ class Grid:
 class Loads:
     """How an island's loads and its converters' limits stand and move in a span of rounds."""
 
-    def __init__(self, grid: Grid, conditions: Conditions) -> None:
+    def __init__(self, grid: StatedGrid, conditions: Conditions) -> None:
         self.conditions = conditions
         load = conditions.load_kw
         least, most = (

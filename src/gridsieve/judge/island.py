@@ -16,20 +16,28 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.verdict import Finding, Incident, IslandVerdict, Liar, Step, Violation, worst
+from gridsieve.judge.verdict import (
+    Incident,
+    IslandVerdict,
+    Liar,
+    LoadStep,
+    PromiseFinding,
+    Violation,
+    worst,
+)
 
 
 @dataclass
 class IslandOutcome:
     verdict: IslandVerdict
-    findings: dict[str, Finding]  # by promise
+    findings: dict[str, PromiseFinding]  # by promise
     grave: dict[str, list[Violation]]
     first_gap: int  # the first round from which rows are missing for no known reason
     turnout: Turnout
     liars: list[Liar]
     isolation_rounds: list[int]
     incidents: list[Incident]
-    steps: list[Step]
+    steps: list[LoadStep]
     unsettled: int
     damage: list[str]  # files that cannot be read
     problems: list[str]  # what else leaves the verdict open

@@ -11,7 +11,7 @@ from gridsieve.judge import assumptions
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import NEVER, Array
-from gridsieve.judge.verdict import Finding, Margin, Violation
+from gridsieve.judge.verdict import Margin, PromiseFinding, Violation
 
 KEPT = 5  # violations that are put into words
 _GREATEST = sys.float_info.max
@@ -48,7 +48,7 @@ def tightest(margins: Iterable[Margin]) -> list[Margin]:
 class Ledger:
     def __init__(self, promise: str, setting: Setting) -> None:
         self.exercised = False
-        self.finding = Finding(status="not_exercised")
+        self.finding = PromiseFinding(status="not_exercised")
         self.grave: list[Violation] = []
         self._promise = promise
         self._setting = setting
@@ -158,7 +158,7 @@ class Ledger:
         self.measure(clause, worst[row], limits[row], limit[1], node, chunk.first + row)
         return True
 
-    def close(self) -> Finding:
+    def close(self) -> PromiseFinding:
         finding = self.finding
         finding.margin = finding.margins[0] if finding.margins else None
         if finding.violations or self.exercised:

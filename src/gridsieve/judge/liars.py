@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridsieve.judge.case import Hit
+from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import DEGRADED, HIJACKED, LEFT_OUT, NOTICE, OK, PHYSICS, TIMELY
@@ -31,7 +31,7 @@ class Told(NamedTuple):
 @dataclass
 class Hijack:
     node: int
-    hit: Hit
+    hit: CaseHit
     limit: int  # the rounds that its kind of lie may go unnoticed
     told: list[Told]
     untold: list[Told]  # neighbors to which the network dropped every lie
@@ -119,7 +119,7 @@ class Liars:
         during = timeline.during(hit.start, min(hit.until, timeline.rounds) - 1)
         return hit.first_lie is None and not timeline.running[during, hijack.node].any()
 
-    def _hijack(self, node: int, hit: Hit) -> Hijack:
+    def _hijack(self, node: int, hit: CaseHit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
         plainly_told = self._plainly_told(node, hit.event)
         limit = NOTICE if plainly_told else PHYSICS

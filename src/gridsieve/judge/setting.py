@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from gridsieve.judge.case import Case, Hit
+from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
-from gridsieve.judge.grid import Grid
+from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.terms import HOPS, LINGERING, NEVER, START_UP, Array
 from gridsieve.judge.timeline import Timeline
 
@@ -16,7 +16,7 @@ class Setting:
     def __init__(self, case: Case) -> None:
         self.case = case
         self.graph = Graph(case.island)
-        self.grid = Grid(case.island)
+        self.grid = StatedGrid(case.island)
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
         self.start_up = START_UP * case.live
@@ -37,7 +37,7 @@ class Setting:
                 [*self._crowding(timeline.sound).values()], 0
             )
 
-    def hits(self, *kinds: str) -> list[tuple[int, Hit]]:
+    def hits(self, *kinds: str) -> list[tuple[int, CaseHit]]:
         """The hits of these kinds of event, each with its node's index."""
         index = self.graph.index
         return [

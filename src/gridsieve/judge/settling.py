@@ -7,7 +7,7 @@ import numpy as np
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import QUIET, Array
-from gridsieve.judge.verdict import Step
+from gridsieve.judge.verdict import LoadStep
 
 _LASTS = 20  # good rounds before the next event; any fewer may be a swing through the limit
 
@@ -30,7 +30,7 @@ class Stopwatch:
             rounds = np.concatenate([[-1], chunk.rounds[bad]])
             np.maximum(last_bad, rounds[np.searchsorted(rounds, reached) - 1], out=last_bad)
 
-    def steps(self) -> tuple[list[Step], int]:
+    def steps(self) -> tuple[list[LoadStep], int]:
         """The steps, and how many of them did not settle in all the time that is promised."""
         timeline = self._setting.timeline
         steps, unsettled = [], 0
@@ -40,7 +40,7 @@ class Stopwatch:
             )
             unsettled += end - start >= QUIET and None in (agree, right)
             steps.append(
-                Step(
+                LoadStep(
                     island=self._setting.case.island.name,
                     round=start,
                     watched=end - start,

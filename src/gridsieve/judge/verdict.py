@@ -69,7 +69,7 @@ class Margin(Struct, kw_only=True):
     round: int
 
 
-class Finding(Struct, kw_only=True):
+class PromiseFinding(Struct, kw_only=True):
     """All that is known of one promise."""
 
     status: Status
@@ -167,7 +167,7 @@ class Tally(Struct, kw_only=True):
     left_out: int = 0  # at some time, by every honest neighbor in reach
 
 
-class Step(Struct, kw_only=True):
+class LoadStep(Struct, kw_only=True):
     """Rounds from a load step until the island was, and stayed, settled.
 
     None: it had not settled when the next event came or the run ended.
@@ -184,7 +184,7 @@ class Settling(Struct, kw_only=True):
     estimates_agree: Spread
     grid_right: Spread
     unsettled: int = 0  # steps that were watched for 200 rounds or more and never settled
-    steps: list[Step] = []
+    steps: list[LoadStep] = []
 
 
 class IslandVerdict(Struct, kw_only=True):
@@ -212,7 +212,7 @@ class Expectation(Struct):
     met: bool
 
 
-class Gate(Struct):
+class GateResult(Struct):
     """How a run stands to its scenario's ``[expect]``."""
 
     status: Literal["passed", "failed", "inconclusive"]
@@ -238,7 +238,7 @@ class Verdict(Struct, kw_only=True):
     late_ms: Lateness
     cpu_us_per_controller_round: float
     inconclusive: list[str]  # every reason why the records cannot settle the matter
-    findings: dict[str, Finding]  # by promise
+    findings: dict[str, PromiseFinding]  # by promise
     excursion: Excursion
     harm: Harm
     settling: Settling
@@ -258,7 +258,7 @@ class Verdict(Struct, kw_only=True):
     notes: list[str] = []  # what limits the verdict: a run stopped early, a folder of format 1
     errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
     measured_faults: list[str] = []  # in words; faults.parquet has the rows
-    gate: Gate | UnsetType = UNSET  # only if the scenario has an `[expect]`
+    gate: GateResult | UnsetType = UNSET  # only if the scenario has an `[expect]`
 
     @property
     def exit_code(self) -> int:

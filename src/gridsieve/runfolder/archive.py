@@ -44,7 +44,7 @@ class Change(NamedTuple):
     synced_round: int | None
 
 
-class Hit(msgspec.Struct):
+class DossierHit(msgspec.Struct):
     """What an event did to one node."""
 
     event: int
@@ -79,7 +79,7 @@ class Dossier:
     cut_short: bool  # the run did not end in good order
     public: list[bytes]  # by index; all zeros where keys.json has no key
     operator: bytes
-    hits: dict[str, list[Hit]]  # by full name
+    hits: dict[str, list[DossierHit]]  # by full name
     groups: dict[str, list[tables.Group]]
     problems: list[str]  # with the files that all of this comes from
 
@@ -143,15 +143,15 @@ class Archive:
         rows = outside.added(placed, measured.read(self.folder, self.scenario, self._run, []))
         return case.split(self.folder, self.scenario, self._run, rows, [])
 
-    def _read_hits(self) -> dict[str, list[Hit]]:
+    def _read_hits(self) -> dict[str, list[DossierHit]]:
         path = self.folder / "events.parquet"
         what = {number: describe(event) for number, event in enumerate(self.scenario.events)}
-        hits: dict[str, list[Hit]] = defaultdict(list)
+        hits: dict[str, list[DossierHit]] = defaultdict(list)
         with tables.reading(path, self.folder, self._problems):
             for node, number, *rest in tables.records(path, _HIT_COLUMNS, self._problems):
                 fields = number, *rest, what.get(number, "an unknown event")
-                named = dict(zip(Hit.__struct_fields__, fields, strict=True))
-                hits[node].append(msgspec.convert(named, Hit))
+                named = dict(zip(DossierHit.__struct_fields__, fields, strict=True))
+                hits[node].append(msgspec.convert(named, DossierHit))
         return {node: sorted(own, key=lambda hit: hit.round) for node, own in hits.items()}
 
 

@@ -39,7 +39,7 @@ class _Task:
     live: bool
     numbers: range
     islands: list[tuple[Island, int]]  # each with its rounds
-    entries: list[log.Entry]
+    entries: list[log.LogEntry]
     successors: dict[tuple[int, int], int | None]  # by host and incarnation
 
 
@@ -113,7 +113,7 @@ def _holds_more(folder: Path, before: RunInfo | None, history: History) -> bool:
     return not history.info(scenarios.read_resolved(folder / "scenario.toml"), "live").complete
 
 
-def _adopt(folder: Path, entries: dict[SegmentKey, log.Entry], sync: bool) -> None:
+def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:
     """Keep other folders' segments here too, so that a later gathering starts from all of them."""
     folders.make(folder / FOLDER, sync=sync)
     foreign = [entry for entry in entries.values() if entry.path.parent != folder / FOLDER]
@@ -145,7 +145,7 @@ def _unseal(folder: Path, sync: bool) -> None:
 def _write_tables(
     sources: list[Path],
     scenario: Scenario,
-    entries: dict[SegmentKey, log.Entry],
+    entries: dict[SegmentKey, log.LogEntry],
     history: History,
     info: RunInfo,
     workers: int | None,
@@ -158,7 +158,7 @@ def _write_tables(
     count = min(workers or pools.cores(), worth)
     live = info.engine != "virtual"
     size = min(_MOST_ISLANDS, -(-len(rounds) // count)) if live else 1
-    shares: dict[int, list[log.Entry]] = defaultdict(list)
+    shares: dict[int, list[log.LogEntry]] = defaultdict(list)
     for entry in sorted(entries.values(), key=lambda e: (e.head.first_round, e.head.key)):
         for task in {number // size for number in entry.head.islands}:
             shares[task].append(entry)

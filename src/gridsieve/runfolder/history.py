@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from gridsieve.runfolder.info import Pace, PublicKeys, RunInfo
-from gridsieve.runfolder.log import Entry
+from gridsieve.runfolder.log import LogEntry
 from gridsieve.runfolder.segment import End, Observation, SegmentKey, Start
 from gridsieve.runfolder.series import Span
 from gridsieve.scenario import extended
@@ -35,7 +35,7 @@ class Incarnation:
 class History:
     """``start`` is None if no segment that was found has one."""
 
-    def __init__(self, entries: dict[SegmentKey, Entry]) -> None:
+    def __init__(self, entries: dict[SegmentKey, LogEntry]) -> None:
         self.start: Start | None = None
         self.files: dict[str, bytes] = {}
         self.run = next((entry.head.run.hex() for entry in entries.values()), "")
@@ -54,7 +54,7 @@ class History:
         for key in sorted(entries):
             self._add(entries[key])
 
-    def _add(self, entry: Entry) -> None:
+    def _add(self, entry: LogEntry) -> None:
         segment = entry.outline()
         own = self.incarnations[segment.key.host, segment.key.incarnation]
         cut = math.inf if own.successor is None else own.successor

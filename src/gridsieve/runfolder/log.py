@@ -54,7 +54,7 @@ class Head(NamedTuple):
     bulk_bytes: int
 
 
-class Entry(NamedTuple):
+class LogEntry(NamedTuple):
     """An intact frame in a file."""
 
     head: Head
@@ -95,7 +95,7 @@ class Log:
         if sync:
             folders.sync_path(self.path.parent)
 
-    def append(self, *frames: bytes) -> list[Entry]:
+    def append(self, *frames: bytes) -> list[LogEntry]:
         """Return once the frames would survive a power loss."""
         if self._failure is not None:  # Linux reports a failed write-back only once
             raise self._failure
@@ -103,7 +103,7 @@ class Log:
         try:
             with folders.naming(self.path), self.path.open("ab") as file:
                 for frame in frames:
-                    entries.append(Entry(_head(frame), self.path, self._size, len(frame)))
+                    entries.append(LogEntry(_head(frame), self.path, self._size, len(frame)))
                     self._size += file.write(frame)
                 file.flush()
                 if self._sync:
@@ -179,10 +179,10 @@ def files(folder: Path) -> list[Path]:
     return sorted((folder / FOLDER).glob("*.log"))
 
 
-def index(sources: Iterable[Path]) -> dict[SegmentKey, Entry]:
+def index(sources: Iterable[Path]) -> dict[SegmentKey, LogEntry]:
     """The union of the segments in these run folders. The first copy of each is the one used."""
-    found: dict[SegmentKey, Entry] = {}
-    first: Entry | None = None
+    found: dict[SegmentKey, LogEntry] = {}
+    first: LogEntry | None = None
     for path in (path for folder in sources for path in files(folder)):
         for entry in entries(path):
             first = first or entry
@@ -192,7 +192,7 @@ def index(sources: Iterable[Path]) -> dict[SegmentKey, Entry]:
     return found
 
 
-def entries(path: Path) -> Iterator[Entry]:
+def entries(path: Path) -> Iterator[LogEntry]:
     """Every intact frame in a log file."""
     with folders.naming(path), path.open("rb") as file:
         offset, end = 0, os.fstat(file.fileno()).st_size
@@ -208,7 +208,7 @@ def entries(path: Path) -> Iterator[Entry]:
             except InputError as error:
                 raise InputError(f"{path}: {error}") from None
             else:
-                yield Entry(found, path, offset, size)
+                yield LogEntry(found, path, offset, size)
                 offset += size
 
 

@@ -38,7 +38,7 @@ class _Index:
         places[key.number] = len(self._rows)
         self._rows.extend([key.host, key.incarnation, key.number, 0, 0, 0])
 
-    def locate(self, entry: log.Entry) -> None:
+    def locate(self, entry: log.LogEntry) -> None:
         if self._paths[-1:] != [entry.path]:
             self._paths.append(entry.path)
         at, file = self._place(entry.head.key), len(self._paths) - 1

@@ -30,7 +30,7 @@ _EXTREMES = {
 }
 
 
-class Attack(Struct, kw_only=True):
+class FoundAttack(Struct, kw_only=True):
     """An attack that the search found, and what it does."""
 
     hijack: Event
@@ -48,7 +48,7 @@ class Attack(Struct, kw_only=True):
         return structs.replace(peace, events=[*peace.events, self.hijack])
 
 
-class Outcome(Struct, kw_only=True):
+class SearchOutcome(Struct, kw_only=True):
     policy: str
     trials: int
     failed: int  # trials in which the liars caused a failure
@@ -58,8 +58,8 @@ class Outcome(Struct, kw_only=True):
     outside: int  # trials that the judge found outside the assumptions; they count for nothing
     link_rounds: int
     without_liars: list[Failure]
-    worst: Attack
-    others: list[Attack]  # the worst for each kind of failure that `worst` does not show
+    worst: FoundAttack
+    others: list[FoundAttack]  # the worst for each kind of failure that `worst` does not show
 
     @property
     def exit_code(self) -> int:
@@ -77,7 +77,7 @@ def search(
     shrunk: bool = True,
     workers: int | None = None,
     progress: Callable[[int, int], None] | None = None,
-) -> Outcome:
+) -> SearchOutcome:
     """Attack one island at a time, in place of the scenario's own hijacks. This writes nothing.
 
     `liars` fixes their number, as far as the assumptions allow. With `victim`, that node lies
@@ -103,7 +103,7 @@ def search(
     worst, *others = (_attack(space, result) for result in found)
     kinds = Counter(failure.kind for result in counted for failure in result.failures)
     caused = Counter(cause for result in counted for cause in result.trial.caused)
-    return Outcome(
+    return SearchOutcome(
         policy=scenario.control.policy,
         trials=trials,
         failed=sum(bool(result.failures) for result in counted),
@@ -118,7 +118,7 @@ def search(
     )
 
 
-def run(scenario: Scenario, out: Path, **limits: Any) -> Outcome:
+def run(scenario: Scenario, out: Path, **limits: Any) -> SearchOutcome:
     """`search` with these arguments, and keep what was found in the new folder `out`."""
     with folders.claim(out / "scenario.txt", f"{scenario.name}, seed {scenario.seed}\n"):
         outcome = search(scenario, **limits)
@@ -161,8 +161,8 @@ def _examples(results: list[Result]) -> list[tuple[Result, str | None]]:
     return examples
 
 
-def _attack(space: Space, result: Result) -> Attack:
-    return Attack(
+def _attack(space: Space, result: Result) -> FoundAttack:
+    return FoundAttack(
         hijack=space.scenario(result.plan).events[-1],
         inside=result.inside,
         failures=result.failures,
@@ -173,7 +173,7 @@ def _attack(space: Space, result: Result) -> Attack:
     )
 
 
-def _account(attack: Attack) -> list[str]:
+def _account(attack: FoundAttack) -> list[str]:
     lines = [f"{attack.hijack.attack} from {', '.join(attack.hijack.nodes)}"]
     lines += [f"  breaks {failure}" for failure in attack.failures]
     if attack.caused:
@@ -187,7 +187,7 @@ def _account(attack: Attack) -> list[str]:
     ]
 
 
-def describe(outcome: Outcome) -> str:
+def describe(outcome: SearchOutcome) -> str:
     lines = [f"Even without liars: {failure}" for failure in outcome.without_liars]
     lines.append(f"The liars caused a failure in {outcome.failed} of {outcome.trials} trials.")
     lines += counts(outcome.kinds, outcome.caused)

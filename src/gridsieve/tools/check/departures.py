@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from gridsieve.scenario import graph
 from gridsieve.scenario.assumptions import MaskedEvent, Standing, compromised, turning_points
 from gridsieve.scenario.model import Event, Island, Limits, Settings
-from gridsieve.tools.check.result import Assumption, Departure, Stage
+from gridsieve.tools.check.result import Assumption, ForeseenDeparture, Stage
 from gridsieve.tools.check.words import listing
 
 MOST_CONTROLLERS = 64
@@ -78,10 +78,10 @@ def _load_state(stage: Stage, limits: Limits) -> State:
     return state
 
 
-def _stretches(states: list[tuple[int, State]], rounds: int) -> list[Departure]:
+def _stretches(states: list[tuple[int, State]], rounds: int) -> list[ForeseenDeparture]:
     """Join the states that follow each other. A stretch keeps the words of its start."""
-    found: list[Departure] = []
-    going: dict[Assumption, Departure] = {}
+    found: list[ForeseenDeparture] = []
+    going: dict[Assumption, ForeseenDeparture] = {}
     for round, state in states:
         if round >= rounds:
             break
@@ -90,7 +90,7 @@ def _stretches(states: list[tuple[int, State]], rounds: int) -> list[Departure]:
         for assumption, words in state.items():
             if assumption not in going:
                 found.append(
-                    Departure(assumption=assumption, start=round, until=rounds, words=words)
+                    ForeseenDeparture(assumption=assumption, start=round, until=rounds, words=words)
                 )
                 going[assumption] = found[-1]
     return found
@@ -98,7 +98,7 @@ def _stretches(states: list[tuple[int, State]], rounds: int) -> list[Departure]:
 
 def departures(
     island: Island, events: list[Event], settings: Settings, span: int | None, stages: list[Stage]
-) -> list[Departure]:
+) -> list[ForeseenDeparture]:
     shape: State = {}
     if (count := island.size) > MOST_CONTROLLERS:
         shape["size"] = f"{count} controllers are more than {MOST_CONTROLLERS}"

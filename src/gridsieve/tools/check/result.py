@@ -50,7 +50,7 @@ class Stage(Struct, kw_only=True):
     steady: Operation | None  # None: equal shares would take a bus outside 0.7 to 1.3
 
 
-class Departure(Struct, kw_only=True):
+class ForeseenDeparture(Struct, kw_only=True):
     """Rounds in which the island is outside what some promises, or parts of them, assume."""
 
     assumption: Assumption
@@ -119,7 +119,7 @@ class IslandAnalysis(Struct, kw_only=True):
     stability: Stability | None  # None above 64 controllers, too
     unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]
-    departures: list[Departure]
+    departures: list[ForeseenDeparture]
     mends: list[Mend]
     witnesses: Witnesses | None
 

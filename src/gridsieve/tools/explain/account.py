@@ -10,10 +10,10 @@ from msgspec import Struct
 from gridsieve import plugins
 from gridsieve.control.neighbor import RECALLING, SYNCING
 from gridsieve.runfolder import folders, manifest
-from gridsieve.runfolder.archive import Archive, Change, Dossier, Hit
+from gridsieve.runfolder.archive import Archive, Change, Dossier, DossierHit
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
-from gridsieve.tools.explain.audit import Audit, Case, Isolation, Reinstatement
+from gridsieve.tools.explain.audit import Audit, AuditedIsolation, Charges, Reinstatement
 from gridsieve.tools.explain.grounds import grounds
 
 _LIMITS = (
@@ -70,11 +70,11 @@ class Explanation(Struct, kw_only=True):
     unfinished: str | None  # why there are only stores to go by: the run goes on, or was cut short
     problems: list[str]
     damaged: list[str]  # other files that are not as the run wrote them
-    isolations: list[Isolation]
+    isolations: list[AuditedIsolation]
     reinstatements: list[Reinstatement]
     doubts: list[Doubt]
     neighbors: list[View]
-    events: list[Hit]  # the simulator's truth, which no controller saw
+    events: list[DossierHit]  # the simulator's truth, which no controller saw
     text: str
 
     @property
@@ -117,31 +117,31 @@ def explain(folder: Path | str, node: str) -> Explanation:
         elif row.verdict == "hijacked" and row.observer == node:
             accused.setdefault(row.subject, row.round)
 
-    case = Audit(dossier, unfinished).case(subject, reported)
-    doubts = _doubts(dossier, case, doubted)
+    charges = Audit(dossier, unfinished).charges(subject, reported)
+    doubts = _doubts(dossier, charges, doubted)
     events = dossier.hits.get(node, [])
     sections = (
-        _so_far(node, case, note) if note else _headline(node, case, len(views)),
-        *map(_isolation, case.isolations),
-        case.orders(node),
+        _so_far(node, charges, note) if note else _headline(node, charges, len(views)),
+        *map(_isolation, charges.isolations),
+        charges.orders(node),
         *map(_doubt, doubts),
         () if unfinished else _views(list(views.values())),
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
-        () if unfinished else _truth(events, case),
-        _limits(case, archive.scenario.control_of(island).policy),
-        _conclusion(case, unfinished),
+        () if unfinished else _truth(events, charges),
+        _limits(charges, archive.scenario.control_of(island).policy),
+        _conclusion(charges, unfinished),
         ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
         + [f"  {flaw}" for flaw in damaged],
     )
     return Explanation(
         node=node,
-        intact=not case.problems,
+        intact=not charges.problems,
         unfinished=note,
-        problems=case.problems,
+        problems=charges.problems,
         damaged=damaged,
         doubts=doubts,
-        isolations=case.isolations,
-        reinstatements=case.reinstatements,
+        isolations=charges.isolations,
+        reinstatements=charges.reinstatements,
         neighbors=list(views.values()),
         events=events,
         text="\n\n".join(text for lines in sections if (text := "\n".join(lines))),
@@ -155,15 +155,15 @@ def _is_unfinished(folder: Path) -> bool:
 
 def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
     """Without tables, the scenario says what hits each node."""
-    hits: dict[str, list[Hit]] = defaultdict(list)
+    hits: dict[str, list[DossierHit]] = defaultdict(list)
     for number, event in sorted(enumerate(scenario.events), key=lambda each: each[1].at):
         for node in event.nodes:
-            hit = Hit(number, event.at, event.until, event.do, event.variant, None, event.do)
+            hit = DossierHit(number, event.at, event.until, event.do, event.variant, None, event.do)
             hits[node].append(hit)
     return replace(dossier, hits=hits, groups=defaultdict(list), problems=[])
 
 
-def _doubts(dossier: Dossier, case: Case, rows: list[Change]) -> list[Doubt]:
+def _doubts(dossier: Dossier, charges: Charges, rows: list[Change]) -> list[Doubt]:
     first: dict[tuple[str, str], Change] = {}
     for row in sorted(rows, key=lambda row: row.round):
         waits = row.reason in (SYNCING.reason, RECALLING.reason)
@@ -175,7 +175,7 @@ def _doubts(dossier: Dossier, case: Case, rows: list[Change]) -> list[Doubt]:
             row.reason,
             row.observer,
             row.round,
-            grounds(dossier, case, row.subject, row.reason, row.round),
+            grounds(dossier, charges, row.subject, row.reason, row.round),
         )
         for row in list(first.values())[:_DOUBTS]
     ]
@@ -186,17 +186,17 @@ def _doubt(doubt: Doubt) -> Iterator[str]:
     yield from (f"  {sentence}" for sentence in doubt.words)
 
 
-def _so_far(node: str, case: Case, note: str) -> Iterator[str]:
+def _so_far(node: str, charges: Charges, note: str) -> Iterator[str]:
     yield f"{note[:1].upper()}{note[1:]}" if note.startswith("the ") else note
-    observers = {each.observer for each in case.isolations if not each.hijacked_observer}
+    observers = {each.observer for each in charges.isolations if not each.hijacked_observer}
     yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
 
 
-def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:
-    counted = [each for each in case.isolations if not each.hijacked_observer]
+def _headline(node: str, charges: Charges, neighbors: int) -> Iterator[str]:
+    counted = [each for each in charges.isolations if not each.hijacked_observer]
     rounds = [each.round for each in counted if each.round is not None]
     observers = {each.observer for each in counted if each.round is not None}
-    slanderers = {each.observer for each in case.isolations if each.hijacked_observer}
+    slanderers = {each.observer for each in charges.isolations if each.hijacked_observer}
     if rounds:
         yield (
             f"{node} was isolated by {len(observers)} of its {neighbors} neighbors, "
@@ -204,7 +204,7 @@ def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."
-    elif case.problems:
+    elif charges.problems:
         yield f"What is left of the records holds no isolation of {node} by an honest neighbor."
     else:
         yield f"{node} was never isolated{' by an honest neighbor' if slanderers else ''}."
@@ -212,7 +212,7 @@ def _headline(node: str, case: Case, neighbors: int) -> Iterator[str]:
         yield f"It was accused by {', '.join(sorted(slanderers))}, which had been hijacked."
 
 
-def _isolation(isolation: Isolation) -> Iterator[str]:
+def _isolation(isolation: AuditedIsolation) -> Iterator[str]:
     act = (
         f"signed an isolation in round {isolation.found_round}"
         if isolation.round is None
@@ -236,7 +236,7 @@ def _views(views: list[View]) -> Iterator[str]:
         yield f"  {view.observer}: {view.last} since round {view.last_round}{doubts}."
 
 
-def _truth(events: list[Hit], case: Case) -> Iterator[str]:
+def _truth(events: list[DossierHit], charges: Charges) -> Iterator[str]:
     yield "What the simulator did to it, which no controller was told:"
     loads = [hit for hit in events if hit.do == "load"]
     many = len(loads) > _LOAD_STEPS
@@ -245,12 +245,12 @@ def _truth(events: list[Hit], case: Case) -> Iterator[str]:
         yield f"  {len(loads)} load steps, from round {loads[0].round} to {loads[-1].round}"
     if not events:
         yield "  nothing"
-    if false := [each.round for each in case.isolations if each.false]:
+    if false := [each.round for each in charges.isolations if each.false]:
         yield f"  It was honest in round {false[0]}, so that was a FALSE isolation."
 
 
-def _limits(case: Case, policy: str) -> Iterator[str]:
-    if not any(each.evidence for each in case.isolations):
+def _limits(charges: Charges, policy: str) -> Iterator[str]:
+    if not any(each.evidence for each in charges.isolations):
         return
     yield _LIMITS
     if policy not in plugins.POLICIES:
@@ -260,14 +260,14 @@ def _limits(case: Case, policy: str) -> Iterator[str]:
         )
 
 
-def _conclusion(case: Case, unfinished: bool) -> Iterator[str]:
-    if case.problems:
+def _conclusion(charges: Charges, unfinished: bool) -> Iterator[str]:
+    if charges.problems:
         yield "The evidence does NOT stand:"
-        yield from (f"  {problem}" for problem in case.problems)
+        yield from (f"  {problem}" for problem in charges.problems)
         return
     tally = Counter(
         "slander" if each.hijacked_observer else each.evidence.outcome if each.evidence else "lost"
-        for each in case.isolations
+        for each in charges.isolations
     )
     parts = [
         f"{tally[outcome]} {words}"

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder.archive import Change, Dossier, Hit
+from gridsieve.runfolder.archive import Change, Dossier, DossierHit
 from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.tools.explain.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
 from gridsieve.tools.explain.format1 import Format1
@@ -33,7 +33,7 @@ _REPORTED_WITHIN = 100  # rounds from signing a record, on a sound disk
 _CROWDED = store.MAX_PAGES // 2  # a store with fewer records has given up none
 
 
-class Isolation(Struct, kw_only=True):
+class AuditedIsolation(Struct, kw_only=True):
     observer: str
     subject: str
     reason: str
@@ -57,10 +57,10 @@ class Reinstatement(Struct, kw_only=True):
     round: int  # in which the observer's store took it
 
 
-class Case(Struct, kw_only=True):
+class Charges(Struct, kw_only=True):
     """All that the stores and the records hold against one node."""
 
-    isolations: list[Isolation] = []
+    isolations: list[AuditedIsolation] = []
     reinstatements: list[Reinstatement] = []
     problems: list[str] = []  # each is a sign that evidence was altered or is missing
 
@@ -94,27 +94,29 @@ class Audit:
         self._shelf = cache(self._read_shelf)
         self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each signature
 
-    def case(self, subject: int, reported: list[Change]) -> Case:
+    def charges(self, subject: int, reported: list[Change]) -> Charges:
         """``reported`` holds the rows that call this subject ``hijacked``."""
-        case = Case(problems=list(self._dossier.problems))
+        charges = Charges(problems=list(self._dossier.problems))
         rows: dict[str, list[Change]] = defaultdict(list)
         for row in reported:
             rows[row.observer].append(row)
         consulted = set(self._links[subject])
         for observer in self._links[subject]:
-            case.reinstatements += self._orders(observer, subject)
+            charges.reinstatements += self._orders(observer, subject)
             accusations = self._accusations(observer, subject)
             own_rows = rows.pop(self._names[observer], [])
             if accusations or own_rows:
                 consulted.update(self._links[observer])
-                self._hear(case, observer, subject, accusations, own_rows)
-        case.problems += [
+                self._hear(charges, observer, subject, accusations, own_rows)
+        charges.problems += [
             f"verdicts.parquet has an isolation by {stranger}, which is no neighbor."
             for stranger in rows
         ]
-        case.problems += [text for node in sorted(consulted) for text in self._shelf(node).problems]
-        case.isolations.sort(key=lambda each: each.round or each.found_round or 0)
-        return case
+        charges.problems += [
+            text for node in sorted(consulted) for text in self._shelf(node).problems
+        ]
+        charges.isolations.sort(key=lambda each: each.round or each.found_round or 0)
+        return charges
 
     def _orders(self, observer: int, subject: int) -> list[Reinstatement]:
         taken: dict[tuple[int, int], int] = {}
@@ -143,7 +145,7 @@ class Audit:
 
     def _hear(
         self,
-        case: Case,
+        charges: Charges,
         observer: int,
         subject: int,
         accusations: list[Accusation],
@@ -177,17 +179,17 @@ class Audit:
             overruled = any(accusation.since < at < round + _REPORTED_WITHIN for at in orders)
             excused = overruled or self._tainted(accusation) or self._was_cut_short(observer, round)
             if not its_rows and not excused:
-                case.problems.append(
+                charges.problems.append(
                     f"{self._names[observer]} signed an isolation in round {round} "
                     "that verdicts.parquet does not have."
                 )
-            self._enter(case, observer, subject, accusation, its_rows)
+            self._enter(charges, observer, subject, accusation, its_rows)
         for its_rows in orphans.values():
-            self._enter(case, observer, subject, None, its_rows)
+            self._enter(charges, observer, subject, None, its_rows)
 
     def _enter(
         self,
-        case: Case,
+        charges: Charges,
         observer: int,
         subject: int,
         accusation: Accusation | None,
@@ -205,7 +207,7 @@ class Audit:
         loss = self._disk_loss(observer, since)
         known = accusation.since if accusation else when
         unheard = any(known < round <= when for round in self._reinstated(subject))
-        isolation = Isolation(
+        isolation = AuditedIsolation(
             observer=name,
             subject=accused,
             reason=accusation.reason if accusation else rows[0].reason,
@@ -226,13 +228,13 @@ class Audit:
         elif len(self._written[observer]) > _CROWDED and max(orders, default=-1) >= when:
             isolation.kept = "retired"
         elif loss is None and (rows or not slander):
-            case.problems.append(
+            charges.problems.append(
                 f"The store of {name} has no intact record of its isolation of round {since}, "
                 "and no scheduled crash accounts for that."
             )
         isolation.words = _tell(isolation, loss, self._unfinished)
-        case.isolations.append(isolation)
-        case.problems += _flaws(isolation, rows)
+        charges.isolations.append(isolation)
+        charges.problems += _flaws(isolation, rows)
 
     def _holders(self, accusation: Accusation) -> list[int]:
         near = accusation.observer, *self._links[accusation.observer]
@@ -254,13 +256,13 @@ class Audit:
         hijacks = (hit for hit in self._hits(accusation.observer) if hit.do == "hijack")
         return any((start or 0) <= hit.round <= end for hit in hijacks)
 
-    def _hits(self, node: int) -> list[Hit]:
+    def _hits(self, node: int) -> list[DossierHit]:
         return self._dossier.hits.get(self._names[node], [])
 
     def _reinstated(self, node: int) -> list[int]:
         return [hit.round for hit in self._hits(node) if hit.do == "reinstate"]
 
-    def _disk_loss(self, node: int, since: int) -> Hit | None:
+    def _disk_loss(self, node: int, since: int) -> DossierHit | None:
         """The first restart after this round on a disk that may have lost synced records."""
         losses = (hit for hit in self._hits(node) if hit.do == "crash" and hit.kind in _LOSSY_DISKS)
         return next((hit for hit in losses if hit.until is not None and hit.until > since), None)
@@ -311,7 +313,7 @@ class Audit:
         return shelf._replace(problems=problems)
 
 
-def _flaws(isolation: Isolation, rows: list[Change]) -> Iterator[str]:
+def _flaws(isolation: AuditedIsolation, rows: list[Change]) -> Iterator[str]:
     name, outcome = isolation.observer, isolation.evidence and isolation.evidence.outcome
     if outcome == "refuted" and not isolation.hijacked_observer:
         yield f"The evidence that {name} signed does not prove its claim."
@@ -323,7 +325,7 @@ def _flaws(isolation: Isolation, rows: list[Change]) -> Iterator[str]:
             yield f"{name} reported an isolation in round {row.round} that was not synced by then."
 
 
-def _tell(isolation: Isolation, loss: Hit | None, unfinished: bool) -> list[str]:
+def _tell(isolation: AuditedIsolation, loss: DossierHit | None, unfinished: bool) -> list[str]:
     """The sentences that ``explain`` and the report both show."""
     words = []
     if isolation.hijacked_observer:

@@ -11,16 +11,16 @@ from gridsieve.control.neighbor import BROKEN, EXCLUDED
 from gridsieve.control.params import READING_LIFE_ROUNDS
 from gridsieve.control.sensors import droop_room
 from gridsieve.runfolder.archive import Dossier
-from gridsieve.tools.explain.audit import Case
+from gridsieve.tools.explain.audit import Charges
 from gridsieve.tools.explain.evidence import apart
 
 Row = dict[str, Any]
 
 
-def grounds(dossier: Dossier, case: Case, node: str, reason: str, round: int) -> list[str]:
+def grounds(dossier: Dossier, charges: Charges, node: str, reason: str, round: int) -> list[str]:
     """Sentences on a doubt that a neighbor first held for this reason in this round."""
     if reason == EXCLUDED.reason:
-        return _accusers(dossier, case, round)
+        return _accusers(dossier, charges, round)
     sensed = _rows(dossier, "plant", node, round)
     if reason == BROKEN.reason and dossier.island.nodes.index(node) >= len(
         dossier.island.converters
@@ -42,14 +42,14 @@ def _rows(dossier: Dossier, table: str, node: str, round: int) -> list[Row]:
         return []
 
 
-def _accusers(dossier: Dossier, case: Case, round: int) -> list[str]:
+def _accusers(dossier: Dossier, charges: Charges, round: int) -> list[str]:
     def stands(observer: str, since: int) -> bool:
-        orders = (each for each in case.reinstatements if each.observer == observer)
+        orders = (each for each in charges.reinstatements if each.observer == observer)
         return since <= round and not any(since < each.order_round <= round for each in orders)
 
     accusers = {
         each.observer: " (hijacked)" * each.hijacked_observer
-        for each in case.isolations
+        for each in charges.isolations
         if stands(each.observer, each.round or each.found_round or 0)
     }
     listed = ", ".join(name + mark for name, mark in sorted(accusers.items())) or "nobody"

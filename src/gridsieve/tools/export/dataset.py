@@ -16,7 +16,7 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
-from gridsieve.runfolder.archive import Dossier, Hit, Sent, Wiretap
+from gridsieve.runfolder.archive import Dossier, DossierHit, Sent, Wiretap
 from gridsieve.runfolder.tables import column, numbers, truths, words
 
 CAUSES = (
@@ -91,7 +91,7 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
         raise SimulatorError(f"{case.folder}: {problems[0]}")
 
 
-def _labels(hits: list[tuple[int, Hit]], start: int, sent: Sent) -> list["pa.Array[Any]"]:
+def _labels(hits: list[tuple[int, DossierHit]], start: int, sent: Sent) -> list["pa.Array[Any]"]:
     lying = sent.lying
     label, kind = np.zeros(lying.shape, np.int32), np.full(lying.shape, -1)
     flags = np.zeros((len(CAUSES), *lying.shape), bool)

@@ -1,6 +1,6 @@
 """Seeded random scenarios inside the promises' assumptions, in search of a broken promise."""
 
-from gridsieve.tools.fuzz.campaign import Case, Outcome, describe, run
+from gridsieve.tools.fuzz.campaign import FailedCase, FuzzOutcome, describe, run
 from gridsieve.tools.fuzz.cases import generate
 
-__all__ = ["Case", "Outcome", "describe", "generate", "run"]
+__all__ = ["FailedCase", "FuzzOutcome", "describe", "generate", "run"]

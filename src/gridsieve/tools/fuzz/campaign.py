@@ -26,7 +26,7 @@ LISTED = 10  # seeds on a line of the summary
 Source = int | Path  # a seed, or a scenario's file
 
 
-class Case(Struct, kw_only=True):
+class FailedCase(Struct, kw_only=True):
     """A scenario that failed."""
 
     seed: int | None  # None for a file
@@ -37,7 +37,7 @@ class Case(Struct, kw_only=True):
     shrunk: bool = False
 
 
-class Outcome(Struct, kw_only=True):
+class FuzzOutcome(Struct, kw_only=True):
     """The lists name each scenario by its seed, or by its file."""
 
     first_seed: int | None
@@ -47,7 +47,7 @@ class Outcome(Struct, kw_only=True):
     link_rounds: int = 0
     outside: list[int | str] = []  # where the judge found an assumption left
     false_alarms: list[int | str] = []
-    failed: list[Case] = []
+    failed: list[FailedCase] = []
     kinds: dict[str, int] = {}  # the scenarios with each kind of failure
     caused: dict[str, int] = {}  # the scenarios that were unsafe for each cause
 
@@ -63,7 +63,7 @@ def run(
     progress: Callable[[Trial], None] | None = None,
     *,
     policy: str | None = None,
-) -> Outcome:
+) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
     Shrinking takes minutes, so it is done only for `out`, or for a single scenario.
@@ -87,8 +87,8 @@ def _try_all(
     policy: str | None,
     workers: int | None,
     progress: Callable[[Trial], None] | None,
-) -> tuple[Outcome, list[tuple[Source, Case]]]:
-    outcome = Outcome(first_seed=_seed(sources[0]), cases=len(sources), policy=policy)
+) -> tuple[FuzzOutcome, list[tuple[Source, FailedCase]]]:
+    outcome = FuzzOutcome(first_seed=_seed(sources[0]), cases=len(sources), policy=policy)
     failed = []
     caused: Counter[str] = Counter()
     for source, trial in zip(sources, each(partial(_try, policy), sources, workers), strict=True):
@@ -102,14 +102,13 @@ def _try_all(
         if trial.false_alarms:
             outcome.false_alarms.append(name)
         if trial.failures:
-            replay = _command([source], policy)
-            words = f"seed {source}" if isinstance(source, int) else str(source)
-            failed.append(
-                (
-                    source,
-                    Case(seed=_seed(source), source=words, failures=trial.failures, replay=replay),
-                )
+            case = FailedCase(
+                seed=_seed(source),
+                source=f"seed {source}" if isinstance(source, int) else str(source),
+                failures=trial.failures,
+                replay=_command([source], policy),
             )
+            failed.append((source, case))
         if progress:
             progress(trial)
     outcome.failed = [case for _, case in failed]
@@ -134,7 +133,7 @@ def _try(policy: str | None, source: Source) -> Trial:
     return attempt(_scenario(policy, source))
 
 
-def _name_files(failed: list[tuple[Source, Case]], out: Path, shrunk_per_kind: int) -> None:
+def _name_files(failed: list[tuple[Source, FailedCase]], out: Path, shrunk_per_kind: int) -> None:
     seen: Counter[str] = Counter()
     for number, (source, case) in enumerate(failed, 1):
         seen[case.failures[0].kind] += 1
@@ -143,7 +142,7 @@ def _name_files(failed: list[tuple[Source, Case]], out: Path, shrunk_per_kind: i
         case.file = str(out / f"{stem}.toml")
 
 
-def _write(policy: str | None, job: tuple[Source, Case]) -> None:
+def _write(policy: str | None, job: tuple[Source, FailedCase]) -> None:
     source, case = job
     scenario, failure = _scenario(policy, source), case.failures[0]
     if case.shrunk and len(scenario.islands) == 1:
@@ -160,7 +159,7 @@ def _command(sources: Sequence[Source], policy: str | None) -> str:
     return shlex.join(["gridsieve", "fuzz", *words, *(["--policy", policy] if policy else [])])
 
 
-def describe(outcome: Outcome) -> str:
+def describe(outcome: FuzzOutcome) -> str:
     lines = []
     for case in outcome.failed:
         command = shlex.join(["gridsieve", "run", case.file, "--engine", "virtual", "--out", "DIR"])

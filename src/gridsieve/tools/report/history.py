@@ -12,7 +12,7 @@ from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT, above_lowest
 from gridsieve.judge.promises.range import TOLERANCE, WINDOW, honest_range
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import TRUSTED, VERDICT_NAMES, Array
-from gridsieve.runfolder.archive import Dossier, Hit, Wiretap
+from gridsieve.runfolder.archive import Dossier, DossierHit, Wiretap
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.thinning import Band, Columns
@@ -100,7 +100,7 @@ class Timelines:
     def _events(self) -> Iterator[dict[str, Any]]:
         """Loads move in a lane of their own, once in a column at most."""
         end = self._columns.rounds
-        loads: dict[int, Hit] = {}
+        loads: dict[int, DossierHit] = {}
         for name, hits in self._dossier.hits.items():
             lasting = [hit for hit in hits if hit.do != "load"][:_MOST_SPANS]
             loads |= {int(self._columns.of(hit.round)): hit for hit in hits if hit.do == "load"}

@@ -13,7 +13,7 @@ from gridsieve.errors import InputError
 from gridsieve.judge import words
 from gridsieve.judge.verdict import IslandVerdict, Verdict, Violation
 from gridsieve.runfolder import folders
-from gridsieve.runfolder.archive import Archive, Dossier, Hit
+from gridsieve.runfolder.archive import Archive, Dossier, DossierHit
 from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place
 from gridsieve.tools.charts import Figure, check_format, pages
@@ -39,9 +39,9 @@ class IslandEntry(NamedTuple):
     standing: fleet.Badge
 
     @property
-    def events(self) -> list[tuple[Hit, list[str]]]:
+    def events(self) -> list[tuple[DossierHit, list[str]]]:
         """Each event in the order of time, with the buses that it hit."""
-        found: dict[int, tuple[Hit, list[str]]] = {}
+        found: dict[int, tuple[DossierHit, list[str]]] = {}
         for name, hits in self.dossier.hits.items():
             for hit in hits:
                 found.setdefault(hit.event, (hit, []))[1].append(name.partition("/")[2])

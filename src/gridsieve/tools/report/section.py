@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 from gridsieve.judge.case import Case
 from gridsieve.runfolder.archive import Change, Dossier
 from gridsieve.tools.charts import Figure, pages
-from gridsieve.tools.explain.audit import Audit, Isolation
+from gridsieve.tools.explain.audit import Audit, AuditedIsolation
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.history import Timelines
 from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
@@ -18,7 +18,7 @@ FINEST: Final = 8000  # points in a chart; more make zooming slow
 
 class Accused(NamedTuple):
     node: str
-    isolations: list[Isolation]
+    isolations: list[AuditedIsolation]
     orders: list[str]
 
     @property
@@ -100,9 +100,9 @@ def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
     accused, problems = [], []
     for subject, name in enumerate(dossier.island.nodes):
         if name in rows:
-            case = audit.case(subject, rows[name])
-            problems += case.problems
-            if case.isolations:
-                accused.append(Accused(name, case.isolations, list(case.orders(name))))
+            charges = audit.charges(subject, rows[name])
+            problems += charges.problems
+            if charges.isolations:
+                accused.append(Accused(name, charges.isolations, list(charges.orders(name))))
     accused.sort(key=lambda each: (each.slandered, each.isolations[0].round or 0))
     return accused, list(dict.fromkeys(problems))

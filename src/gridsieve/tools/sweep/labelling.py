@@ -14,7 +14,7 @@ from gridsieve.api import Run
 from gridsieve.judge import chunks
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import LEFT_OUT, QUIET, VERDICT_NAMES, Array
-from gridsieve.runfolder.archive import Archive, Hit
+from gridsieve.runfolder.archive import Archive, DossierHit
 from gridsieve.tools.sweep.detection import CAUSES, Climb, Detection, Score, ScoreTail
 
 
@@ -65,7 +65,7 @@ def _add_island(
     found: Detection,
     samples: dict[str, _Samples],
     setting: Setting,
-    by_node: dict[str, list[Hit]],
+    by_node: dict[str, list[DossierHit]],
     scores: dict[str, list[Array]],
 ) -> None:
     graph = setting.graph
@@ -112,7 +112,7 @@ def _add_island(
             found.confusion[word] = dict(counts + Counter(found.confusion.get(word, {})))
 
 
-def _causes(hits: list[tuple[int, Hit]], rounds: Array, honest: Array) -> Array:
+def _causes(hits: list[tuple[int, DossierHit]], rounds: Array, honest: Array) -> Array:
     cause = np.where(honest, 0, CAUSES.index("hijack"))
     for node, hit in hits:
         if hit.do == "reinstate":
