@@ -8,7 +8,7 @@ from unittest import mock
 
 import pyarrow as pa
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.engine.virtual import fleet
 from gridsieve.runfolder import log, manifest
 from gridsieve.runfolder.gather import gather
@@ -43,7 +43,10 @@ def packed(segments, codec, split):
 with tempfile.TemporaryDirectory() as scratch:
     out = Path(scratch)
     with mock.patch.object(fleet, "gather", return_value=RunInfo(engine="virtual")):
-        timed("run, with its log", lambda: api.record(scenario, out, engine="virtual", workers=1))
+        timed(
+            "run, with its log",
+            lambda: recording.record(scenario, out, engine="virtual", workers=1),
+        )
     entries = list(log.index([out]).values())
     segments = timed("decode", lambda: [log.decode(entry.frame()) for entry in entries])
     timed("encode", lambda: sum(len(log.encode("", segment)) for segment in segments))

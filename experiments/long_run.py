@@ -19,7 +19,7 @@ import tomli_w
 
 from bench import fleets, processes
 from bench.trial import OWN_COMMAND, VERDICTS
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.engine.node import timeline
 from gridsieve.engine.virtual import fleet
 from gridsieve.runfolder import log, raw
@@ -66,7 +66,7 @@ def record(folder: Path, controllers: int, rounds: int, workers: int) -> None:
     source.write_text(tomli_w.dumps(fleets.endurance(controllers, rounds, seed=77)))
     scenario = api.load(source)
     with mock.patch.object(fleet, "gather", return_value=RunInfo(engine="virtual")):
-        api.record(scenario, virtual, engine="virtual", workers=workers)
+        recording.record(scenario, virtual, engine="virtual", workers=workers)
     islands = scenario.islands
     host = Host("one", [n for one in islands for n in one.nodes], [one.name for one in islands])
     start, file = Start(engine="live", hosts=[host]), log.Log(live, 0, 0, sync=False)

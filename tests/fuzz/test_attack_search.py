@@ -8,6 +8,7 @@ import pytest
 
 from gridsieve import api, scenario
 from gridsieve.errors import InputError
+from gridsieve.precheck import load_plug_ins
 from gridsieve.tools import attack
 from gridsieve.tools.attack import climb
 from gridsieve.tools.attack.plans import AttackPlan, Space, Target
@@ -75,7 +76,7 @@ def test_every_plan_is_a_valid_scenario_inside_the_assumptions(liars):
         plan = space.mutate(plan, random) if number % 5 else space.draw(random)
         for each in (plan, *list(space.simpler(plan).values())[-2:]):
             made = space.scenario(each)
-            api.load_plug_ins(scenario.loads(scenario.dumps(made)))
+            load_plug_ins(scenario.loads(scenario.dumps(made)))
             gang = set(each.liars)
             assert 2 * len(gang) < len(links)
             assert all(len(gang & set(links[node])) <= 1 for node in set(links) - gang)

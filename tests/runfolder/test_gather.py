@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from log_rigs import JOINING, NODES, OK, gathered, life, node_rows, pair, records, rows, save, start
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve import scenario as scenarios
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import MemoryFile
@@ -261,7 +261,9 @@ def test_injected_events_join_the_scenario_once_and_the_virtual_engine_runs_it(t
         assert as_run == msgspec.structs.replace(
             scenarios.extended(scenario, event), rounds=100, open_ended=False
         )
-    api.record(api.load(tmp_path / "live" / "scenario.toml"), tmp_path / "again", engine="virtual")
+    recording.record(
+        api.load(tmp_path / "live" / "scenario.toml"), tmp_path / "again", engine="virtual"
+    )
     assert [row[:5] for row in rows(tmp_path / "again", "events")] == [
         (0, 30, 60, "hijack", "isle/a"),
         (0, 30, 60, "hijack", "reef/a"),

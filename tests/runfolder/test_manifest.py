@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.runfolder import folders, manifest
 
 DERIVED = {"summary.json", "report.html"}
@@ -108,7 +108,7 @@ def test_every_file_and_folder_is_synced_before_the_manifest(tmp_path, monkeypat
 
     monkeypatch.setattr(os, "fsync", spy)
     out = tmp_path / "new" / "run"
-    api.record(api.build(SCENARIO), out, engine="virtual", workers=1, sync=sync)
+    recording.record(api.build(SCENARIO), out, engine="virtual", workers=1, sync=sync)
     if not sync:
         assert synced == []
         return

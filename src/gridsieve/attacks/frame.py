@@ -12,7 +12,7 @@ from gridsieve.control.reading import Reading, sign_reading
 _SLANDER_VOLTAGE, _SLANDER_SHARE = 0.05, 0.5
 
 
-class Frame(Byzantine):
+class Framer(Byzantine):
     """Uses all of these at once, against every node that is no accomplice.
 
     It signs isolation records against them with made-up evidence, and doubts all that it may. It

@@ -84,7 +84,7 @@ class _Setpoint(Struct):
     setpoint: Annotated[float, Meta(ge=0, le=2)]
 
 
-class Drive(Attack):
+class HeldSetpoint(Attack):
     """True messages, and a converter that is held at a setpoint of the malware's choosing."""
 
     Options = _Setpoint

@@ -4,7 +4,7 @@ from typing import ClassVar
 
 from msgspec import structs
 
-from gridsieve.attacks import rehearsal
+from gridsieve.attacks import dry_run
 from gridsieve.attacks.attack import Pair
 from gridsieve.attacks.byzantine import Byzantine, Strategy, Tactic
 from gridsieve.control.doubts import ohm_room, refuted
@@ -59,17 +59,17 @@ class Stealth(Byzantine):
         self.share: float | None = None
         self.level = 0.0
         self.errors: dict[int, tuple[int, int, float]] = {}  # by line: date, count and mean
-        self.rehearse()
+        self.find_limits()
         super().start()
 
-    def rehearse(self) -> None:
+    def find_limits(self) -> None:
         policy = self.controller.policy
         lies = (self.voltage_sign * _GROSS_VOLTAGE, 0.0), (0.0, self.share_sign * _GROSS_SHARE)
         # A patient detector lets one jump pass, so a short burst can go beyond its tolerance.
-        self.patient = all(rehearsal.forgives(policy, *lie) for lie in lies)
+        self.patient = all(dry_run.forgives(policy, *lie) for lie in lies)
         margin = _MARGIN if self.patient and self.event.every == 1 else _WARY_MARGIN
-        self.voltage_lie = margin * rehearsal.reach(policy, *lies[0]) * lies[0][0]
-        self.share_lie = margin * rehearsal.reach(policy, *lies[1]) * lies[1][1]
+        self.voltage_lie = margin * dry_run.reach(policy, *lies[0]) * lies[0][0]
+        self.share_lie = margin * dry_run.reach(policy, *lies[1]) * lies[1][1]
         self.bursts = self.timing == "ambush" and margin == _MARGIN
 
     def choose_strategy(self) -> Strategy:

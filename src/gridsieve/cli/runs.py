@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, cast
 import click
 import msgspec
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.cli import hosts, junit, shell, terminal, verdict
 from gridsieve.cli.progress import RunBar
 from gridsieve.cli.shell import INCONCLUSIVE, Answer
@@ -28,7 +28,7 @@ report_option = click.option(
 @click.option("--out", type=shell.PATH, required=True, metavar="DIR", help="A new run folder.")
 @click.option(
     "--engine",
-    type=click.Choice(api.ENGINES),
+    type=click.Choice(recording.ENGINES),
     default="live",
     show_default=True,
     help="live: a process per controller. virtual: a simulated clock, the same bits every time.",
@@ -89,7 +89,7 @@ def run(
     stop: BaseException | None = None
     try:
         with deadline(timeout), RunBar(scenario, engine) as bar:
-            api.record(
+            recording.record(
                 scenario,
                 out,
                 engine=engine,

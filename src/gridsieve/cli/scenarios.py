@@ -8,6 +8,7 @@ from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.cli import shell, terminal
 from gridsieve.cli.shell import Answer
+from gridsieve.precheck import precheck
 from gridsieve.runfolder import folders
 
 
@@ -40,7 +41,7 @@ def _written(file: Path) -> Answer:
 def check(source: str, overrides: dict[str, object]) -> Answer:
     """Validate a scenario, and say what each island can withstand."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
-    api.precheck(scenario, source, plug_ins=False)
+    precheck(scenario, source, plug_ins=False)
     from gridsieve.tools import check
 
     result = check.analyse(scenario)

@@ -7,6 +7,7 @@ from typing import Any
 
 import click
 
+from gridsieve import api
 from gridsieve.cli import shell
 from gridsieve.cli.progress import Bar
 from gridsieve.cli.shell import Answer
@@ -71,7 +72,6 @@ def fuzz(
 @shell.workers_option
 def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) -> Answer:
     """Search for the most harmful attack inside the assumptions, and write it as a scenario."""
-    from gridsieve import api
     from gridsieve.tools import attack
 
     with Bar("trial") as bar:
@@ -97,7 +97,6 @@ def attack(source: str, out: Path, overrides: dict[str, object], **limits: Any) 
 @shell.workers_option
 def study(source: str, out: Path, overrides: dict[str, object], **options: Any) -> Answer:
     """Rank a site's converters by the harm of a hijack, and purchases by the harm they remove."""
-    from gridsieve import api
     from gridsieve.tools import study
 
     with Bar("search") as bar:

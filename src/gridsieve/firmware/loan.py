@@ -23,7 +23,7 @@ _QUIET_S = 0.2  # for the plant's process to end, and its last write to arrive
 _PLAUSIBLE_VOLTAGE = 0.5, 1.5
 
 
-def survey(scenario: Scenario, rig: Rig) -> Words:
+def read_registers(scenario: Scenario, rig: Rig) -> Words:
     """Read every register, and refuse readings that show a wrong table. Nothing is written."""
     volts = scenario.islands[0].volts
     with closing(Device(rig)) as device:
@@ -46,7 +46,7 @@ def survey(scenario: Scenario, rig: Rig) -> Words:
 @contextmanager
 def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
     """Setpoints may be written in this block, by processes that have ended when it does."""
-    found = survey(scenario, rig)
+    found = read_registers(scenario, rig)
     keeper = subprocess.Popen(
         python(__name__),
         stdin=subprocess.PIPE,

@@ -10,8 +10,8 @@ from typing import Any
 import msgspec
 from msgspec import Struct, structs
 
-from gridsieve import api
 from gridsieve.errors import InputError
+from gridsieve.precheck import precheck
 from gridsieve.runfolder import folders
 from gridsieve.scenario import split
 from gridsieve.scenario.model import Event, Scenario
@@ -89,7 +89,7 @@ def search(
         raise InputError("a victim lies alone; give --victim or --liars")
     if scenario.open_ended:
         raise InputError("a search needs runs that end; give --rounds and --set open_ended=false")
-    api.precheck(scenario, scenario.name, plug_ins=True)
+    precheck(scenario, scenario.name, plug_ins=True)
     space = Space([Target(part, liars, victim) for part in peaceful(scenario, island, victim)])
     peace = list(each(attempt, [target.peace for target in space.targets], workers))
     results = []

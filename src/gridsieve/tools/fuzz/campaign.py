@@ -10,9 +10,9 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.judge.verdict import PROMISES
+from gridsieve.precheck import load_plug_ins, precheck
 from gridsieve.runfolder import folders
 from gridsieve.scenario.model import Control, Scenario
 from gridsieve.tools.fuzz.cases import generate
@@ -70,7 +70,7 @@ def run(
     """
     if policy is not None or isinstance(sources[0], int):
         probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
-        api.load_plug_ins(probe)
+        load_plug_ins(probe)
         policy = probe.control.policy
     command = _command(sources, policy) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
@@ -125,7 +125,7 @@ def _scenario(policy: str | None, source: Source) -> Scenario:
     if isinstance(source, int):
         return generate(source, policy or Control().policy)
     scenario = scenarios.load(source, policy=policy)
-    api.precheck(scenario, str(source), plug_ins=True)
+    precheck(scenario, str(source), plug_ins=True)
     return scenario
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.errors import SimulatorError
 from gridsieve.judge.verdict import PROMISES, Status, Verdict
 from gridsieve.runfolder import folders
@@ -56,7 +56,7 @@ class Trial(Struct, kw_only=True):
 def attempt(scenario: Scenario) -> Trial:
     with tempfile.TemporaryDirectory(prefix="gridsieve-trial-") as folder:
         try:
-            api.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
+            recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
             verdict = api.open_run(folder, workers=1).verdict
         except Exception as error:  # a crash is a finding like any other
             return Trial(failures=[_crash(error)])

@@ -8,9 +8,9 @@ from typing import Any, TypeVar
 
 from msgspec import structs
 
-from gridsieve import api
 from gridsieve.errors import InputError
 from gridsieve.judge.terms import QUIET
+from gridsieve.precheck import precheck
 from gridsieve.runfolder import folders
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.attack.campaign import peaceful
@@ -106,7 +106,7 @@ def site_of(scenario: Scenario, island: str | None) -> Scenario:
     peace, *others = peaceful(scenario, island, None)
     if others:
         raise InputError("a study is of one site; choose its island with --island")
-    api.precheck(peace, scenario.name, plug_ins=True)
+    precheck(peace, scenario.name, plug_ins=True)
     return peace
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, structs
 
-from gridsieve import api
+from gridsieve import api, recording
 from gridsieve.errors import SimulatorError
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import Verdict
@@ -46,7 +46,7 @@ class Trace(NamedTuple):
 def trace(scenario: Scenario) -> Trace:
     (island,) = scenario.islands
     with tempfile.TemporaryDirectory(prefix="gridsieve-study-") as folder:
-        api.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
+        recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
         run = api.open_run(folder, workers=1)
         if run.verdict.inconclusive:
             raise SimulatorError(

@@ -16,6 +16,7 @@ import msgspec
 from gridsieve import api, notebook, settings
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.precheck import precheck
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
@@ -142,7 +143,7 @@ class SweepPlan:
                 seed = {"seed": self._first_seed + step} if step else {}
                 scenario = self._load({**variant, **seed}, notify)
                 name = str(self._source) if self._is_file else scenario.name
-                api.precheck(scenario, name, plug_ins=True)
+                precheck(scenario, name, plug_ins=True)
                 return scenario
             except InputError as error:
                 errors.append(error)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
-from gridsieve import __version__, api, plugins
+from gridsieve import __version__, api, plugins, recording
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
@@ -137,7 +137,7 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
 
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
-            api.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)
+            recording.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)
             run = api.open_run(folder, workers=1)
         except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
             return RunFigures(error=str(error))
