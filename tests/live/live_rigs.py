@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
+from processes import alive
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
@@ -46,15 +47,6 @@ def during(clock: "Command", rounds: int, begin, end) -> set[int]:
     clock.reach(first + rounds)
     end()
     return set(range(first + 3, first + rounds - 3))
-
-
-def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
-    found = []
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
-                found.append(process)
-    return found
 
 
 class Command:

@@ -10,8 +10,9 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, NAMES, SECRET, alive, during, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, SECRET, during, hijack, scenario, wait_for
 from machine_share import free_port
+from processes import alive
 
 import gridsieve
 from gridsieve.control.records import Record

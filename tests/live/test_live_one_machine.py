@@ -8,7 +8,8 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, alive, during, hijack, scenario, wait_for
+from live_rigs import ENDLESS, during, hijack, scenario, wait_for
+from processes import alive
 
 from gridsieve.engine.node import store
 

@@ -21,15 +21,6 @@ def wait_for(condition, seconds: float = 120):
     return result
 
 
-def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
-    found = []
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
-                found.append(process)
-    return found
-
-
 class Run:
     def __init__(self, shell, name: str, options: tuple, out: str):
         if not (file := shell.folder / f"{name}.toml").exists():

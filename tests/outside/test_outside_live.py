@@ -9,8 +9,9 @@ from contextlib import ExitStack
 import pytest
 from machine_share import free_port
 from outside_folder import STALE, Folder
-from outside_rigs import alive, running, wait_for
+from outside_rigs import running, wait_for
 from outside_store import isolations_in
+from processes import alive
 
 pytestmark = pytest.mark.serial
 

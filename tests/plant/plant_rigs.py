@@ -51,6 +51,13 @@ def settle(plant, setpoints, rounds=8):
         plant.step(round)
 
 
+def imbalance(bus, sample):
+    """What Kirchhoff's current law leaves over at a converter's bus, per unit."""
+    volts = sample.voltage * 380
+    load = bus.load_kw * 1000 / volts + bus.load_a + volts / (bus.load_ohm or np.inf)
+    return sample.share - sum(sample.lines) - load * 380 / (bus.rating_kw * 1000)
+
+
 def twin_volts(island, references):
     """Each bus's volts by name, from Kirchhoff's current law and a general root finder."""
     names = [bus.name for bus in island.buses]

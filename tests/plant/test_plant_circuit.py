@@ -4,7 +4,7 @@ import random
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from plant_rigs import PERFECT, circuit_of, plant_of, random_island, settle, twin_volts
+from plant_rigs import PERFECT, circuit_of, imbalance, plant_of, random_island, settle, twin_volts
 
 from gridsieve.errors import InputError
 from gridsieve.plant import kron, precheck
@@ -57,10 +57,7 @@ def test_currents_balance_under_wild_setpoints(seed):
             assert sample.share == pytest.approx(max(-1.5, min(1.5, wanted)), abs=1e-12)
             assert -1e-9 <= sample.voltage <= 2 + 1e-9
             if 0.7 <= sample.voltage <= 1.3:
-                volts = sample.voltage * 380
-                load = bus.load_kw * 1000 / volts + bus.load_a + volts / (bus.load_ohm or math.inf)
-                left = sample.share - sum(sample.lines) - load * 380 / (bus.rating_kw * 1000)
-                assert abs(left) < 1e-7
+                assert abs(imbalance(bus, sample)) < 1e-7
                 balanced += 1
     assert balanced > 200
 

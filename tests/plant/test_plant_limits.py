@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from plant_rigs import plant_of, random_island, settle
+from plant_rigs import imbalance, plant_of, random_island, settle
 
 from gridsieve.plant import precheck
 from gridsieve.plant.draws import true_droops
@@ -94,10 +94,7 @@ def test_currents_balance_under_wild_limits_and_setpoints(seed):
                 assert sample.share == pytest.approx(min(max(asked, low), high), abs=1e-12)
                 assert sample.at_floor == (asked < low or low == high)
                 assert sample.at_ceiling == (asked > high or low == high)
-                volts = sample.voltage * 380
-                load = bus.load_kw * 1000 / volts + bus.load_a + volts / (bus.load_ohm or math.inf)
-                left = sample.share - sum(sample.lines) - load * 380 / (bus.rating_kw * 1000)
-                assert abs(left) < 1e-7
+                assert abs(imbalance(bus, sample)) < 1e-7
                 balanced += 1
     assert balanced > 200
 
