@@ -1,7 +1,8 @@
 """Memory: the size of a controller, and whether anything grows in a long run.
 
-Sizes are PSS, which shares each page out among the processes that map it. Reading it holds up
-the process that is read, so these runs say nothing about deadlines.
+The workers' sizes are PSS, which shares each page out among the processes that map it. Reading it
+holds up the process that is read, so these runs say nothing about deadlines. The launcher's size
+is all that is resident: its PSS moves by a tenth as other programs load the same libraries.
 """
 
 import time
@@ -45,7 +46,7 @@ class Gauge:
             for process in launcher.children(recursive=True):
                 with suppress(psutil.NoSuchProcess):
                     sizes.append(process.memory_full_info().pss / MIB)
-            own = launcher.memory_full_info().pss / MIB
+            own = launcher.memory_info().rss / MIB
             self.readings.append(Reading(own, sum(sizes) / self._controllers, max(sizes)))
 
 

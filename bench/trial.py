@@ -81,7 +81,8 @@ def run(
     if verified.status != 0:
         bench.sheet.fail(f"{case}, seed {scenario['seed']}: {_reason(summary)}")
         if bench.keep is not None:
-            shutil.copytree(out, bench.keep / f"{scenario['seed']}-{out.parent.name}")
+            bench.keep.mkdir(parents=True, exist_ok=True)
+            out = Path(shutil.move(out, bench.keep / f"{scenario['seed']}-{out.parent.name}"))
     return Trial(out, ran, verified, summary)
 
 
