@@ -1,8 +1,11 @@
 """Cuts what a host's processes have recorded into the segments of its log."""
 
+import ctypes
 import time
 from pathlib import Path
 from threading import Lock
+
+import pyarrow as pa
 
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.spool import Spool
@@ -13,6 +16,7 @@ from gridsieve.runfolder.info import Pace
 from gridsieve.runfolder.segment import End, Injected, Observation, Segment, SegmentKey, Start
 
 SEGMENT_S = 0.25
+TRIM_SEGMENTS = 40
 
 Stores = list[tuple[int, int, bytes]]
 
@@ -56,11 +60,20 @@ class Recorder:
         segment.rounds = rounds
         segment.cpu_seconds = sum(self._cpu_s.values()) + time.process_time()
         self._held.add([log.encode(self._nonce, segment)])
+        if key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:
+            _trim_memory()
 
     def close(self, rounds: int, end: End, stores: Stores) -> None:
         """The last segment repeats the start, in case that the first is lost."""
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
         self.cut(rounds)
+
+
+def _trim_memory() -> None:
+    """Else the allocators keep the room of the largest backlog until the run ends."""
+    pa.default_memory_pool().release_unused()
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # musl needs none
+        malloc_trim(0)
 
 
 def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:
