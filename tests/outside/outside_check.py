@@ -7,15 +7,21 @@ The exit status is 1 if there is any. It reads measured faults, but not `outside
 """
 
 import hashlib
+import os
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 from outside_fidelity import fidelity, missing
-from outside_folder import COLUMNS, HIJACKED, SETTLE, Folder, Island, lately, spans
+from outside_folder import COLUMNS, HIJACKED, LONG, SETTLE, Folder, Island, lately, spans
 from outside_promises import (
     PROMISES,
     agreement_binds,
@@ -30,26 +36,30 @@ SUMMARY_KEYS = """format engine controllers rounds rounds_run slowdown promises 
 NULLABLE = """est_voltage est_share asked_share committed synced_round until kind first_lie peer"""
 
 
-def form(folder: Folder) -> Iterator[str]:
-    for name, columns in COLUMNS.items():
-        for column in columns.split():
-            values = folder.tables[name][column]
-            if (name, column) == ("rounds", "setpoint"):  # null until it has seen its converter
-                values = folder.tables[name].filter(pc.field("status") != "joining")[column]
-            if values.null_count and column not in NULLABLE.split():
-                yield f"{name}.{column} has nulls"
-            if values.type == "double" and pc.any(pc.is_nan(values)).as_py():
-                yield f"{name}.{column} has NaN"
-    for table, column in (("rounds", "status"), ("plant", "voltage"), ("buses", "passive")):
-        if len(folder.tables[table]) != (~np.isnan(folder.columns[column])).sum():
-            yield f"{table} has two rows for a round and node, or rows after the end"
+def cells(name: str, table: pa.Table) -> Iterator[str]:
+    for column in COLUMNS[name].split():
+        values = table[column]
+        if (name, column) == ("rounds", "setpoint"):  # null until it has seen its converter
+            values = table.filter(pc.field("status") != "joining")[column]
+        if values.null_count and column not in NULLABLE.split():
+            yield f"{name}.{column} has nulls"
+        if values.type == "double" and pc.any(pc.is_nan(values)).as_py():
+            yield f"{name}.{column} has NaN"
+
+
+def form(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
+    for name in sorted(COLUMNS.keys() - LONG):
+        yield from cells(name, folder.table(name))
+    for name, filled in zip(LONG, np.sum(figures["filled"], axis=0), strict=True):
+        if folder.datasets[name].count_rows() != filled:
+            yield f"{name} has two rows for a round and node, or rows for none or after the end"
     yield from (f"summary lacks {k}" for k in SUMMARY_KEYS.split() if k not in folder.summary)
     for line in (folder.path / "manifest.sha256").read_text().splitlines():
         digest, _, name = line.partition("  ")
         file = folder.path / name
         if len(digest) == 64 and hashlib.sha256(file.read_bytes()).hexdigest() != digest:
             yield f"{name} is not as the manifest says"
-    hit = {(row["event"], row["node"]): row for row in folder.tables["events"].to_pylist()}
+    hit = {(row["event"], row["node"]): row for row in folder.table("events").to_pylist()}
     for number, event in enumerate(folder.scenario.get("event", []) if folder.virtual else []):
         for node in event.get("nodes", []) if event["at"] < folder.rounds else []:
             row = hit.get((number, node))
@@ -59,6 +69,9 @@ def form(folder: Folder) -> Iterator[str]:
 
 def tally(isle: Island, figures: dict[str, list]) -> None:
     """Add this island's part of the summary's figures. Some have a least and a most."""
+    filled = (~np.isnan(isle.column[name]) for name in ("status", "voltage", "passive"))
+    figures["filled"].append([mask.sum() for mask in filled])
+    figures["late"].append(isle.tables["rounds"]["late_ms"].to_numpy().astype(np.float32))
     figures["false"] += {(row["observer"], row["subject"]) for row in false_isolations(isle)}
     settled = ~lately(~isle.healthy, SETTLE + 60)
     for row in isle.verdicts:
@@ -94,17 +107,17 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
     for pace in isle.folder.run["paces"]:
         slowdown[max(pace["round"], 0) :] = pace["slowdown"]
     missed = ~isle.ran | (late_ms > isle.scenario["round_ms"] * slowdown)
-    figures["missed"].append([(missed & up).sum() / up.sum() for up in (isle.running, isle.alive)])
-    figures["missed"][-1] = [share * len(isle.nodes) for share in figures["missed"][-1]]
+    due = isle.running | isle.ran, isle.alive
+    figures["missed"].append([[(missed & up).sum(), up.sum()] for up in due])
 
 
 def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
-    summary, late = folder.summary, folder.tables["rounds"]["late_ms"].to_numpy()
+    summary, late = folder.summary, np.concatenate(figures["late"])
     said = summary | {f"late_ms {key}": value for key, value in summary["late_ms"].items()}
     said |= {f"judged {key}": value for key, value in summary["judged"].items()}
     said["isolation_rounds max"] = summary["isolation_rounds"]["max"] or 0
     rounds, calm, assumed = np.sum(figures["rounds"], axis=0)
-    missed = np.sort(np.sum(figures["missed"], axis=0)) / len(folder.nodes)
+    missed = np.sort([count / max(due, 1) for count, due in np.sum(figures["missed"], axis=0)])
     bounds = {
         "controllers": [len(folder.nodes)] * 2,
         "rounds_run": [folder.rounds] * 2,
@@ -128,22 +141,42 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
         yield f"{len(odd)} incidents are in the summary or the tables alone, such as {min(odd)}"
 
 
-def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> list[str]:
+def examine(isle: Island) -> tuple[dict[str, list], dict[str, list]]:
+    """What is wrong with one island, by promise or other heading; and its figures."""
+    parts = PROMISES | {"missing": missing, "no cause": without_cause, "untrue": fidelity}
+    found, figures = {name: list(part(isle)) for name, part in parts.items()}, defaultdict(list)
+    found["untrue"] += [text for name in LONG for text in cells(name, isle.tables[name])]
+    tally(isle, figures)
+    return found, figures
+
+
+def examine_share(path: Path, share: slice) -> list:
+    folder = Folder(path)
+    return [examine(Island(folder, spec)) for spec in folder.scenario["island"][share]]
+
+
+def check(
+    path: Path, status: int | None = None, *, must_hold: bool = True, workers: int = 1
+) -> list[str]:
     """Everything wrong with a run that ended with this exit status. A baseline need not hold."""
     folder = Folder(path)
     if not folder.rounds:
         return [f"no round was run: {folder.summary['inconclusive']}"]
-    said, wrong = folder.summary["promises"], list(form(folder))
     found, figures = defaultdict(list), defaultdict(list)
-    for isle in folder.islands():
-        wrong += fidelity(isle)
-        tally(isle, figures)
-        for name, part in (PROMISES | {"missing": missing, "no cause": without_cause}).items():
-            found[name] += part(isle)
-    wrong += compare(folder, figures)
+    shares = [slice(first, None, workers) for first in range(workers)]
+    with (
+        ProcessPoolExecutor(workers, get_context("spawn")) if workers > 1 else nullcontext() as pool
+    ):
+        for results in (pool.map if pool else map)(partial(examine_share, path), shares):
+            for result in results:
+                for whole, part in zip((found, figures), result, strict=True):
+                    for name, values in part.items():
+                        whole[name] += values
+    said = folder.summary["promises"]
+    wrong = [*form(folder, figures), *found["untrue"], *compare(folder, figures)]
     unsure = "inconclusive" in said.values() or bool(folder.summary["inconclusive"])
     cut_short = folder.run["interrupted"] and not folder.run["asked_to_stop"]
-    hijacks = folder.tables["events"].filter(pc.field("do") == "hijack")
+    hijacks = folder.table("events").filter(pc.field("do") == "hijack")
     idle = hijacks["first_lie"].null_count > 0  # an event that never happened
     if status not in (None, 1 if "broken" in said.values() else 3 if unsure or cut_short else 0):
         wrong.append(f"exit status {status} with {said}")
@@ -169,7 +202,7 @@ def check(path: Path, status: int | None = None, *, must_hold: bool = True) -> l
 if __name__ == "__main__":
     failed = False
     for name in sys.argv[1:] or sys.exit(__doc__):
-        texts = check(Path(name))
+        texts = check(Path(name), workers=min(len(os.sched_getaffinity(0)), 4))
         print(f"{name}: {len(texts) or 'no'} findings", *texts, sep="\n  ")
         failed |= bool(texts)
     sys.exit(failed)

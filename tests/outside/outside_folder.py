@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from outside_grid import Grid
 from scipy.sparse.csgraph import connected_components, shortest_path
@@ -24,6 +25,7 @@ COLUMNS = {
     "faults": "round until node peer kind detail",
     "links": "a b",
 }
+LONG = "rounds", "plant", "buses"
 STATUS_NAMES = ["ok", "degraded", "joining", "sensor_fault"]
 OK, DEGRADED, JOINING, SENSOR_FAULT = range(4)
 VERDICT_NAMES = ["trusted", "stale", "suspect", "faulty", "hijacked"]
@@ -58,7 +60,7 @@ class Folder:
         self.summary, self.run, self.keys = (
             json.loads((path / f"{name}.json").read_text()) for name in ("summary", "run", "keys")
         )
-        self.tables = {name: pq.read_table(path / f"{name}.parquet") for name in COLUMNS}
+        self.datasets = {name: ds.dataset(path / f"{name}.parquet") for name in COLUMNS}
         self.virtual = self.run["engine"] == "virtual"
         self.rounds = self.run["rounds_run"]
         buses = [
@@ -80,22 +82,13 @@ class Folder:
     def rows(self, table: str, island: str) -> list[dict]:
         return sorted(self._rows[table, island], key=lambda row: row.get("round", 0))
 
-    @cached_property
-    def columns(self) -> dict[str, np.ndarray]:
-        """Each column of the long tables by round and node, with NaN where there is none."""
-        found = {}
-        renamed = {("plant", "setpoint"): "followed", ("buses", "voltage"): "passive"}
-        for name in ("rounds", "plant", "buses"):
-            table, (_, key, *columns) = self.tables[name], COLUMNS[name].split()
-            table = table.filter(pc.field("round") < self.rounds)
-            names = self.passive if name == "buses" else self.nodes
-            where = table["round"].to_numpy(), places(table[key], names)
-            for column in columns:
-                array = np.full((self.rounds, len(names)), np.nan)
-                values = table[column]
-                array[where] = places(values, STATUS_NAMES) if column == "status" else values
-                found[renamed.get((name, column), column)] = array
-        return found
+    def table(self, name: str) -> pa.Table:
+        return self.datasets[name].to_table()
+
+    def part(self, table: str, names: list[str]) -> pa.Table:
+        """A long table's rows for these nodes or buses. A whole one may not fit in memory."""
+        wanted = pc.field(COLUMNS[table].split()[1]).isin(pa.array(names, pa.string()))
+        return self.datasets[table].to_table(filter=wanted)
 
     def islands(self) -> Iterator["Island"]:
         return (Island(self, spec) for spec in self.scenario["island"])
@@ -111,21 +104,19 @@ class Island:
     def __init__(self, folder: Folder, spec: dict):
         self.folder, self.scenario, self.name = folder, folder.scenario, spec["name"]
         self.rounds = min(folder.rounds, folder.run["island_rounds"].get(self.name, folder.rounds))
-        mine, passive = (
-            [i for i, node in enumerate(names) if node.startswith(self.name + "/")]
+        self.nodes, passive = (
+            [node for node in names if node.startswith(self.name + "/")]
             for names in (folder.nodes, folder.passive)
         )
-        self.nodes = [folder.nodes[i] for i in mine]
-        self.buses = self.nodes + [folder.passive[i] for i in passive]
+        self.buses = self.nodes + passive
         self.index = {node: i for i, node in enumerate(self.nodes)}
-        self.column = {
-            name: array[: self.rounds, passive if name == "passive" else mine]
-            for name, array in folder.columns.items()
-        }
+        self.tables, self.column = {}, {}
+        for table in LONG:
+            self._read(table, passive if table == "buses" else self.nodes)
         self.voltage = np.c_[self.column["voltage"], self.column["passive"]]
         self.status = self.column["status"]
         self.ran = ~np.isnan(self.status)
-        self.linked = np.zeros((len(mine), len(mine)), bool)
+        self.linked = np.zeros((len(self.nodes),) * 2, bool)
         for row in folder.rows("links", self.name):
             self.linked[self.index[row["a"]], self.index[row["b"]]] = True
         self.linked |= self.linked.T
@@ -147,6 +138,18 @@ class Island:
         self._follow_nodes()
         self._follow_links()
         self._find_pieces()
+
+    def _read(self, name: str, names: list[str]) -> None:
+        """Each column of a long table by round and node, with NaN where there is none."""
+        renamed = {("plant", "setpoint"): "followed", ("buses", "voltage"): "passive"}
+        self.tables[name], (_, key, *columns) = self.folder.part(name, names), COLUMNS[name].split()
+        table = self.tables[name].filter(pc.field("round") < self.rounds)
+        where = table["round"].to_numpy(), places(table[key], names)
+        for column in columns:
+            array = np.full((self.rounds, len(names)), np.nan)
+            values = table[column]
+            array[where] = places(values, STATUS_NAMES) if column == "status" else values
+            self.column[renamed.get((name, column), column)] = array
 
     def _rows(self, table: str, one: str, other: str = "") -> list[dict]:
         """The island's rows, with the indexes of the nodes in these columns as `i` and `j`."""
@@ -195,7 +198,8 @@ class Island:
             if kind in ("restart", "lost"):
                 self.on_record[start:end, i] = False
                 empty = "empty" in (fault["detail"] or "")
-                self.crashes.append((i, start, "empty" if empty else "measured"))
+                lived = np.append(self.ran[start:end, i], False).argmin()  # rows of the old life
+                self.crashes.append((i, start + lived, "empty" if empty else "measured"))
         self.sound = self.breaks == 0
         self.healthy = self.honest & self.sound
         self.quiet = ~lately(np.isin(np.arange(self.rounds), list(edges - {None})), SETTLE - 1)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from outside_campaign import trial
-from outside_folder import HIJACKED, JOINING, Folder
+from outside_folder import COLUMNS, HIJACKED, JOINING, Folder
 from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
@@ -50,4 +50,4 @@ def test_overrides_are_saved_and_the_saved_scenario_gives_the_same_tables(shell)
     saved, again = Folder(run.path), Folder(shell.folder / "again")
     assert (saved.rounds, saved.scenario["seed"], "dropped" in run.text) == (340, 9, True)
     assert [event["do"] for event in saved.scenario["event"]] == ["hijack", "crash", "cut", "pause"]
-    assert saved.tables == again.tables
+    assert all(saved.table(name) == again.table(name) for name in COLUMNS)
