@@ -111,3 +111,17 @@ def test_a_host_that_is_ready_only_after_the_end_ends_too(part, write, tmp_path)
     second = part(1, 2, *SPREAD, "--wait", 9, env={"PYTHONPATH": str(tmp_path)})
     second.ends(0)
     first.ends(0)
+
+
+def test_a_replacement_that_comes_after_the_end_does_not_hold_up_the_verdict(part, write):
+    """Host 0 is still waiting for it, so it is part of this run and not of the next."""
+    write(scenario(100))
+    first, second = (part(index, 2, *SPREAD, "--wait", 45) for index in range(2))
+    first.reach(40)
+    second.kill(first)
+    shutil.rmtree(second.out)
+    first.reach(120)
+    part(1, 2, *SPREAD, "--wait", 45).ends(0)
+    first.ends(0)
+    assert "still running" not in first.text
+    assert first.faults("lost", node="isle-0/1")

@@ -32,7 +32,7 @@ class Welcome(_Tagged):
     terms: Terms | None = None  # if the run has started
     position: float | None = None  # the round that it is, if it knows; infinite after the end
     orders: Orders = Orders()
-    gathering: bool = False  # it wants the logs too
+    gathering: bool = False  # it wants the logs of the host that asked
 
 
 class Meet(_Tagged):

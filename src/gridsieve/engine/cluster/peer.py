@@ -77,6 +77,7 @@ class Cluster(Peers):
         self._troubles: dict[int, OSError] = {}
         self._stage = 0
         self._backup: Backup | None = None
+        self._collector: Collector | None = None
         self._news = Condition()
         self._told: list[Observation] = []  # what this host has shown
         self._heard: list[Observation] = []  # from the others, and not yet shown
@@ -130,8 +131,9 @@ class Cluster(Peers):
         if saved is not None and (saved.ended or saved.boot == parts.boot_id()):
             epochs.append((-math.inf if saved.ended else saved.epoch, saved.terms))
         for welcome, moment in list(self._welcomes.values()):
-            # A run that is over has no use for a new host, unless it is to collect the logs.
-            useful = welcome.position != math.inf or saved is not None or part.host == 0
+            # A run that is over has no use for a new host, unless it collects or is waited for.
+            useful = welcome.position != math.inf or welcome.gathering
+            useful = useful or saved is not None or part.host == 0
             if welcome.terms is not None and welcome.position is not None and useful:
                 period = part.period(welcome.terms.slowdown)
                 epochs.append((moment - welcome.position * period, welcome.terms))
@@ -287,7 +289,7 @@ class Cluster(Peers):
         self._save(ended=True)
         if part.host == 0:
             orders, wait_s = self._dispatcher.orders, part.wait_s * SILENT_SHARE
-            collector = Collector(self._caller, self._held, orders, wait_s)
+            collector = self._collector = Collector(self._caller, self._held, orders, wait_s)
             collector.run(interrupts)
             for host, trouble in collector.trouble.items():
                 label = self._hosts.label(host)
@@ -314,7 +316,9 @@ class Cluster(Peers):
             if self._terms is None and roll_call is not None:
                 return roll_call.greet(request)
             position = math.inf if self._ended else self._dispatcher.position()
-            return Welcome(self._caller.nonce, self._terms, position, self._dispatcher.orders)
+            orders, collector = self._dispatcher.orders, self._collector
+            awaited = collector is not None and host in collector.trouble
+            return Welcome(self._caller.nonce, self._terms, position, orders, awaited)
         if isinstance(request, Obey):
             self._dispatcher.merge(request.orders)
             return Done()
