@@ -36,10 +36,11 @@ class Drive:
     def mount(self) -> store.Store:
         """Open the store for a controller that is starting."""
         opened = store.Store(self.file)
-        self._has_early = bool(self._early.read())
+        self._has_early = bool(store.trim(self._early.read()))
         with suppress(OSError):  # as in the store itself, a full disk must not prevent a start
             self._mark(opened)
-            self._early.write(0, b"")  # making a file costs as much as a round
+            if not self._has_early:  # a file's first page costs as much as several rounds
+                self._early.write(0, bytes(store.PAGE))
         return opened
 
     def sync(self, opened: store.Store) -> None:
@@ -47,7 +48,7 @@ class Drive:
         opened.sync()
         self._mark(opened)
         if not self._has_early:
-            self._early.write(0, store.trim(self.file.read()))
+            self._early.write(0, opened.image())
             self._has_early = True
 
     def crash(self, disk: str, seed: int) -> None:
@@ -56,7 +57,7 @@ class Drive:
         if disk == "unsynced":
             self.file.replace(_drop_after(image, int.from_bytes(self._synced.read(), "little")))
         elif disk == "old":
-            self.file.replace(self._early.read())
+            self.file.replace(store.trim(self._early.read()))
         elif disk == "empty":
             self.file.replace(b"")
         elif disk == "damaged":

@@ -11,6 +11,9 @@ class File(Protocol):
     def read(self) -> bytes:
         """All of the file; nothing if it does not exist."""
 
+    def head(self, size: int) -> bytes:
+        """The start of a file that has been written."""
+
     def write(self, offset: int, data: bytes) -> None: ...
 
     def replace(self, data: bytes) -> None:
@@ -31,6 +34,9 @@ class MemoryFile:
 
     def read(self) -> bytes:
         return bytes(self._data)
+
+    def head(self, size: int) -> bytes:
+        return bytes(self._data[:size])
 
     def write(self, offset: int, data: bytes) -> None:
         if offset > len(self._data):
@@ -63,6 +69,9 @@ class RealFile:
             return self._path.read_bytes()
         except FileNotFoundError:
             return b""
+
+    def head(self, size: int) -> bytes:
+        return os.pread(self._open(), size, 0)
 
     def write(self, offset: int, data: bytes) -> None:
         try:

@@ -250,6 +250,10 @@ class Store:
         if evicted or (taken and self._free):
             self._free = sorted((set(self._free) - taken) | self._stale)
 
+    def image(self) -> bytes:
+        """The file, without the pages that lie ready at its end."""
+        return trim(self._file.head(self._end * PAGE))
+
     def _place(self, notices: list[bytes]) -> dict[bytes, range]:
         """Pages for each: unused ones if there are any, and else at the end."""
         placed: dict[bytes, range] = {}
