@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -139,6 +140,7 @@ def _beside_floor(
     add(
         case, "missed % after the start", _missed_after_start(done, bench.controllers, bench.rounds)
     )
+    add(case, "longest gap, rounds", _longest_gap(done))
     add(case, "late p99 ms", done.summary["late_ms"]["p99"])
     add(case, "late worst ms", done.summary["late_ms"]["max"])
     return done, least
@@ -154,6 +156,13 @@ def _missed_after_start(done: Trial, controllers: int, rounds: int) -> float:
     on_time = (pc.field("round") >= START_ROUNDS) & (pc.field("late_ms") <= ROUND_MS)
     rows = pq.read_table(done.folder / "rounds.parquet", columns=["round"], filters=on_time)
     return 100 * (1 - len(rows) / controllers / (rounds - START_ROUNDS))
+
+
+def _longest_gap(done: Trial) -> float:
+    """The most rounds that a controller skipped at once, in a fleet in which nobody is killed."""
+    rows = pq.read_table(done.folder / "rounds.parquet", columns=["node", "round"])
+    lives = rows.unify_dictionaries().group_by("node").aggregate([("round", "list")])["round_list"]
+    return float(max(np.diff(np.sort(life.values), prepend=-1).max() - 1 for life in lives))
 
 
 def _cores(wanted: int) -> int:
