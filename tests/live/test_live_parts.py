@@ -10,7 +10,6 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import groupby
 
@@ -26,7 +25,6 @@ from gridsieve.control import seal
 from gridsieve.control.frame import Frame
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import drill, limits, spool, wires
-from gridsieve.engine.live.affinity import AWAY_ROUNDS, Affinity
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout, deal_cores
@@ -97,33 +95,6 @@ def test_what_a_machine_sends_and_to_how_many_does_not_grow_with_the_run(hosts):
         assert len(layout.controllers_on(host)) <= 1.05 * 16 * 9
         assert sum(host in (route.plant.host, route.host) for route in layout.routes) < 50
         assert len(layout.peers(host)) <= 8 + 6
-
-
-def test_a_controller_leaves_its_core_only_while_it_is_late():
-    def masks():
-        affinity = Affinity(min(everywhere))
-        for lateness in [0.1, 0.9, *[0.1] * AWAY_ROUNDS]:
-            affinity.note(lateness)
-            yield os.sched_getaffinity(0)
-
-    everywhere = os.sched_getaffinity(0)
-    with ThreadPoolExecutor(1) as thread:
-        seen = thread.submit(list, masks()).result()
-    assert seen == [{min(everywhere)}, *[everywhere] * AWAY_ROUNDS, {min(everywhere)}]
-    assert os.sched_getaffinity(0) == everywhere
-
-
-def test_a_controller_is_not_pinned_beside_busy_programs():
-    def masks():
-        affinity = Affinity(min(everywhere))
-        for roaming in [True] * 10 + [False] * AWAY_ROUNDS:
-            affinity.note(0.1, roaming)
-            yield os.sched_getaffinity(0)
-
-    everywhere = os.sched_getaffinity(0)
-    with ThreadPoolExecutor(1) as thread:
-        seen = thread.submit(list, masks()).result()
-    assert seen == [*[everywhere] * (9 + AWAY_ROUNDS), {min(everywhere)}]
 
 
 def configs_of_host_1(folder):

@@ -1,4 +1,4 @@
-"""The core on which a controller runs."""
+"""The core on which a controller runs, and how it takes turns with the others there."""
 
 import os
 from contextlib import suppress
@@ -8,13 +8,16 @@ from mypy_extensions import i64
 
 LATE: Final = 0.4  # of a round
 AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
-CROWDED_ROUNDS: Final = 3.0  # one worker so late is a sign of other busy programs
+CROWDED_ROUNDS: Final = 3.0  # one worker so late, while a core has room, means other busy programs
 ROAMING_ROUNDS: Final = 300  # for which none is pinned after that
+FULL_ROUNDS: Final = 20  # a core has no room for so long after one of its controllers was behind
 
 
 @final
 class Affinity:
     """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
+
+    There it is a batch task: it waits its turn on waking, and so cuts no other's round in two.
 
     A core that is slower than the rest, or that serves the disk, makes some of its controllers
     late. Those then run wherever there is room, until they have been on time again. Beside busy
@@ -23,21 +26,61 @@ class Affinity:
 
     def __init__(self, core: int | None) -> None:
         self._anywhere = os.sched_getaffinity(0)
-        self._core = self._anywhere if core is None else {core}
+        self._core = core
+        self._usual = os.sched_getscheduler(0) == os.SCHED_OTHER  # a user's own policy stays
         self._away: i64 = 0  # rounds left
-        self._move(self._core)
+        self._move(True)
 
-    def note(self, lateness: float, roaming: bool = False) -> None:
+    def note(self, lateness: float, roaming: bool = False, overloaded: bool = False) -> None:
         """Call this after each round, with the part of a round by which it was late."""
-        if lateness > LATE or roaming:
+        if roaming or (lateness > LATE and not overloaded):
             if not self._away:
-                self._move(self._anywhere)
+                self._move(False)
             self._away = AWAY_ROUNDS
         elif self._away:
-            self._away -= 1
+            self._away = 0 if overloaded else self._away - 1
             if not self._away:
-                self._move(self._core)
+                self._move(True)
 
-    def _move(self, cores: set[int]) -> None:
-        with suppress(OSError):  # they have been taken from the run
-            os.sched_setaffinity(0, cores)
+    def _move(self, home: bool) -> None:
+        if self._core is None:
+            return
+        with suppress(OSError):  # the cores have been taken from the run
+            os.sched_setaffinity(0, {self._core} if home else self._anywhere)
+            if self._usual:
+                policy = os.SCHED_BATCH if home else os.SCHED_OTHER
+                os.sched_setscheduler(0, policy, os.sched_param(0))
+
+
+def stand_aside(pid: int) -> None:
+    """Give a controller that is about to be killed only the time that nobody else wants.
+
+    Freeing its memory takes as long as 30 of its rounds. One that is not on its own core may be
+    beside busy programs, which would leave it no time, and its restart waits for its end.
+    """
+    with suppress(OSError):
+        if os.sched_getscheduler(pid) == os.SCHED_BATCH:
+            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+                os.sched_setaffinity(thread, os.sched_getaffinity(0))
+                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+
+
+@final
+class Overload:
+    """Tells a host that has too much work from one core that is slow.
+
+    While no core has room, the kernel heaps roaming controllers unevenly on the cores, and those
+    on the fullest lose many rounds in a row. So they must stay where they were dealt.
+    """
+
+    def __init__(self, cores: list[int], first: i64) -> None:
+        """``cores`` is by worker. The start-up is the busiest time, so all begin full."""
+        self._cores = cores
+        self._behind_at = {core: int(first) for core in cores}
+        self.until: i64 = first + FULL_ROUNDS  # the first round in which some core has room
+
+    def see(self, round: i64, behind: list[float]) -> None:
+        for worker, core in enumerate(self._cores):
+            if behind[worker]:
+                self._behind_at[core] = round
+        self.until = min(self._behind_at.values(), default=0) + FULL_ROUNDS

@@ -1,6 +1,6 @@
 """Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-The launcher sets it going. After that only the monitor changes the time and the roaming, and
+The launcher sets it going. After that only the monitor changes the time and the pinning, and
 only the launcher the rest. Controllers and plants cannot write to it.
 """
 
@@ -21,7 +21,8 @@ _FIRST: Final = 3
 _END: Final = 4
 _ORDERS: Final = 5
 _ROAMING: Final = 6
-_CELLS: Final = 7
+_OVERLOADED: Final = 7
+_CELLS: Final = 8
 SIZE: Final = 8 * _CELLS
 # Bound once, so that compiled callers look nothing up.
 _copy: Final = memory.copy
@@ -44,6 +45,7 @@ class SharedClock:
         self.end: i64 = 0  # the first round that is not to be run
         self.orders: i64 = 0  # how many bytes the file of orders holds
         self.roaming: i64 = 0  # the round until which no controller is to be pinned
+        self.overloaded: i64 = 0  # the round until which no core has room for a late one
         self.alone = False  # no other thread has work, so a sleep may keep the interpreter's lock
         self.reached = 0.0  # the position at which the last wait ended
 
@@ -62,6 +64,9 @@ class SharedClock:
 
     def set_roaming(self, round: int) -> None:
         self._store(_ROAMING, round)
+
+    def set_overloaded(self, round: int) -> None:
+        self._store(_OVERLOADED, round)
 
     def _store(self, cell: int, value: int) -> None:
         """One aligned word, which no reader can see half written."""
@@ -103,6 +108,7 @@ class SharedClock:
             if self.epoch + self.period == cells[2]:
                 self.first, self.end = i64(cells[_FIRST]), i64(cells[_END])
                 self.orders, self.roaming = i64(cells[_ORDERS]), i64(cells[_ROAMING])
+                self.overloaded = i64(cells[_OVERLOADED])
                 return
 
     def _position_after(self, due: float) -> float:

@@ -52,6 +52,7 @@ class Configs:
         self._islands = scenarios.split(part.scenario)
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
+        self._cores = self._deal()
         self.delays = [0] * count if last_rows is None else rejoining_delays(count, limits.cores())
         here = {one.island for one in self._controllers}
         self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
@@ -83,8 +84,8 @@ class Configs:
     def make(self, spool: Spool) -> Iterator[tuple[str, Config, list[Step]]]:
         """By worker number: its name, its config, and its crashes and pauses."""
         steps = {number: timeline.steps(self._islands[number]) for number in self._warm_up_keys}
-        for one, core in zip(self._controllers, self._cores(), strict=True):
-            config = self._controller(one, core, spool)
+        for one in self._controllers:
+            config = self._controller(one, spool)
             yield config.kit.name, config, [s for s in steps[one.island] if s.place == one.place]
         for plant in self._layout.plants_on(self._part.host):
             names = ", ".join(self._part.scenario.islands[n].name for n in plant.islands)
@@ -114,18 +115,18 @@ class Configs:
                 self._kits[number] = kits
         return order
 
-    def _cores(self) -> list[int | None]:
+    def _deal(self) -> list[int]:
         """Pinning saves CPU where controllers crowd the cores, and elsewhere only costs rounds.
 
         Traffic between hosts takes cores in bursts, which the pinned would have to wait out.
         """
         count, cores = len(self._controllers), sorted(os.sched_getaffinity(0))
         if self._layout.routes or count < SHIFT_SIZE * len(cores):
-            return [None] * count
+            return []
         first = random.randrange(len(cores))  # so that runs side by side differ
-        return [*deal_cores(count, cores[first:] + cores[:first])]
+        return deal_cores(count, cores[first:] + cores[:first])
 
-    def _controller(self, one: Placement, core: int | None, spool: Spool) -> ControllerConfig:
+    def _controller(self, one: Placement, spool: Spool) -> ControllerConfig:
         kit = self._kits[one.island][one.place]
         neighbors = [self._layout.controllers[one.island][other] for other in kit.neighbors]
         return ControllerConfig(
@@ -134,7 +135,7 @@ class Configs:
             order_key=self._order_key(one),
             island=one.island,
             phase=self._layout.plants[one.plant].phase,
-            core=core,
+            core=self._cores[one.worker] if self._cores else None,
             delay_rounds=self.delays[one.worker],
             lines=self._lines(one),
             addresses=[self._address(other.host, other.worker) for other in neighbors],
@@ -179,6 +180,7 @@ class Configs:
             peers={at: self._address(at, layout.monitors[at]) for at in layout.peers(part.host)},
             backups=layout.backups(part.host),
             heartbeat_key=part.key(self._nonce, "heartbeats"),
+            cores=self._cores,
             round_s=part.period(1.0) if part.paced else None,
         )
 

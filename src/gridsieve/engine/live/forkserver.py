@@ -19,6 +19,7 @@ from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from gridsieve import plugins
+from gridsieve.engine.live.affinity import stand_aside
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import OrderReader
@@ -202,6 +203,7 @@ class ForkServer:
             (self._killed if step.action == "kill" else self._paused).add(worker)
         if step.action == "kill":
             self._spent_s += _cpu_seconds(pid)
+            stand_aside(pid)
         os.kill(pid, number)
         self._tell_step(worker, step, first)
 

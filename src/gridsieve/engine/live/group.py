@@ -10,7 +10,7 @@ from pathlib import Path
 
 import gridsieve
 from gridsieve.engine.live import clock, status
-from gridsieve.engine.live.affinity import ROAMING_ROUNDS
+from gridsieve.engine.live.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.forkserver import Child, Plan
@@ -40,6 +40,7 @@ class ProcessGroup:
         self.spool = Spool(count + servers)
         self._gates = [os.eventfd(0) for _ in range(3)]
         self._warm_up_gate, self._start_gate, self._end_gate = self._gates
+        self._crowded = True  # as far as is known without a warm-up
         self._orders = memory_file("gridsieve-orders")
         with ExitStack() as handed:
             key_tables = KeyTables.create(configs.checked_keys())
@@ -111,7 +112,9 @@ class ProcessGroup:
         status = self._server.poll()
         return None if status is None else f"the fork server ended early, with status {status}"
 
-    def warm_up(self, epoch: float, period: float) -> None:
+    def warm_up(self, epoch: float, period: float, crowded: bool) -> None:
+        """``crowded``: other programs keep a core busy."""
+        self._crowded = crowded
         self.clock.set(epoch, period)
         self.clock.set_end(WARM_UP_ROUNDS)
         os.eventfd_write(self._warm_up_gate, 1)
@@ -120,7 +123,8 @@ class ProcessGroup:
         self.pages.wipe()
         self.clock.set(epoch, period)
         self.clock.set_first(first)
-        self.clock.set_roaming(first + ROAMING_ROUNDS)  # the start-up is the busiest time
+        self.clock.set_roaming(first + ROAMING_ROUNDS if self._crowded else 0)
+        self.clock.set_overloaded(first + FULL_ROUNDS)
         self.clock.set_end(end)
 
     def start(self) -> None:

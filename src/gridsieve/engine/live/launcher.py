@@ -34,6 +34,7 @@ from gridsieve.scenario.model import Scenario
 TICK_S = 0.05
 _WARM_UP_ROUND_S = 0.01
 _WARM_UP_WORKER_S = 250e-6  # more than a worker is likely to need in a round
+_BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
 _LEAD_S = 0.1  # from opening a gate until the first round
 _REJOINING_LEAD_S = 0.3  # the same where nothing has been warmed up
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
@@ -258,10 +259,11 @@ class Launcher:
         part, scenario, cores = self._part, self._part.scenario, limits.cores()
         lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
         self._call_roll(group, FORKED)
-        usable = pacing.usable_cores(cores, limits.idle_cores()) if part.paced else cores
+        idle = limits.idle_cores()
+        usable = pacing.usable_cores(cores, idle) if part.paced else cores
         wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
         period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
-        group.warm_up(moment + lead_s + period, period)
+        group.warm_up(moment + lead_s + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
         busy_s = self._busy_s(group) if part.networked else 0.0
         self._call_roll(group, WARM)
         start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))

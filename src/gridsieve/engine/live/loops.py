@@ -38,6 +38,7 @@ PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its control
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
+_CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7 is still timely
 _SURVEY_ROUNDS: Final = 1024  # between two looks at which objects a round uses
 _FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
 # Bound once, so that compiled callers look nothing up.
@@ -155,7 +156,8 @@ class ControllerLoop:
             due = clock.epoch + (float(round) + phase) * period
             late = max(0.0, clock.now() - due)
             node.finish(round, late * 1000.0)
-            self._affinity.note(float(skipped) + late / period, round < clock.roaming)
+            lateness = float(skipped) + late / period
+            self._affinity.note(lateness, round < clock.roaming, round < clock.overloaded)
             if writer.disk_call or timer.call:
                 timer.see(round, writer.disk_call)
             while node.is_isolating() and node.confirm(round, max(0.0, due + period - clock.now())):
@@ -281,7 +283,7 @@ class PlantLoop:
             plant.step(round)
         for number, log in enumerate(logs):
             log.append(plant_row(round, self._plants[number]))
-        if self._clock.position() < due + 2.0 or round & 15 == 0:
+        if self._clock.position() < due + 2.0 or round % _CATCHING_UP_STRIDE == 0:
             self._give_samples(round)  # while catching up, a few are enough
 
     def _read(self, round: i64, fresh: bool, log: Ring) -> None:

@@ -16,7 +16,7 @@ from mypy_extensions import i64
 
 from gridsieve._native.udp import Port
 from gridsieve.engine.live import heartbeats, wires
-from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS
+from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overload
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.observer import CoreWaits, Observer
@@ -66,6 +66,7 @@ class Monitor:
         port: Port,
         observer: Observer,
         ends: list[LinkEnd],
+        overload: Overload,
     ) -> None:
         self._clock = clock
         self._pages = pages
@@ -73,6 +74,7 @@ class Monitor:
         self._port = port
         self._observer = observer
         self._ends = ends
+        self._overload = overload
         self._by_number = {int(end.link.number): end for end in ends}
         self._ticks: i64 = TICKS if ends else 1
         self._waits = CoreWaits()
@@ -167,7 +169,11 @@ class Monitor:
         self._pages.set(self._worker, BACKUP_INCARNATION, float(incarnation))
 
     def _pace(self, round: i64, behind: list[float]) -> None:
-        if max(behind) >= CROWDED_ROUNDS:
+        worst, overload = max(behind), self._overload
+        if worst:
+            overload.see(round, behind)
+            self._clock.set_overloaded(overload.until)
+        if worst >= CROWDED_ROUNDS and round >= overload.until:
             self._clock.set_roaming(round + ROAMING_ROUNDS)
         if self.pacer is not None:
             self._adjust(self.pacer, behind)

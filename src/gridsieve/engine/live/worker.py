@@ -25,6 +25,7 @@ from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.engine.live import footprint
+from gridsieve.engine.live.affinity import Overload
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.drill import drill
 from gridsieve.engine.live.heartbeats import Heartbeats
@@ -59,6 +60,11 @@ if TYPE_CHECKING:
 
 WARM_UP_ROUNDS = 32
 COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
+# Before its first round, each controller wakes once at a moment of its own. Linux owes a process
+# the time that it waited at the start, and would pay that out of the others' first rounds. It
+# forgets the debt to one that goes to sleep on an otherwise idle core.
+_LINE_UP_ROUNDS = 4
+_GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples lie evenly in any run of workers
 
 Address = tuple[str, int]
 
@@ -148,8 +154,8 @@ class ControllerConfig(NamedTuple):
             _wait(birth.gate)
         clock.read()
         first = clock.first + self.delay_rounds if birth.restart is None else birth.restart.round
-        if birth.restart is None and self.delay_rounds:
-            clock.wait(float(first - 1))
+        if birth.restart is None:
+            clock.wait(float(first - 1) - _LINE_UP_ROUNDS * (birth.worker * _GOLDEN % 1))
         port.receive()  # what was sent while it was down is lost
         obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)
         loop.run(node, writer, obey, first, kit.scenario.rounds)
@@ -275,6 +281,7 @@ class MonitorConfig(NamedTuple):
     peers: dict[int, Address]  # their monitors, by host
     backups: list[int]
     heartbeat_key: bytes
+    cores: list[int]  # of the controllers, by worker; none if they are not pinned
     round_s: float | None  # at slowdown 1, if it is to adjust the pace
     phase: float = 0.0
 
@@ -287,7 +294,8 @@ class MonitorConfig(NamedTuple):
 
         def monitor(observer: Observer, incarnation: int | None) -> Monitor:
             ends = [config.end(incarnation) for config in self.ends]
-            return Monitor(clock, pages, birth.worker, port, observer, ends)
+            overload = Overload(self.cores, incarnation or 0)
+            return Monitor(clock, pages, birth.worker, port, observer, ends, overload)
 
         if shared.warm_up:
             _warm_up(pages, birth.worker, shared, monitor(Observer(len, shared.address), None).run)

@@ -1,0 +1,118 @@
+"""How controllers and plants share the cores, and what an overload costs them."""
+
+import os
+import socket
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from live_rigs import scenario
+
+from gridsieve import scenario as scenarios
+from gridsieve._native.udp import Port
+from gridsieve.control.params import TIMELY_ROUNDS
+from gridsieve.engine.live import clock, status, wires
+from gridsieve.engine.live.affinity import AWAY_ROUNDS, FULL_ROUNDS, Affinity, Overload, stand_aside
+from gridsieve.engine.live.loops import PlantLoop, Terminal
+from gridsieve.engine.live.observer import Observer
+from gridsieve.engine.live.spool import memory_file
+from gridsieve.plant import Plant
+
+TWO_THREADS = """
+import sys, threading
+threading.Thread(target=sys.stdin.read).start()
+print(flush=True)
+"""
+
+
+def places(*rounds, policy=os.SCHED_OTHER):
+    """After each round: whether the controller is on its own core, and its policy."""
+
+    def play():
+        os.sched_setscheduler(0, policy, os.sched_param(0))
+        affinity = Affinity(min(everywhere))
+        for arguments in rounds:
+            affinity.note(*arguments)
+            yield os.sched_getaffinity(0), os.sched_getscheduler(0)
+
+    everywhere = os.sched_getaffinity(0)
+    with ThreadPoolExecutor(1) as thread:
+        seen = thread.submit(list, play()).result()
+    assert os.sched_getaffinity(0) == everywhere
+    return seen
+
+
+@pytest.fixture
+def home():
+    return {min(os.sched_getaffinity(0))}, os.SCHED_BATCH
+
+
+@pytest.fixture
+def away():
+    return os.sched_getaffinity(0), os.SCHED_OTHER
+
+
+def test_a_controller_leaves_its_core_only_while_it_is_late(home, away):
+    assert places([0.1], [0.9], *[[0.1]] * AWAY_ROUNDS) == [home, *[away] * AWAY_ROUNDS, home]
+
+
+@pytest.mark.parametrize("overloaded", [False, True])
+def test_a_controller_is_not_pinned_beside_busy_programs(home, away, overloaded):
+    seen = places(*[[0.1, True, overloaded]] * 10, *[[0.1]] * AWAY_ROUNDS)
+    assert seen == [*[away] * (9 + AWAY_ROUNDS), home]
+
+
+def test_a_late_controller_keeps_to_its_core_while_no_other_has_room(home, away):
+    late, overloaded = [2.0], [2.0, False, True]
+    assert places(overloaded, late, overloaded, overloaded) == [home, away, home, home]
+
+
+def test_a_policy_that_the_user_chose_is_kept():
+    assert {policy for _, policy in places([0.1], [0.9], policy=os.SCHED_IDLE)} == {os.SCHED_IDLE}
+
+
+def test_a_host_is_overloaded_at_its_start_and_while_every_core_is_behind():
+    overload = Overload([4, 4, 7, 7], 100)
+    assert overload.until == 100 + FULL_ROUNDS
+    for round in range(200, 210):
+        overload.see(round, [9.0, 9.0, 0.0, 0.0, 9.0])  # one core, and a plant
+    assert overload.until < 200
+    overload.see(210, [0.0, 0.0, 0.0, 1.0, 0.0])
+    assert overload.until == 209 + FULL_ROUNDS
+
+
+@pytest.mark.parametrize("at_home", [True, False])
+def test_the_end_of_a_killed_controller_waits_for_idle_time_if_there_is_any(home, away, at_home):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", TWO_THREADS], **pipes) as process:
+        process.stdout.readline()
+        cores, policy = home if at_home else away
+        os.sched_setaffinity(process.pid, cores)
+        os.sched_setscheduler(process.pid, policy, os.sched_param(0))
+        stand_aside(process.pid)
+        threads = map(int, os.listdir(f"/proc/{process.pid}/task"))
+        seen = [(os.sched_getaffinity(one), os.sched_getscheduler(one)) for one in threads]
+    assert seen == [(away[0], os.SCHED_IDLE if at_home else os.SCHED_OTHER)] * 2
+
+
+@pytest.mark.parametrize("lag", [0, 2, 7])
+def test_a_plant_that_lags_by_a_few_rounds_still_gives_timely_samples(lag):
+    model, period = scenarios.loads(scenario(40)), 100.0
+    plant = Plant(model, model.islands[0])
+    files = memory_file("clock", clock.SIZE), memory_file("pages", 2 * status.PAGE)
+    shared, pages = clock.SharedClock(files[0], True), status.StatusPages(files[1], 0, 2)
+    for descriptor in files:
+        os.close(descriptor)
+    shared.set_end(40)
+    size = len(wires.frame(plant, 0, 0))
+    with socket.socket(type=socket.SOCK_DGRAM) as own:
+        port, terminals = Port(own.fileno(), []), [Terminal(plant, 0, 0)]
+        loop = PlantLoop(shared, pages, 1, port, Observer(len, ""), 0.0, [plant], terminals, [])
+        for round in range(40):
+            shared.set(time.monotonic() - (round + lag) * period, period)
+            loop.run([], int, round, round + 1)
+            page = pages.memory[: status.PAGE]
+            newest = max(wires.round_of(page, status.FRAMES + at) for at in (0, size))
+            assert round + lag + 1 - newest <= TIMELY_ROUNDS
