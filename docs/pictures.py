@@ -1,6 +1,7 @@
 """Make the manual's pictures: ``python docs/pictures.py [watch] [report] [study]``.
 
-It needs the installed package, the test group and Chromium. The first picture runs Tarnvale live.
+It needs the installed package, the test group and Chromium. The first picture is of a live run that
+is small enough for two cores.
 """
 
 import io
@@ -18,6 +19,25 @@ from playwright.sync_api import sync_playwright
 import gridsieve
 
 DOCS = Path(__file__).parent
+
+
+def event(at, do, island, count=1, **keys):
+    return {"at": at, "do": do, "island": island, "count": count, **keys}
+
+
+FLEET = {
+    "name": "skerries",
+    "rounds": 3000,
+    "network": {"loss": 0.05, "spike_rate": 0.01},
+    "island": [{"name": "skerry", "count": 5, "controllers": 8, "degree": [3, 5]}],
+    "event": [
+        event(400, "load", "*", 4, scale=1.5),
+        event(600, "hijack", "skerry-0", attack="constant", share=0.0),
+        event(900, "hijack", "skerry-3", attack="spoof", voltage=0.02),
+        event(1400, "sensor", "skerry-4", sensor="current", fault="dead"),
+        event(1500, "load", "*", 4, scale=0.6),
+    ],
+}
 
 
 def save(name, *images):
@@ -43,10 +63,13 @@ def browser_page(height):
 
 
 def watch(scratch):
-    command = [sys.executable, "-m", "gridsieve", "run", "tarnvale", "--out", scratch / "live"]
+    gridsieve.save(FLEET, scratch / "fleet.toml")
+    words = "-m gridsieve run fleet.toml --out live --watch --slowdown 1".split()
     with (
-        subprocess.Popen([*command, "--watch"], stderr=subprocess.PIPE, text=True) as run,
-        browser_page(1060) as page,
+        browser_page(940) as page,
+        subprocess.Popen(
+            [sys.executable, *words], cwd=scratch, stderr=subprocess.PIPE, text=True
+        ) as run,
     ):
         page.goto(run.stderr.readline().split()[-1])
 
@@ -54,16 +77,19 @@ def watch(scratch):
             clock = "parseFloat(document.getElementById('clock').textContent)"
             page.wait_for_function(f"() => {clock} >= {seconds}")
 
-        page.get_by_title("skerry-12", exact=True).click()
+        page.get_by_title("skerry-2", exact=True).click()
         at(7)
-        for node, action, seconds in (("skerry-12/9", "Pause", 11), ("skerry-12/3", "Hijack", 18)):
+        for node, action, seconds in (("skerry-2/6", "Pause", 11), ("skerry-2/3", "Hijack", 18)):
             page.locator("[name=node]").select_option(node)
             page.get_by_role("button", name=action).click()
             at(seconds)
-        save("watch", page.screenshot())
+        picture = page.screenshot()
         page.get_by_role("button", name="Stop and judge").click()
         page.get_by_text("Open the report").wait_for()
         run.communicate()
+    if not gridsieve.open_run(scratch / "live").verdict.real_time:
+        sys.exit("the run was not in real time; try again on an idle machine")
+    save("watch", picture)
 
 
 def report(scratch):
