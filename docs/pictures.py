@@ -64,7 +64,7 @@ def browser_page(height):
 
 def watch(scratch):
     gridsieve.save(FLEET, scratch / "fleet.toml")
-    words = "-m gridsieve run fleet.toml --out live --watch --slowdown 1".split()
+    words = ["-m", "gridsieve", "run", "fleet.toml", "--out", "live", "--watch", "--slowdown", "1"]
     with (
         browser_page(940) as page,
         subprocess.Popen(

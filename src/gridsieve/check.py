@@ -1,5 +1,12 @@
-"""The public name of the ``check`` command's functions."""
+"""The ``check`` command, from Python."""
 
-from gridsieve.tools.check import Analysis, analyse, describe
+from gridsieve import api
+from gridsieve.tools import check
+from gridsieve.tools.check import Analysis, describe
 
 __all__ = ["Analysis", "analyse", "describe"]
+
+
+def analyse(scenario: api.Source) -> Analysis:
+    """What each island can withstand."""
+    return check.analyse(api.resolve(scenario))

@@ -16,10 +16,12 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place
 
 T = TypeVar("T")
 
 _MISSPELLED = 0.8  # how alike two names are, at least
+_MODULE = "gridsieve_plugin"
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -35,15 +37,15 @@ def policy(scenario: Scenario) -> type[Policy]:
 
 
 def check_options(scenario: Scenario) -> None:
-    """Refuse a misspelled option of a built-in policy. Any other may be meant for a plug-in that
-    the same file is also run with."""
+    """Refuse an option of a built-in policy that is misspelled, or is no number. Any other may be
+    meant for a plug-in that the same file is also run with."""
     for control in [scenario.control_of(island) for island in scenario.islands]:
-        if control.policy in POLICIES:
-            for name in sorted(control.options.keys() - OPTIONS):
-                for near in get_close_matches(name, OPTIONS, 1, _MISSPELLED):
-                    raise InputError(
-                        f"control.options.{name}: no such option; did you mean {near}?"
-                    )
+        for name, value in control.options.items() if control.policy in POLICIES else ():
+            place = Place("", "control.options") / name
+            if name in OPTIONS:
+                place.convert(value, float)
+            elif near := get_close_matches(name, OPTIONS, 1, _MISSPELLED):
+                raise place.error(f"no such option; did you mean {near[0]}?")
 
 
 def specs(scenario: Scenario) -> list[str]:
@@ -68,11 +70,16 @@ def load(spec: str, base_class: type[T]) -> type[T]:
     if not path.is_file():
         raise InputError(f"plug-in {spec}: there is no file {file}")
     try:
-        found = _run(path.resolve(), path.read_bytes()).get(name)
+        names = _run(path.resolve(), path.read_bytes())
     except Exception as error:
         raise InputError(str(failure(spec, error))) from None
-    if not (isinstance(found, type) and issubclass(found, base_class)):
-        raise InputError(f"plug-in {spec}: {file} has no subclass of {base_class.__name__} {name}")
+    found = names.get(name)
+    if not isinstance(found, type):
+        own = [key for key in names if getattr(names[key], "__module__", None) == _MODULE]
+        defined = ", ".join(key for key in own if isinstance(names[key], type)) or "none"
+        raise InputError(f"plug-in {spec}: the file has no class {name}; it defines {defined}")
+    if not issubclass(found, base_class):
+        raise InputError(f"plug-in {spec}: {name} is not a subclass of {base_class.__name__}")
     return found
 
 
@@ -112,4 +119,4 @@ def _ending(path: Path, source: bytes) -> str | None:
 @cache
 def _run(path: Path, source: bytes) -> dict[str, Any]:
     """Runs a file once, and again only if ``source`` shows that it was edited."""
-    return runpy.run_path(str(path), run_name="gridsieve_plugin")
+    return runpy.run_path(str(path), run_name=_MODULE)

@@ -5,8 +5,8 @@ from gridsieve.scenario.model import Scenario
 
 
 def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
-    """Refuse a load that an island cannot carry and, by running their files, wrong plug-ins."""
-    from gridsieve import plant
+    """Refuse a load that an island cannot carry, wrong options and, if asked, wrong plug-ins."""
+    from gridsieve import attacks, plant, plugins
 
     try:
         plant.precheck(scenario)
@@ -14,8 +14,11 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
             from gridsieve.judge import gate
 
             gate.check(scenario.expect)
+        plugins.check_options(scenario)
         if plug_ins:
             load_plug_ins(scenario)
+        else:
+            attacks.check(scenario, plug_ins=False)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
 
@@ -26,7 +29,6 @@ def load_plug_ins(scenario: Scenario) -> None:
     from gridsieve.firmware import program
 
     program.check(scenario)
-    plugins.check_options(scenario)
     plugins.try_out(scenario)
     plugins.policy(scenario)
     attacks.check(scenario)

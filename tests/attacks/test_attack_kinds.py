@@ -377,6 +377,17 @@ def test_a_users_attack_sees_the_inbox_and_sends_raw_datagrams(tmp_path):
     assert bodies == [bytes(bench.liar.site.neighbors)] * 6
 
 
+@pytest.mark.parametrize("returned", ["packet", "packet.message", "b'one datagram'"])
+def test_a_users_attack_that_returns_no_list_is_told_what_to_return(tmp_path, returned):
+    (tmp_path / "mine.py").write_text(
+        "from gridsieve.attacks import Attack\n"
+        "class Mine(Attack):\n"
+        f"    def tamper(self, slot, packet): return {returned}\n"
+    )
+    with pytest.raises(TypeError, match="tamper returns None after editing the packet"):
+        Bench(island_with({"attack": f"{tmp_path}/mine.py:Mine"})).run_until(61)
+
+
 @pytest.mark.parametrize(
     ("attack", "options", "words"),
     [

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import gridsieve
-from gridsieve import sweep
+from gridsieve import check, sweep
 
 FLEET = {"rounds": 60, "island": [{"name": "isle", "count": 11, "controllers": 4}]}
 
@@ -79,6 +79,11 @@ def test_wrong_names_are_input_errors(run, tmp_path):
 def test_a_wrong_argument_is_named(run, call, words):
     with pytest.raises(gridsieve.InputError, match=words):
         call(run)
+
+
+def test_check_takes_a_scenario_in_any_form():
+    assert check.analyse("split") == check.analyse(gridsieve.load("split"))
+    assert len(check.analyse(FLEET).islands) == 11
 
 
 def test_one_column_needs_no_list(run):

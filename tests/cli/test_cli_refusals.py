@@ -19,6 +19,13 @@ REFUSED = {
     "run small.toml --out a/b --rounds 0": "rounds",
     "run small.toml --out a/b --policy nothing": "nothing",
     "run small.toml --out a/b --policy empty.py:Absent": "Absent",
+    "run small.toml --out a/b --policy mine.py:mine": "has no class mine; it defines Mine",
+    "run small.toml --out a/b --policy mine.py:Mine": "Mine is not a subclass of Policy",
+    "run small.toml --out a/b --policy trim --set control.options.pull=high": "expected a number",
+    "check small.toml --policy trim --set control.options.pul=1": "did you mean pull",
+    "check small.toml --set event.0.attack=drive": "event[0].options.setpoint: missing",
+    "attack small.toml --out a/b --victim 2": "did you mean 'isle/2'",
+    "compare runs/absent": "runs/absent: no such file",
     "run small.toml --out a/b --slowdown nan": "--slowdown",
     "run small.toml --out a/b --spread": "--spread needs --hosts",
     "run small.toml --out a/b --hosts 127.0.0.1,127.0.0.2 --host-index 2": "--host-index",
@@ -57,6 +64,7 @@ buses = [{ name = "a", rating_kw = 10, load_kw = 500 }]
 def test_bad_input_is_refused_without_a_trace(shell, command, cause):
     (shell.folder / "heavy.toml").write_text(HEAVY)
     (shell.folder / "empty.py").touch()
+    (shell.folder / "mine.py").write_text("from pathlib import Path\nclass Mine: ...")
     (shell.folder / "used").mkdir()
     (shell.folder / "used/notes.txt").write_text("mine")
     before = shell.files()
@@ -65,6 +73,12 @@ def test_bad_input_is_refused_without_a_trace(shell, command, cause):
     assert "Traceback" not in done.stderr
     assert done.stdout == ""
     assert shell.files() == before
+
+
+def test_check_runs_no_plug_in_to_learn_its_options(shell):
+    (shell.folder / "trap.py").write_text("open('ran', 'w')")
+    shell("check", "small.toml", "--policy", "trap.py:P", "--set", "event.0.attack=trap.py:A")
+    assert not (shell.folder / "ran").exists()
 
 
 def test_a_refusal_is_json_too(shell):

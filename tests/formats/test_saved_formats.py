@@ -72,5 +72,16 @@ def test_gathering_leaves_a_finished_folder_as_it_is(tmp_path, name):
     assert contents(copy) == contents(HERE / name)
 
 
+def test_verify_does_not_take_an_older_format_for_a_changed_verdict(shell):
+    summary = shutil.copytree(HERE / "run-1", shell.folder / "old") / "summary.json"
+    assert "older format, and the same verdict" in shell("verify", "old").stdout
+    saved = json.loads(summary.read_text())
+    saved["promises"]["range"] = "broken"
+    summary.write_text(json.dumps(saved))
+    assert (
+        "differs from the saved summary.json in: format, promises" in shell("verify", "old").stdout
+    )
+
+
 def contents(folder):
     return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}

@@ -99,6 +99,7 @@ def test_numbers_that_can_be_read_in_one_way(load, separator, cell, value):
         ("buses.csv", "", "empty"),
         ("lines.csv", "from,to,ohm\nquay,mil,1", "line 2: unknown bus 'mil'; did you mean 'mill'"),
         ("lines.csv", "from,to,ohm\nquay,mill", "line 2: ohm: missing"),
+        ("lines.csv", "from,to,ohm\n,mill,1", "line 2: from: missing"),
         ("links.csv", "from,to\n", "no rows"),
         ("buses.csv", "name;rating_kw\nquay;1,200\nmill;5", "line 2: rating_kw: .*two ways"),
         (

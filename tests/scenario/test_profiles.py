@@ -116,6 +116,7 @@ def test_times_become_rounds(build, notes, heading, times, keys):
         ("time,feeder W\n0,5", {}, "columns = "),
         ("time,feeder\n0,5", {"columns": {"quay": []}}, "no heading"),
         ("time,bus,kw\n0,quay,5", {}, "bus_column"),
+        ("time,id,kw\n0,m7,5", {"bus_column": "id", "value_column": "kw"}, 'BUS = "NAME"'),
         ("time,feeder\n0,5", {"columns": {"quay": "feder"}}, "did you mean 'feeder'"),
         ("time,all\n0,1\n60,2\n\nTotal,3", {}, "line 5: time"),
     ],

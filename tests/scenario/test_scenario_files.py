@@ -75,6 +75,16 @@ REFUSED = [
     ("x = " + "[" * 5000, "not valid TOML"),
     ("round = 5" + ISLANDS, "round: unknown key 'round'; did you mean 'rounds'?"),
     ("[network]\nlos = 0.1" + ISLANDS, "network.los: unknown key 'los'; did you mean 'loss'?"),
+    ("loss = 0.1" + ISLANDS, "loss: this key belongs in [network], as network.loss"),
+    (ISLANDS + "rounds = 500", "island[1].rounds: this key belongs at the top of the file"),
+    ("[network]\nseed = 3" + ISLANDS, "network.seed: this key belongs at the top of the file"),
+    ("[limits]\nvoltage = 0.05" + ISLANDS, "limits.voltage: expected a pair"),
+    ("[limits]\nvoltage = [360, 400]" + ISLANDS, "limits.voltage[0]: expected a number < 1"),
+    (changed('[["quay", "mill"]]', '["quay", "mill"]'), "links[0]: expected a pair"),
+    (
+        event(f'{QUAY}, do = "pause", duration = 9'),
+        "unknown key 'duration'; expected one of at, do, nodes, island, count, until",
+    ),
     ("[network]\nloss = nan" + ISLANDS, "network.loss: expected a number >= 0.0, got nan"),
     ("[network]\nloss = 5" + ISLANDS, "network.loss: expected a number <= 1.0, got 5"),
     ("[network]\nspike_ms = inf" + ISLANDS, "network.spike_ms"),
@@ -156,11 +166,15 @@ def test_files_that_cannot_be_read(tmp_path):
     (tmp_path / "latin.toml").write_bytes(b'\nname = "\xe9"')
     with (tmp_path / "huge.toml").open("wb") as file:
         file.truncate(3 * 2**30)
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/scenario.toml").touch()
     for name, message in [
         ("latin.toml", "line 2: not UTF-8"),
         ("huge.toml", "limit of 2,048 MiB"),
         ("gone.toml", "no such file; the bundled scenarios are .*tarnvale"),
         (".", "a folder"),
+        ("latin", "did you mean .*latin.toml"),
+        ("run", "did you mean .*run/scenario.toml"),
     ]:
         with pytest.raises(InputError, match=message):
             scenario.load(tmp_path / name)

@@ -18,7 +18,7 @@ def gridsieve() -> None:
     \b
     Try:  gridsieve run tarnvale --out runs/first
 
-    Exit status: 0 every promise held, 1 a promise broke, 2 bad input, 3 inconclusive.
+    Exit status: 0 no promise broke, 1 one did, 2 bad input, 3 inconclusive, 4 an unmet [expect].
     """
 
 

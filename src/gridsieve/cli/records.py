@@ -95,10 +95,10 @@ def compare(
         if overrides:
             raise InputError("a finished run cannot be overridden; name its scenario instead")
         out = out or Path(first, "compare")
-    elif out is None:
-        raise InputError("--out is missing: the two runs of a scenario need a new folder")
     else:
         source = api.load(first, overrides=overrides, notify=terminal.note)
+        if out is None:
+            raise InputError("--out is missing: the two runs of a scenario need a new folder")
     result = api.compare(source, second, out=out, workers=workers)
     rows = [[key, *(run.shown.get(key, "") for run in result.runs)] for key in result.runs[0].shown]
     table = terminal.table(["", *(run.title for run in result.runs)], rows)

@@ -234,6 +234,8 @@ def _comparison(result: api.Run) -> str:
     except (OSError, msgspec.DecodeError):
         return "There is no readable summary.json to compare with."
     fresh = msgspec.json.decode(msgspec.json.encode(result.verdict))
+    if saved.get("format") != fresh["format"] and saved.get("promises") == fresh["promises"]:
+        return "The saved summary.json has an older format, and the same verdict on each promise."
     changed = [key for key, value in fresh.items() if saved.get(key, value) != value]
     if changed:
         return f"This differs from the saved summary.json in: {', '.join(changed)}."

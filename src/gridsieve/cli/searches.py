@@ -64,7 +64,10 @@ def fuzz(
 @_out_option
 @_count_option("--trials", TRIALS, "How many attacks to try.")
 @click.option(
-    "--liars", type=shell.COUNT, metavar="N", help="How many lie.  [default: any number allowed]"
+    "--liars",
+    type=shell.COUNT,
+    metavar="N",
+    help="How many lie, as far as the assumptions allow.  [default: any number]",
 )
 @click.option("--victim", metavar="NODE", help="Hijack only this node.")
 @click.option("--island", metavar="NAME", help="Attack only this island.")

@@ -47,7 +47,8 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
     """Check one table by itself. A plug-in's path is looked up from `base`, if there is one."""
     known = (*Event.__struct_fields__, *Draw.__struct_fields__)
     for key in table:
-        (place / key).choose("key", key, known)
+        if key not in known:
+            raise (place / key).unknown("key", key, _keys_of(table.get("do")) or known)
     (place / "do").choose("event", table.get("do"), KINDS)
     asked = {key: table[key] for key in Draw.__struct_fields__ if key in table}
     event = place.convert({key: table[key] for key in table if key not in asked}, Event)
@@ -74,6 +75,15 @@ def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Eve
     if draw and draw.count is None and not event.kind.any_bus:
         raise (place / "count").error("missing; say how many nodes to draw in each island")
     return event, draw
+
+
+def _keys_of(do: object) -> list[str]:
+    """All that some event of this kind takes, if it is a kind."""
+    if not isinstance(do, str) or (kind := KINDS.get(do)) is None:
+        return []
+    keys = ["at", "do", *kind.names, *["count"] * ("island" in kind.names), *kind.keys]
+    varieties = ATTACKS if "attack" in kind.keys else kind.faults
+    return list(dict.fromkeys(keys + [key for more in varieties.values() for key in more]))
 
 
 def _own_keys(event: Event, base: Path | None, place: Place) -> tuple[str, tuple[str, ...]]:

@@ -45,6 +45,9 @@ def locate(source: str | Path) -> Path:
         return Path(path)
     if str(source) in bundled():
         return _BUNDLED / f"{source}.toml"
+    for near in (f"{path}.toml", os.path.join(path, "scenario.toml")):
+        if os.path.isfile(near):
+            raise Place(str(source)).error(f"not a scenario file; did you mean {near}?")
     found = "a folder, not a scenario file" if is_folder else "no such file"
     raise Place(str(source)).error(f"{found}; the bundled scenarios are {', '.join(bundled())}")
 

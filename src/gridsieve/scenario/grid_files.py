@@ -344,4 +344,7 @@ def _line(sheet: _Sheet, row: int, spelled: Callable[[str], str]) -> Line:
 
 
 def _ends(sheet: _Sheet, row: int, spelled: Callable[[str], str]) -> tuple[str, str]:
+    for key in ("from", "to"):
+        if not sheet.text(row, key):
+            raise sheet.table.at(row, sheet.columns[key]).error("missing")
     return spelled(sheet.text(row, "from")), spelled(sheet.text(row, "to"))

@@ -48,7 +48,9 @@ class Place:
         choices = list(known)
         by_fold = {choice.casefold(): choice for choice in choices}
         cause = f"unknown {what} {shown(word)}"
-        if nearest := difflib.get_close_matches(word[:200].casefold(), by_fold, n=1):
+        folded = word[:200].casefold()
+        in_full = [choice for choice in by_fold if choice.endswith(f"/{folded}")]
+        if nearest := in_full or difflib.get_close_matches(folded, by_fold, n=1):
             return self.error(f"{cause}; did you mean {by_fold[nearest[0]]!r}?")
         more = ", ..." if len(choices) > 20 else ""
         return self.error(f"{cause}; expected one of {', '.join(choices[:20])}{more}")
@@ -90,6 +92,8 @@ class Place:
             return (place / stray).unknown("key", stray, keys)
         if missing := re.match(r"Object missing required field `(\w+)`", cause):
             return (place / missing[1]).error("missing")
+        if cause.startswith("Expected `array`") and len(getattr(kind, "item_types", ())) == 2:
+            cause = "Expected a pair, as in [a, b]"
         cause = re.sub(r"`([\w |]+)`", _in_words, cause.partition(", got ")[0])
         cause = cause.replace(f"{limits.MAGNITUDE}", f"{limits.MAGNITUDE:g}")
         return place.error(f"{cause[0].lower()}{cause[1:]}, got {shown(value)}")

@@ -22,6 +22,11 @@ Numbers = NDArray[np.float64]
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
 _THREADS = 8
+_PICK = (
+    'To pick columns, give the profile columns = { BUS = "HEADING" }; '
+    "for a table with a row for each bus, bus_column and value_column"
+)
+_PICK_ROWS = 'To pick rows by their name in bus_column, give the profile columns = { BUS = "NAME" }'
 # What loggers write for a reading that they missed.
 _GAP_MARKS = (-99, -99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -999999, -32768)
 _GAP_MARKS_ABOVE = (999, 999.9, 9999, 9999.9, 99999, 999999, 32767, 65535)
@@ -215,10 +220,7 @@ class _Reader:
                 what = "converter" if self._limit else "bus"
                 here = self._place / "columns" if self._profile.columns else self._table.place
                 error = here.unknown(what, name, [*self._by_name, _EVERY_BUS])
-                raise InputError(
-                    f'{error}\nTo pick columns, give the profile columns = {{ BUS = "HEADING" }}; '
-                    "for a table with a row for each bus, bus_column and value_column"
-                )
+                raise InputError(f"{error}\n{_PICK_ROWS if self._profile.bus_column else _PICK}")
         owner: dict[str, tuple[int, str]] = {}
         for rank, name, nodes in sorted(claims, key=lambda claim: claim[0]):
             for node in nodes:

@@ -47,8 +47,10 @@ def resolve(
     written_rounds = (place / "rounds").convert(data.get("rounds", Settings().rounds), Span)
     for key in ("island", "event", "profile", "series", "program"):
         if isinstance(data.get(key), dict):
-            raise (place / key).error(f"write [[{key}]], with two brackets")
-    document = place.convert(overrides.apply(data, changes, place), Document)
+            raise (place / key).error(f"write [[{key}]], with two brackets; in Python, a list")
+    tables = overrides.apply(data, changes, place)
+    _check_placement(tables, place)
+    document = place.convert(tables, Document)
     document.control.policy = events.built_in_or_plug_in(
         "policy",
         document.control.policy,
@@ -108,6 +110,22 @@ def resolve(
     rigs.check(scenario, place)
     _check_writable(scenario, place)
     return scenario
+
+
+def _check_placement(tables: Mapping[str, Any], place: Place) -> None:
+    """Say where a known key belongs. In TOML, a line added at the end joins the last table."""
+    defaults = Settings()
+    for name in ("control", "network", "sensors", "converters"):
+        for key in getattr(defaults, name).__struct_fields__:
+            if key in tables:
+                raise (place / key).error(f"this key belongs in [{name}], as {name}.{key}")
+    for name, value in tables.items():
+        listed = isinstance(value, list)
+        for number, table in enumerate(value if listed else [value]):
+            for key in ("seed", "rounds", "round_ms", "open_ended"):
+                if isinstance(table, dict) and key in table and name != "series":
+                    here = (place / name / number if listed else place / name) / key
+                    raise here.error("this key belongs at the top of the file, above every table")
 
 
 def _check_writable(scenario: Scenario, place: Place) -> None:
