@@ -1,6 +1,7 @@
 """Connected nodes come to hold the same board, and a liar controls its own entry alone."""
 
-from itertools import pairwise, permutations
+from collections import Counter
+from itertools import count, pairwise, permutations
 from random import Random
 from statistics import median
 
@@ -16,9 +17,12 @@ from gridsieve.control.params import (
     CHECKS_PER_ROUND,
     FLOOD_ROUNDS,
     HEARTBEAT_ROUNDS,
+    NEWS_SHARE,
+    NEWS_VOLTAGE,
     READING_LIFE_ROUNDS,
     TURNS_AHEAD,
 )
+from gridsieve.control.reading import is_outdated
 from gridsieve.control.screen import FORGED_READING
 
 
@@ -152,10 +156,48 @@ def test_no_reading_under_an_old_key_counts_or_is_held_against_its_relay():
 
 def test_a_round_checks_only_a_few_signatures():
     spokes = " ".join("a" + name for name in NAMES[1:20])
-    rig = Rig(20, spokes)
+    rig = Rig(20, spokes).settle()
+    rig.start("a")  # and is handed every reading at once
     sizes = [len(rig.board("a")) for _ in rig.each(6)]
     assert max(later - earlier for earlier, later in pairwise(sizes)) == CHECKS_PER_ROUND
     assert sizes[-1] == 20
+
+
+def dates_signed(rig, rounds):
+    """Of the readings that each node signs in the next rounds."""
+    dates = {name: set() for name in rig.nodes}
+    start = rig.round
+    for _ in rig.each(rounds):
+        for name, node in rig.nodes.items():
+            reading = node.controller.links.flooding.standing[node.site.index]
+            if reading is not None and reading.date >= start:
+                dates[name].add(reading.date)
+    return [date for each in dates.values() for date in each]
+
+
+def ring_with_chords(size):
+    return " ".join(NAMES[k] + NAMES[(k + step) % size] for k in range(size) for step in (1, 6))
+
+
+def test_a_large_island_starts_with_a_few_readings_and_commits_a_round():
+    rig = Rig(32, ring_with_chords(32))
+    assert max(Counter(dates_signed(rig, 2 * rig.grid.turn_rounds)).values()) <= 3
+    assert all(len(rig.board(name)) == 32 for name in rig.nodes)
+    rig = Rig(32, ring_with_chords(32))
+    synced = [sum(n.disk.setpoint is not None for n in rig.nodes.values()) for _ in rig.each(20)]
+    assert max(later - earlier for earlier, later in pairwise([0, *synced])) <= 4
+    assert {node.status for node in rig.nodes.values()} == {"ok"}
+
+
+@pytest.mark.parametrize(
+    ("size", "moves", "age"),
+    [(16, 1.1, 0), (32, 1.1, 30), (32, 11, 3), (32, 0.9, HEARTBEAT_ROUNDS)],
+)
+def test_news_waits_the_longer_the_smaller_it_is_and_the_larger_the_island(size, moves, age):
+    rig = Rig(size, chain(size))
+    last = rig.reading("a", 100, 1.0, 0.5)
+    for sample in [(1.0 + moves * NEWS_VOLTAGE, 0.5), (1.0, 0.5 - moves * NEWS_SHARE)]:
+        assert next(k for k in count() if is_outdated(last, rig.grid, 100 + k, *sample)) == age
 
 
 def test_however_a_load_swings_a_node_keeps_to_its_turns():

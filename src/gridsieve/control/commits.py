@@ -9,20 +9,28 @@ from typing import final
 from mypy_extensions import i64
 
 from gridsieve.control.output import Commit
-from gridsieve.control.params import COMMIT_ROUNDS, OVERDUE_ROUNDS, RETRY_ROUNDS
+from gridsieve.control.params import (
+    COMMIT_ROUNDS,
+    FIRST_COMMIT_ROUNDS,
+    OVERDUE_ROUNDS,
+    RETRY_ROUNDS,
+)
 from gridsieve.control.records import Record
 
 
 @final
 class Commits:
-    def __init__(self, setpoint: float | None, phase: i64) -> None:
-        """``phase`` differs between nodes, so that a fleet does not sync all at once."""
+    def __init__(self, setpoint: float | None, phase: i64, patience_rounds: i64 = 0) -> None:
+        """``phase`` differs between nodes, so that a fleet does not sync all at once.
+
+        That goes for the first commit too, as far as the island has patience.
+        """
         self.committed = nan if setpoint is None else setpoint
         self._synced = self.committed  # the same, but for a commit that landed during a hold
         self.confirmed_at: i64 = -1  # in this life
         self.failing = False  # the last commit failed
         self._phase = phase
-        self._due_at: i64 = 0
+        self._due_at: i64 = phase % (1 + min(patience_rounds, FIRST_COMMIT_ROUNDS))
         self._outdated = False  # the disk may hold a setpoint other than ``committed``
         self._queue: list[Record] = []
         self._retired: list[bytes] = []

@@ -19,15 +19,12 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.packet import Packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
-    HEARTBEAT_ROUNDS,
     NEVER,
-    NEWS_SHARE,
-    NEWS_VOLTAGE,
     READING_LIFE_ROUNDS,
     RESEND_ROUNDS,
     TURNS_AHEAD,
 )
-from gridsieve.control.reading import Reading, in_turn, sign_reading, with_drop
+from gridsieve.control.reading import Reading, in_turn, is_outdated, sign_reading, with_drop
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site
 
@@ -87,10 +84,16 @@ class Flooding:
         self._log: list[Origin] = []  # by rising number
         self._last_number: i64 = 0
         self._spent_turn: i64 = NEVER
+        # At the island's start all have news at once, and time to spare. They sign in the order
+        # of their turns, and once more when the voltage is restored, before any borrows a turn.
+        spread = min(site.grid.patience_rounds, site.grid.turn_rounds)
+        self._signs_from = spread - site.index * spread // site.grid.size
+        self._borrows_from = 2 * spread
 
     def forfeit_turns(self, round: i64) -> None:
         """After a restart, any turn that was open may have been spent."""
         self._spent_turn = self._site.grid.turn(self._site.index, round - 1) + TURNS_AHEAD
+        self._signs_from = self._borrows_from = NEVER
 
     def forget(self, round: i64, node: i64) -> None:
         """The node has a new key, which voids all that its old one signed and acknowledged."""
@@ -142,15 +145,14 @@ class Flooding:
         grid, me, date = self._site.grid, self._site.index, self._sensors.round
         last, doubts = self.standing[me], self._doubts.mine(round)
         if last is not None and not (
-            abs(voltage - last.voltage) > NEWS_VOLTAGE
-            or abs(share - last.share) > NEWS_SHARE
-            or date - last.date >= HEARTBEAT_ROUNDS
+            is_outdated(last, grid, date, voltage, share)
             or (doubts is not last.doubts and doubts != last.doubts)
         ):
             return
         open_turn = grid.turn(me, date)
         turn = max(self._spent_turn + 1, open_turn)
-        if turn <= open_turn + TURNS_AHEAD:
+        last_turn = open_turn + TURNS_AHEAD if date >= self._borrows_from else open_turn
+        if turn <= last_turn and date >= self._signs_from:
             self._spent_turn = turn
             key, generation = self._keyring.signing, self._keyring.generations[me]
             reading = sign_reading(

@@ -24,7 +24,7 @@ class Isolation:
         self, site: Site, keyring: Keyring, setpoint: float | None, stored: list[bytes]
     ) -> None:
         size = site.grid.size
-        self.commits = Commits(setpoint, site.grid.phase + site.index)
+        self.commits = Commits(setpoint, site.grid.phase + site.index, site.grid.patience_rounds)
         self.records: dict[int, Record] = {}  # the current ones that may be shown, by topic
         self.isolated = [""] * size  # by index: the reason of this node's isolation of it
         self.pending = [False] * size  # that isolation is still on its way to the disk

@@ -39,6 +39,10 @@ SHORTEST_TURN_ROUNDS: Final = 27
 """Small islands gain nothing from signing more often."""
 TURNS_AHEAD: Final = 3
 """That a node may borrow, to report a load step as it settles."""
+SMALL_ISLAND: Final = 16
+"""Up to so many nodes, checks are few and each reading weighs much, so no news waits."""
+PATIENCE_PER_NODE: Final = 2
+"""Rounds that the least news waits for each node beyond. It halves the readings after a step."""
 CHECKS_PER_ROUND: Final = 6
 """Of signatures: 120 microseconds at most. With 4, an island of 64 settles later."""
 EASE_PER_ROUND: Final = 0.06
@@ -102,6 +106,8 @@ OVERDUE_ROUNDS: Final = UNCOMMITTED_ROUNDS - 4
 """With no commit for so long, the setpoint stops. A few rounds are left for lateness."""
 COMMIT_ROUNDS: Final = OVERDUE_ROUNDS // 2
 """Between commits. The other half is for a slow sync."""
+FIRST_COMMIT_ROUNDS: Final = HOLD_ROUNDS - MOST_AHEAD_ROUNDS
+"""The most that a new island's first commits are spread over: all join before any would hold."""
 RETRY_ROUNDS: Final = STALE_ROUNDS // 2
 """From the start of a failed commit to the next, so that a slow failure is retried at once."""
 GATE_RENEWAL_ROUNDS: Final = STALE_ROUNDS // 2

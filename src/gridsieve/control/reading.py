@@ -9,7 +9,14 @@ from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.frame import WORD_BYTES, Malformed, whole
 from gridsieve.control.keys import PUBLIC_KEY_BYTES
-from gridsieve.control.params import LARGEST, TURNS_AHEAD, clip
+from gridsieve.control.params import (
+    HEARTBEAT_ROUNDS,
+    LARGEST,
+    NEWS_SHARE,
+    NEWS_VOLTAGE,
+    TURNS_AHEAD,
+    clip,
+)
 from gridsieve.control.seal import SIGNATURE_BYTES, sign, verify_signature
 from gridsieve.control.site import Grid
 
@@ -108,6 +115,19 @@ def drop_at(drops: i64, place: i64) -> float:
 def in_turn(reading: Reading, grid: Grid) -> bool:
     """The rate limit. It needs no state, so all nodes agree on it."""
     return 0 <= reading.turn - grid.turn(reading.origin, reading.date) <= TURNS_AHEAD
+
+
+def is_outdated(last: Reading, grid: Grid, date: i64, voltage: float, share: float) -> bool:
+    """Whether a sample is worth a new reading, which costs every node of the island a check.
+
+    The least news waits until the last reading is as old as the island's patience, and a move ten
+    times as large until it is a tenth as old.
+    """
+    age = date - last.date
+    move = max(abs(voltage - last.voltage) / NEWS_VOLTAGE, abs(share - last.share) / NEWS_SHARE)
+    return age >= HEARTBEAT_ROUNDS or (
+        move > 1.0 and move * float(age) >= float(grid.patience_rounds)
+    )
 
 
 def sign_reading(

@@ -10,8 +10,10 @@ from mypy_extensions import i64, mypyc_attr
 from gridsieve.control.params import (
     HEARTBEAT_ROUNDS,
     NOISE_SIGMAS,
+    PATIENCE_PER_NODE,
     PULL_PER_ROUND,
     SHORTEST_TURN_ROUNDS,
+    SMALL_ISLAND,
     TURNS_PER_ROUND,
     WANDER_SHARE,
 )
@@ -152,6 +154,10 @@ class Grid:
         ]
         self.turn_rounds: i64 = min(
             max(int(len(ratings) / TURNS_PER_ROUND), SHORTEST_TURN_ROUNDS), HEARTBEAT_ROUNDS
+        )
+        # A reading costs each node a check, so a large island spreads what all would do at once.
+        self.patience_rounds: i64 = min(
+            PATIENCE_PER_NODE * max(len(ratings) - SMALL_ISLAND, 0), HEARTBEAT_ROUNDS
         )
 
     def turn(self, node: i64, date: i64) -> i64:
