@@ -125,3 +125,16 @@ def test_a_replacement_that_comes_after_the_end_does_not_hold_up_the_verdict(par
     first.ends(0)
     assert "still running" not in first.text
     assert first.faults("lost", node="isle-0/1")
+
+
+def test_host_0_that_died_while_judging_is_told_how_to_get_its_verdict(part, write, start):
+    write(scenario(50))
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    for command in (first, second):
+        command.ends(0)
+    (first.out / "summary.json").unlink()
+    again = part(0, 2, *SPREAD)
+    again.ends(2)
+    assert "gridsieve gather" in again.text and "remove" not in again.text
+    start(first.out.name, verb=["gather"]).ends(0)
+    assert first.summary["rounds_run"] == 50

@@ -118,9 +118,11 @@ def claim(
 
 
 def taken(folder: Path) -> InputError:
+    advice = "Name a new one, or remove it."
+    if (folder / "run.json").exists() and not (folder / "summary.json").exists():
+        advice = "Its run has no verdict yet: `gridsieve gather` gives one. Or name a new folder."
     return InputError(
-        f"{folder}: this folder is not empty, and results are never overwritten. "
-        "Name a new one, or remove it."
+        f"{folder}: this folder is not empty, and results are never overwritten. {advice}"
     )
 
 
