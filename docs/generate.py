@@ -37,7 +37,10 @@ def free_parameters():
 
 
 def parameters():
-    return table(["parameter", "value", "origin"], free_parameters())
+    """Those that the law's equations name."""
+    law = (DOCS / "controller.md").read_text().partition("<!-- parameters -->")[0]
+    named = [row for row in free_parameters() if row[0].strip("`") in law]
+    return table(["parameter", "value", "origin"], named)
 
 
 TABLES = {make.__name__: make for make in (commands, parameters)}

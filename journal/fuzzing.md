@@ -45,3 +45,9 @@ minority assumption left for a few rounds in one scenario in nine, and shrinking
 
 Half of the events are timed to another one, and an event is kept only if the compromised stay few enough. The tests run each
 file in `tests/fuzz/cases/`.
+
+## Beside the scenarios
+
+`tests/attacks/test_hostile_datagrams.py` feeds controllers authentic datagrams with hostile contents, and `tests/attacks/fuzz_datagrams.py` runs the
+same checks under atheris. `fuzz` simplifies the first three failures of each kind, with `--out` or for a single seed, while the same clause still breaks.
+`attack` simplifies its worst trial while four fifths of the harm remain.

@@ -1,6 +1,6 @@
 """Every constant of the controller. Voltages and shares are per unit, and times are in rounds.
 
-The table in docs/controller.md is made from the free ones, and test_control_law.py
+The table in docs/controller.md shows some of the free ones, and test_control_law.py
 holds the relations between them. What depends on the island is derived in ``site.Grid``.
 """
 
