@@ -23,7 +23,7 @@ def commands():
     for name, command in cli.gridsieve.commands.items():
         arguments = [each for each in command.params if isinstance(each, click.Argument)]
         usage = " ".join([name, *(each.make_metavar(click.Context(command)) for each in arguments)])
-        summary = " ".join(command.help.split("\n\n")[0].split())
+        summary = re.split(r"(?<=\.)\s", command.help)[0]
         rows.append(["`" + usage.replace("|", r"\|") + "`", summary])
     return table(["command", "does"], rows)
 

@@ -47,3 +47,14 @@ The limits are tight because the smoothed observer moves little in a round. On t
 search gave a voltage limit of 0.015 and only 11 false isolations in bad weather. That does not save the
 policy. In `cascade` it still split at least one of six islands on 18 of 20 seeds, and the wider limit let
 colluders walk the voltage by 0.15, as far as the setpoints go.
+
+## Where each fails
+
+With these values, at 614d288. `screened` breaks no promise in any of these bundled scenarios.
+
+| scenario | policy | result |
+|---|---|---|
+| `cascade` | `threshold` | 222 false isolations, and none on clean links. |
+| `split` | `trim` | Shares stay 0.37 apart. |
+| `walk`, on a seed chosen so that `trim` agrees without its three `stealth` colluders | `trim`, `threshold` | Shares part by 0.12. Under `threshold` a bus reaches 1.08. |
+| `overload` | `average` | A bus reaches 1.14. |

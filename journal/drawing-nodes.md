@@ -52,3 +52,9 @@ each stretch between turning points, and the search keeps a count of each compro
 The draws are the same, in these and in Tarnvale and the gauntlet on seeds 1 to 8. Events that all overlap are still quadratic.
 The weather and the crash timeline had the same fault, and now keep their edges in order: a virtual run of 16,100 rounds with
 8,000 named links and cuts takes 5.7 s, judging included.
+
+## What a draw can count on
+
+A generated island's lines keep every bus within 0.025 of the mean voltage while each load moves by 60%. Its random links include a loop through all nodes,
+and span at most 8 hops for up to 64 controllers, unless `degree` is 2. Draws avoid splitting the healthy nodes. The search is bounded, and an island may
+have 500 drawn hijacks and sensor faults.

@@ -35,3 +35,10 @@ link, since that finds the one-link answers and proves when there is none.
 of 16, and gave no answer at 64. One attempt takes 0.02 s and costs about one link more (15 against
 14 on the ladder). Above 20 nodes the links come from growing a clique, which is always right and
 less thrifty: 43 against 35 on a ladder of 32. The floors are weak here, and the text says so.
+
+## What the answers leave out
+
+Large islands get a range for robustness. Stability is computed under `screened`, for up to 64 controllers. Behind a long line, `line_error` can hide a
+false voltage of 0.01 even where one counts as named. Each offer of links and meters stands alone. In the JSON, a departure from the assumptions has its
+promise's name for it, or one of `connected` (the healthy nodes are in several pieces), `disk` (a node cannot commit), `unlinked` (a node has no link)
+and `steady_state` (equal shares pass a limit).

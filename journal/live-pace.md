@@ -73,3 +73,9 @@ cost no CPU. On 32, with 8 loops, it took 160 µs to 200, and missed rounds from
 set that off, another core has to have room at the same time.
 
 Evenly spaced calendars did more on an idle machine: 0.15% against 0.23%, in 15 runs each. Calendars are drawn from the islands' names, so a few islands can share one.
+
+## The thresholds
+
+At 614d288, a run is in real time if steady rounds need at most 60% of the cores and start-up 75% (115% from 1,000 rounds on). Otherwise it is slowed
+until they need 50% and 75%. On many machines the warm-up counts all that each is busy with, the network included, and from 16 hosts on
+`--spread` deals an island over a group of 8 to 15.

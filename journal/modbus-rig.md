@@ -20,3 +20,8 @@ An answer that takes over 5 rounds counts as lost, so a starved plant process ca
 
 With 1 A steps and 5% loss, one live run each (seeds 1 to 6, a load average near 50 on 32 cores): `constant`, `offset`, `two_faced`,
 `garbage` and `forge` were isolated in 1, 1, 3, 3 and 2 rounds, and `stealth` went unnoticed. All held, with no false alarm.
+
+## Before the first write
+
+Every register is read once, and a voltage or setpoint that is implausible refuses the run: it shows a wrong address, type or scale.
+Each round then reads before it writes, which is why controllers steer in every second round.

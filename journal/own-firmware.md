@@ -30,3 +30,8 @@ frozen machine does not wake up to a hang.
 `safe` alone would pass. So the resolved scenario counts its dropped events, and any fails the gate. The judge evaluates the
 gate, so `run`, `verify` and `sweep` cannot differ. A promise that is not named may not break, a figure without a value meets
 no bound, and an inconclusive run passes nothing.
+
+## The protocol's edges
+
+Neighbors check only that a program's setpoint is continuous, so its arithmetic need not match ours. `timeout_s` holds for the first answer too.
+The process is killed when its node crashes or the run ends. A sweep refuses to resume after the program was rebuilt.

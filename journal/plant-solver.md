@@ -85,3 +85,12 @@ CPU time in µs per converter-round, compiled, on a ring: the worst of three run
 | 256 | 0.28 | 0.32 | 0.79 |
 
 The solver uses no BLAS, and so gives the same bits on any number of cores.
+
+## The model's edges
+
+The solver works to 1e-9 per unit. A converter clips setpoints to 0 to 2, and ignores NaN; if its limits cross, the ceiling wins. Below 0.7 per unit generation
+becomes a constant current, and it has faded to nothing at 1.5. A brownout ends as soon as a higher operating point exists. The test of a load before a run puts
+every setpoint at `1 + droop`, or `1 − droop` for generation, and leaves out converters' own limits, trips and open lines.
+
+A reading is rounded last, to any `resolution_v` or `resolution_a`, and controllers allow for half a step. `bias`, `drift` and `noise` add up, `stuck` hides them,
+and `dead` hides everything. Adding an event or an island changes no other sensor's noise.

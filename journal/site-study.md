@@ -42,3 +42,8 @@ The first page said "buy this first" of meters for 47,000, while one link for 1,
 It now names both the purchase that removes the most and the best value.
 
 Purchases are tried alone. A greedy order would take a study for each step, and would never find meters, which work only in pairs.
+
+## The search, in order
+
+Each node is attacked for `--trials` runs. What hurts through one node is then tried on all others and with every purchase, and searched further.
+The three worst run on the fresh seeds, and the worst of those is reported. New meters count among the nodes whose harm is summed.

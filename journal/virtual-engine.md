@@ -73,3 +73,8 @@ the judge 8% and the generator 1%.
 
 The node calls its controller through untyped attributes, so that a test can put a broken
 one in its place. Typing them would save part of those 1.9 µs, and the controller costs five times as much.
+
+## Faults, exactly
+
+On both engines a datagram arrives in the next round, plus its delay rounded up. It waits at its sender, so a crash or cut loses it. An `old` disk is as it was
+after its first commit, and a `damaged` one has about half of its records spoiled. The virtual engine skips only those checks of tags and signatures whose outcome it knows.
