@@ -87,8 +87,19 @@ class Folder:
 
     def part(self, table: str, names: list[str]) -> pa.Table:
         """A long table's rows for these nodes or buses. A whole one may not fit in memory."""
+        files = [file for file, held in self._names_by_file[table] if held.intersection(names)]
         wanted = pc.field(COLUMNS[table].split()[1]).isin(pa.array(names, pa.string()))
-        return self.datasets[table].to_table(filter=wanted)
+        return ds.dataset(files, self.datasets[table].schema).to_table(filter=wanted)
+
+    @cached_property
+    def _names_by_file(self) -> dict[str, list[tuple[str, set[str]]]]:
+        found = defaultdict(list)
+        for table in LONG:
+            key = COLUMNS[table].split()[1]
+            for file in self.datasets[table].files:
+                names = pq.read_table(file, columns=[key], read_dictionary=[key])[key].unique()
+                found[table].append((file, set(names.to_pylist())))
+        return found
 
     def islands(self) -> Iterator["Island"]:
         return (Island(self, spec) for spec in self.scenario["island"])
