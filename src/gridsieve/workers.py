@@ -5,6 +5,7 @@ again, so a notebook or a script without a ``__main__`` guard can use them.
 """
 
 import ctypes
+import gc
 import multiprocessing
 import os
 import re
@@ -15,7 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from gridsieve.errors import SimulatorError
 
@@ -24,7 +25,11 @@ Result = TypeVar("Result")
 
 PR_SET_PDEATHSIG = 1
 _OMP_PAUSE_SOFT = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_KEPT_BYTES = 32 << 20  # the most that glibc will take from its heap in one piece
 _OPENMP = re.compile(r"/lib[gi]?omp5?(-\w+)?\.so[.\d]*$")
+
+_job: Callable[[int], Any] | None = None  # in a worker of `each`: the work on an item, by its place
 
 
 def cores() -> int:
@@ -48,6 +53,20 @@ def adopt(parent: int) -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _spare_pages()
+
+
+def _spare_pages() -> None:
+    """A fresh page costs a fault, and each of a worker's tasks needs much the same memory.
+
+    So freed memory is kept, NumPy and Arrow share it, and no collection copies inherited pages.
+    """
+    gc.freeze()
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none
+        mallopt(_M_MMAP_THRESHOLD, _KEPT_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, 2 * _KEPT_BYTES)
+    if arrow := sys.modules.get("pyarrow"):
+        arrow.set_memory_pool(arrow.system_memory_pool())
 
 
 @contextmanager
@@ -91,13 +110,15 @@ def _openmp() -> list[ctypes.CDLL]:
 
 
 @contextmanager
-def pool(workers: int | None = None) -> Iterator[ProcessPoolExecutor]:
+def pool(
+    workers: int | None = None, job: Callable[[int], Any] | None = None
+) -> Iterator[ProcessPoolExecutor]:
     """An executor whose workers end at once when the block ends in an exception or Ctrl-C."""
     executor = ProcessPoolExecutor(
         workers or cores(),
         mp_context=multiprocessing.get_context("fork"),
-        initializer=adopt,
-        initargs=(os.getpid(),),
+        initializer=_begin,
+        initargs=(os.getpid(), job),
     )
     try:
         with forking():
@@ -114,13 +135,27 @@ def pool(workers: int | None = None) -> Iterator[ProcessPoolExecutor]:
         executor.shutdown(cancel_futures=True)
 
 
+def _begin(parent: int, job: Callable[[int], Any] | None) -> None:
+    global _job
+    _job = job
+    adopt(parent)
+
+
+def _work(place: int) -> Any:
+    assert _job is not None
+    return _job(place)
+
+
 def each(
     function: Callable[[Item], Result], items: Sequence[Item], workers: int | None = None
 ) -> Iterator[Result]:
-    """The function's results, in the order of the items. One worker means this process."""
+    """The function's results, in the order of the items. One worker means this process.
+
+    Workers inherit the function and the items. Only the results are pickled.
+    """
     count = min(workers or cores(), len(items))
     if count <= 1:
         yield from map(function, items)
         return
-    with pool(count) as executor:
-        yield from executor.map(function, items)
+    with pool(count, lambda place: function(items[place])) as executor:
+        yield from executor.map(_work, range(len(items)))
