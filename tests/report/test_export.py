@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
@@ -47,6 +48,15 @@ def test_labels_follow_the_schedule(out):
     assert set(rows[rows.is_hijack & (rows["round"] > 65)].verdict) == {"hijacked"}
     stored = pd.read_parquet(out / "labelled.parquet")
     pd.testing.assert_frame_equal(rows, stored, check_dtype=False, check_exact=True)
+
+
+def test_the_data_set_is_the_same_bytes_each_time(attacked, out, tmp_path):
+    """Arrow gives up a dictionary that repeats a word, and pads its page with stray memory."""
+    export(attacked.folder, tmp_path)
+    assert (tmp_path / "labelled.parquet").read_bytes() == (out / "labelled.parquet").read_bytes()
+    stored = pq.read_metadata(out / "labelled.parquet")
+    verdict = stored.row_group(0).column(stored.schema.names.index("verdict"))
+    assert "RLE_DICTIONARY" in verdict.encodings
 
 
 def test_features_are_what_was_sent(attacked, out):

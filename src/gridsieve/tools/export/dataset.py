@@ -62,7 +62,8 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
         for hit in dossier.hits.get(name, [])
         if hit.do in CAUSES
     ]
-    verdicts = [VERDICT_NAMES.get(bit, "") for bit in range(max(VERDICT_NAMES) + 1)]
+    bits = sorted(VERDICT_NAMES)
+    verdicts = [VERDICT_NAMES[bit] for bit in bits]
     problems: list[str] = []
     for chunk in chunks.read(setting, problems):
         rounds, new = chunk.rounds[chunk.new], chunk.new
@@ -79,7 +80,7 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
             _numbers(_neighbors_median(graph, sent.est_share)),
             _numbers(chunk.voltage[new]),
             _numbers(chunk.share[new]),
-            _words(np.where(held > 0, held, -1), verdicts),
+            _words(np.searchsorted(bits, held, side="right") - 1, verdicts),
             *_labels(hits, chunk.start, sent),
         ]
         # A round that never ran has no label. Nor has one in which format 1 lost a liar's
