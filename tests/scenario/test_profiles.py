@@ -339,3 +339,12 @@ def test_the_time_formats_that_a_refusal_offers_read_the_table(build, first, sec
     for format in formats:
         (series,) = build(text, time_format=format).series
         assert np.frombuffer(series.rounds, np.int32).tolist() == [0, 100]
+
+
+def test_profiles_that_name_one_file_read_it_once(build, notes):
+    text = "time,a,b\n00:00,2,0.5\n01:00,3,0.1\n\nMade by a logger\n"
+    mill = {"file": "p.csv", "compress": 3600, "columns": {"mill": "b"}}
+    found = faced(build(text, mill, columns={"quay": "a"}))
+    assert steps(found.load_kw[:, QUAY]) == {0: 20, 100: 30}
+    assert steps(found.load_kw[:, MILL]) == {0: -5, 100: -1}
+    assert sum("skipped the footer" in note for note in notes) == 1

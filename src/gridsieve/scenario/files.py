@@ -1,9 +1,11 @@
 """Scenarios to and from TOML."""
 
 import os
+import pickle
 import re
 import tomllib
 from collections.abc import Callable, Iterator, Mapping
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
@@ -76,7 +78,14 @@ def from_dict(
 def read_resolved(path: str | Path) -> Scenario:
     """Read a run folder's ``scenario.toml``. Nothing is drawn, and no plug-in is looked up."""
     place = Place(str(path))
-    return check_resolved(_parse(read_text(Path(path)), place), Path(path).parent, place)
+    data = pickle.loads(_parsed_once(read_text(Path(path)), place))
+    return check_resolved(data, Path(path).parent, place)
+
+
+@lru_cache(maxsize=2)
+def _parsed_once(text: str, place: Place) -> bytes:
+    """Judging, reporting and comparing each read a run's scenario, and each may edit its copy."""
+    return pickle.dumps(_parse(text, place))
 
 
 def read_event(text: str, scenario: Scenario, at: int) -> Event:

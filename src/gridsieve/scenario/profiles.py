@@ -18,6 +18,7 @@ from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller
 
 Numbers = NDArray[np.float64]
+_Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and decimal mark
 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
@@ -48,8 +49,9 @@ def read(
     notify: Callable[[str], None],
 ) -> list[Series]:
     readers: list[_Reader] = []
+    tables: _Tables = {}
     for number, profile in enumerate(profiles):
-        reader = _Reader(profile, islands, settings, base, place / number, notify)
+        reader = _Reader(profile, islands, settings, base, place / number, notify, tables)
         for earlier in readers:
             reader.compare(earlier)
         readers.append(reader)
@@ -67,6 +69,7 @@ class _Reader:
         base: Path,
         place: Place,
         notify: Callable[[str], None],
+        tables: _Tables,
     ) -> None:
         self._profile, self._settings, self._place = profile, settings, place
         self._drives = (place / "drives").choose("quantity", profile.drives or "load", _DRIVES)
@@ -87,9 +90,12 @@ class _Reader:
                     self._by_name.setdefault(name, []).append(node)
         self._spelled = speller(self._by_name)
 
-        table = self._table = Table(
-            base / profile.file, self._fit, notify, decimal=profile.decimal, footer=True
-        )
+        key = profile.file, profile.decimal
+        if key not in tables or self._fit(tables[key].headings) < 1:
+            tables[key] = Table(
+                base / profile.file, self._fit, notify, decimal=profile.decimal, footer=True
+            )
+        table = self._table = tables[key]
         own = self._time_columns()
         table.require_rows()
         self._times = None if profile.step_s else times.Times(table, own, self._reading())
