@@ -1,5 +1,8 @@
 """How far one run's grid lay from another's, round by round."""
 
+from collections.abc import Iterator
+from dataclasses import replace
+
 import numpy as np
 from msgspec import Struct
 
@@ -47,10 +50,16 @@ def measure(cases: tuple[Case, Case]) -> IslandShifts:
         return found if found.size > known.size else known
 
     voltage, current = Shift(), Shift()
-    for one, other in zip(*(chunks.read(Setting(case), []) for case in cases), strict=False):
+    for one, other in zip(*map(_grid_rows, cases), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
         volts = one.bus_voltage[both] - other.bus_voltage[both]
         shares = (one.share[both] - other.share[both]) * (one.honest[both] & other.honest[both])
         voltage = greater(voltage, volts, one.start, [island.volts] * len(names))
         current = greater(current, shares, one.start, rated_amperes(island))
     return IslandShifts(name=island.name, voltage=voltage, current=current)
+
+
+def _grid_rows(case: Case) -> Iterator[chunks.Chunk]:
+    """Chunks without what the controllers recorded, which is most of the reading."""
+    groups = {table: found for table, found in case.groups.items() if table in ("plant", "buses")}
+    return chunks.read(Setting(replace(case, groups=groups)), [])

@@ -122,7 +122,8 @@ def _through(low: Array, high: Array, edges: Array) -> tuple[Array, Array]:
 
 
 def _halved(extreme: np.ufunc, values: Array) -> Array:
-    return np.asarray(extreme.reduceat(values, np.arange(0, len(values), 2), axis=0))
+    odd_one = values[len(values) // 2 * 2 :]
+    return np.concatenate([extreme(values[:-1:2], values[1::2]), odd_one])
 
 
 def _every_other(edges: Array) -> Array:
