@@ -58,6 +58,12 @@ def records(table: Path, columns: Sequence[str], problems: list[str]) -> Iterato
                 yield from zip(*(batch.column(name).to_pylist() for name in columns), strict=True)
 
 
+def numbers(table: Path, column: str) -> Array:
+    """A whole column of an intact table, in the order of its files. Nulls come as NaN."""
+    parts = (_open(path).read([column], use_threads=False) for path in table_files(table))
+    return np.concatenate([_numbers(part.column(column)) for part in parts])
+
+
 def locate(table: Path, key: str, problems: list[str]) -> dict[str, list[Group]]:
     """By island, the row groups whose column ``key`` may name a node of it."""
     found: dict[str, list[Group]] = defaultdict(list)

@@ -8,12 +8,12 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from gridsieve import api, recording
 from gridsieve.errors import SimulatorError
 from gridsieve.judge.verdict import PROMISES, Status, Verdict
 from gridsieve.runfolder import folders
 from gridsieve.scenario import attachments, dumps
 from gridsieve.scenario.model import Scenario
+from gridsieve.tools.scratch import scratch_run
 
 
 class Failure(Struct, frozen=True):
@@ -56,8 +56,7 @@ class Trial(Struct, kw_only=True):
 def attempt(scenario: Scenario) -> Trial:
     with tempfile.TemporaryDirectory(prefix="gridsieve-trial-") as folder:
         try:
-            recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
-            verdict = api.open_run(folder, workers=1).verdict
+            verdict = scratch_run(scenario, folder).verdict
         except Exception as error:  # a crash is a finding like any other
             return Trial(failures=[_crash(error)])
     return trial_of(verdict)

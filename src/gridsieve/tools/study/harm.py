@@ -1,18 +1,18 @@
 """What an attack adds to the same run without it, in a planner's units."""
 
 import tempfile
-from pathlib import Path
 from statistics import fmean, median
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, structs
 
-from gridsieve import api, recording
 from gridsieve.errors import SimulatorError
+from gridsieve.judge import tables
 from gridsieve.judge.terms import QUIET, Array
 from gridsieve.judge.verdict import Verdict
 from gridsieve.scenario.model import Event, Scenario
+from gridsieve.tools.scratch import scratch_run
 
 
 class AddedHarm(Struct, kw_only=True):
@@ -46,16 +46,15 @@ class Trace(NamedTuple):
 def trace(scenario: Scenario) -> Trace:
     (island,) = scenario.islands
     with tempfile.TemporaryDirectory(prefix="gridsieve-study-") as folder:
-        recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
-        run = api.open_run(folder, workers=1)
+        run = scratch_run(scenario, folder)
         if run.verdict.inconclusive:
             raise SimulatorError(
                 f"a run of the study proved nothing: {run.verdict.inconclusive[0]}"
             )
 
         def read(table: str, column: str, width: int) -> Array:
-            values = run.table(table, columns=[column])[column].to_numpy()
-            return np.asarray(values.reshape(scenario.rounds, -1)[QUIET:, :width])
+            values = tables.numbers(run.folder / f"{table}.parquet", column)
+            return values.reshape(scenario.rounds, -1)[QUIET:, :width]
 
         converters, others = len(island.converters), len(island.plain_buses)
         voltage = read("plant", "voltage", converters)

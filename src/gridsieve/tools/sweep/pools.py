@@ -32,7 +32,9 @@ class Pool(NamedTuple):
 @contextmanager
 def local(count: int, folder: Path) -> Iterator[Pool]:
     # Imported before the fork, so that the workers need not each do it.
-    import gridsieve.engine.virtual
+    import pyarrow.dataset  # noqa: F401 - and with it pandas, if that is there
+
+    import gridsieve.tools.scratch
     import gridsieve.tools.sweep.labelling  # noqa: F401
 
     scratch = folder / SCRATCH

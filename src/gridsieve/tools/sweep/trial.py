@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
-from gridsieve import __version__, api, plugins, recording
+from gridsieve import __version__, api, plugins
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
@@ -133,12 +133,12 @@ def program_digests(scenario: Scenario) -> dict[str, str]:
 
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
+    from gridsieve.tools.scratch import scratch_run
     from gridsieve.tools.sweep.labelling import measure
 
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
-            recording.record(job.scenario, Path(folder), engine="virtual", workers=1, sync=False)
-            run = api.open_run(folder, workers=1)
+            run = scratch_run(job.scenario, folder)
         except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
             return RunFigures(error=str(error))
         if run.verdict.inconclusive:

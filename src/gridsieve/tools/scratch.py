@@ -1,0 +1,13 @@
+"""A run that is only wanted for its verdict and its rows, as a search or a sweep makes many."""
+
+from pathlib import Path
+
+import gridsieve.engine.virtual  # noqa: F401 - now, so that forked workers need not each import it
+from gridsieve import api, recording
+from gridsieve.scenario.model import Scenario
+
+
+def scratch_run(scenario: Scenario, folder: str) -> api.Run:
+    """Run and judge on one core. Nothing is synced, since the folder is thrown away."""
+    recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
+    return api.open_run(folder, workers=1)
