@@ -7,9 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from bench import fleets, live, trial
+from bench import commands, fleets, live, trial
 from bench.sheet import Sheet
-from gridsieve import scenario
+from gridsieve import cli, scenario
 
 
 @pytest.mark.parametrize("uneven", [False, True])
@@ -53,3 +53,16 @@ def test_the_slowest_restart_counts(tmp_path, last, rounds_to_ok):
     pq.write_table(pa.table(events), tmp_path / "events.parquet")
     pq.write_table(pa.table(rows), tmp_path / "rounds.parquet")
     assert live.returns(tmp_path, 100) == (4, rounds_to_ok)
+
+
+@pytest.mark.serial
+def test_every_command_is_timed(tmp_path, monkeypatch):
+    smallest = {"CONTROLLERS": 8, "LIVE_CONTROLLERS": 4, "SEEDS": 1, "TRIALS": 1}
+    smallest |= {"STUDY_CONTROLLERS": 3, "STUDY_TRIALS": 1, "SIZES": {"small": 1}}
+    for name, value in smallest.items():
+        monkeypatch.setattr(commands, name, value)
+    bench = trial.Bench(Sheet(), tmp_path, 1, 16, 500, 1.0, None)
+    commands.tenfold(bench)
+    timed = bench.sheet.cases["small input, CPU seconds"]
+    assert set(timed) > {*cli.gridsieve.commands, "run()", "compare()"}
+    assert all(timed[name].values[0] > 0 for name in cli.gridsieve.commands)
