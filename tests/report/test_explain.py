@@ -2,7 +2,17 @@ import json
 import shutil
 
 import pytest
-from report_rigs import HIJACK, LIAR, copy, edit_table, first_notice, put_record, run, store_of
+from report_rigs import (
+    HIJACK,
+    LIAR,
+    copy,
+    edit_table,
+    first_notice,
+    island,
+    put_record,
+    run,
+    store_of,
+)
 
 from gridsieve import api, commission, keying
 from gridsieve.control.keys import Keyring
@@ -58,6 +68,14 @@ def test_an_unknown_node_or_folder_is_bad_input(attacked, tmp_path):
         explain(attacked.folder, "Isle/A")
     with pytest.raises(InputError, match="not a run folder"):
         explain(tmp_path, LIAR)
+
+
+def test_a_bus_without_a_converter_is_not_taken_for_a_misspelled_node(tmp_path):
+    isle = island()
+    isle["buses"].append({"name": "school", "load_kw": 5})
+    isle["lines"].append({"from": "a", "to": "school", "ohm": 0.04})
+    with pytest.raises(InputError, match="isle/school is a bus without a converter"):
+        explain(run(tmp_path, rounds=20, islands=[isle]).folder, "isle/school")
 
 
 def test_any_altered_byte_of_a_stored_notice_fails(attacked, tmp_path):

@@ -90,6 +90,8 @@ def explain(folder: Path | str, node: str) -> Explanation:
     islands = enumerate(archive.scenario.islands)
     homes = {name: number for number, island in islands for name in island.nodes}
     if node not in homes:
+        if any(node in island.points for island in archive.scenario.islands):
+            raise Place(str(folder)).error(f"{node} is a bus without a converter: no node is there")
         raise Place(str(folder)).unknown("node", node, homes)
     dossier = archive.dossier(homes[node])
     flaws = manifest.problems(folder)
