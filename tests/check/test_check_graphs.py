@@ -6,7 +6,7 @@ from itertools import combinations
 import networkx as nx
 import pytest
 
-from gridsieve.scenario.graph import from_edges, members
+from gridsieve.scenario.graph import from_edges, members, with_edges
 from gridsieve.tools.check import cuts, mending, robustness, span
 
 TWO_CLIQUES = nx.cartesian_product(nx.complete_graph(5), nx.path_graph(2))
@@ -154,7 +154,7 @@ def test_links_for_the_robustness_of_larger_graphs(r):
     network = nx.random_regular_graph(3, 28, seed=r)
     links, at_least = mending.for_robustness(masks(network), r)
     assert 1 <= at_least <= len(links)
-    mended = mending.with_links(masks(network), links)
+    mended = with_edges(masks(network), links)
     assert robustness.closed_groups(mended, r, steps=10**6) == (True, None)
 
 

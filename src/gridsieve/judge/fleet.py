@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 from functools import reduce
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from gridsieve.errors import InputError
@@ -29,7 +28,7 @@ from gridsieve.judge.verdict import (
     worst,
 )
 from gridsieve.runfolder import folders, manifest
-from gridsieve.runfolder.info import RunInfo
+from gridsieve.runfolder.info import RunInfo, as_json
 from gridsieve.scenario import Scenario, read_resolved
 from gridsieve.workers import cores, each
 
@@ -163,8 +162,7 @@ def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> None:
     stored = folder / outside_file.FILE_NAME
     if verdict.outside or stored.exists():
         folders.replace(stored, outside_file.encode(verdict.outside), sync=sync)
-    summary = msgspec.json.format(msgspec.json.encode(verdict)) + b"\n"
-    folders.replace(folder / "summary.json", summary, sync=sync)
+    folders.replace(folder / "summary.json", as_json(verdict), sync=sync)
 
 
 def _scenario(folder: Path, damage: list[str]) -> Scenario:

@@ -50,7 +50,7 @@ class Stored:
             for (kind, accuser, subject, *dated), record in sorted(heads, key=lambda x: len(x[1]))
             if (kind, accuser) == (b"I", owner)
             and dated == [generations.get(owner, 0), generations.get(subject, 0)]
-            and _signed_by(key, _bare(record))
+            and signed_by(key, _bare(record))
         }
 
     def _notices(self, owner: int, key: bytes) -> dict[int, bool]:
@@ -61,7 +61,7 @@ class Stored:
                 continue
             kind, observer, subject, isolated, _ = _NOTICE.unpack_from(record)
             parts = list(_parts(record[_NOTICE.size :]))  # the order, the reason, the evidence
-            if (kind, observer) == (b"N", owner) and parts and _signed_by(key, record):
+            if (kind, observer) == (b"N", owner) and parts and signed_by(key, record):
                 order = _ORDER.unpack(parts[0])[2] if len(parts[0]) == _ORDER.size else -1
                 notice = order, isolated, any(parts[2:])
                 standing[subject] = max(notice, standing.get(subject, notice))
@@ -120,7 +120,7 @@ def _has_evidence(isolation: bytes) -> bool:
     return any(_parts(attached)) and bare.endswith(blake2b(attached, digest_size=16).digest())
 
 
-def _signed_by(key: bytes, signed: bytes) -> bool:
+def signed_by(key: bytes, signed: bytes) -> bool:
     try:
         VerifyKey(key).verify(signed)
     except BadSignatureError:

@@ -38,7 +38,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     hosts: list[dict[str, Any]] = []
 
     def encode(self) -> bytes:
-        return _json(self)
+        return as_json(self)
 
     def save(self, out: Path, *, sync: bool = True) -> None:
         folders.replace(out / "run.json", self.encode(), sync=sync)
@@ -49,8 +49,9 @@ class PublicKeys(msgspec.Struct):
     operators: dict[str, str] = {}
 
     def save(self, out: Path, *, sync: bool = True) -> None:
-        folders.replace(out / "keys.json", _json(self), sync=sync)
+        folders.replace(out / "keys.json", as_json(self), sync=sync)
 
 
-def _json(content: msgspec.Struct) -> bytes:
+def as_json(content: object) -> bytes:
+    """A JSON file for people to read too."""
     return msgspec.json.format(msgspec.json.encode(content)) + b"\n"

@@ -95,8 +95,7 @@ class IslandTables:
         self._rounds = rounds
         self._names = island.nodes
         self._nodes = column(self._names, pa.string())
-        buses = [f"{island.name}/{bus.name}" for bus in island.buses if bus.rating_kw is None]
-        self._buses = column(buses, pa.string())
+        self._buses = column(island.points[island.size :], pa.string())
         self._block = block_rounds(island)
         self._plant_size = plant_size(island)
         self._files = {name: _Files(out, name, number) for name in TABLES}

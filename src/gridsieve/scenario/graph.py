@@ -13,7 +13,11 @@ Edge = tuple[int, int]
 
 
 def from_edges(size: int, edges: Iterable[Edge]) -> Graph:
-    graph = [0] * size
+    return with_edges([0] * size, edges)
+
+
+def with_edges(graph: Graph, edges: Iterable[Edge]) -> Graph:
+    graph = graph.copy()
     for a, b in edges:
         graph[a] |= 1 << b
         graph[b] |= 1 << a

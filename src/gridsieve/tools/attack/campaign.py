@@ -7,12 +7,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
 from msgspec import Struct, structs
 
 from gridsieve.errors import InputError
 from gridsieve.precheck import precheck
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.info import as_json
 from gridsieve.scenario import split
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.scenario.place import Place
@@ -125,8 +125,7 @@ def run(scenario: Scenario, out: Path, **limits: Any) -> SearchOutcome:
         for number, attack in enumerate((outcome.worst, *outcome.others)):
             attack.file = str(out / (f"other-{number}.toml" if number else "worst.toml"))
             keep(attack.on(scenario), Path(attack.file), _account(attack))
-        summary = msgspec.json.format(msgspec.json.encode(outcome)).decode()
-        folders.write_new(out / "attack.json", summary + "\n")
+        folders.write_new(out / "attack.json", as_json(outcome).decode())
     return outcome
 
 

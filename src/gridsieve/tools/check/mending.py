@@ -11,7 +11,7 @@ from itertools import islice
 from random import Random
 from typing import NamedTuple
 
-from gridsieve.scenario.graph import Edge, Graph, mask, members, pieces
+from gridsieve.scenario.graph import Edge, Graph, mask, members, pieces, with_edges
 from gridsieve.tools.check.cuts import everyone, fragments
 from gridsieve.tools.check.robustness import closed_groups
 
@@ -61,14 +61,6 @@ def _robust_needs(graph: Graph, r: int) -> Iterator[Need]:
         ends.append(mask(node for node, count in out.items() if count == most))
         reach = max(reach, most)
     return iter([Need(groups[0] | groups[1], everyone(graph), r - reach, (ends[0], ends[1]))])
-
-
-def with_links(graph: Graph, links: list[Edge]) -> Graph:
-    graph = graph.copy()
-    for a, b in links:
-        graph[a] |= 1 << b
-        graph[b] |= 1 << a
-    return graph
 
 
 def _apart(needs: list[Need]) -> list[Need]:
@@ -130,7 +122,7 @@ class _Mender:
         self.effort -= len(self.graph)
         if self.effort < 0:
             raise _Spent
-        return list(islice(self.needs(with_links(self.graph, links)), most))
+        return list(islice(self.needs(with_edges(self.graph, links)), most))
 
     def _pick(self, graph: Graph, inside: int, outside: int) -> Edge | None:
         """A new link between nodes that have few."""
@@ -148,7 +140,7 @@ class _Mender:
         """Add links that serve two needs at once where there are such, until no need is left."""
         links: list[Edge] = []
         while needs := self._examine(links):
-            graph = with_links(self.graph, links)
+            graph = with_edges(self.graph, links)
             first = _apart(needs)[0]
             wanted = {need: need.links for need in _apart(needs)}
             before = len(links)
@@ -158,7 +150,7 @@ class _Mender:
                     link = self._pick(graph, one.inside & other.outside, other.inside & one.outside)
                     if link:
                         links.append(link)
-                        graph = with_links(graph, [link])
+                        graph = with_edges(graph, [link])
                         wanted[one] -= 1
                         wanted[other] -= 1
                         break
@@ -176,7 +168,7 @@ class _Mender:
         needs = self._examine(links)
         if not needs:
             return links
-        graph = with_links(self.graph, links)
+        graph = with_edges(self.graph, links)
         if len(links) + _floor(graph, needs) > most:
             return None
         need = min(needs, key=lambda need: need.inside.bit_count() * need.outside.bit_count())
@@ -209,7 +201,7 @@ def _grown(graph: Graph, r: int) -> list[Edge]:
         missing = (count if count < 2 * r - 1 else r) - (graph[node] & joined).bit_count()
         others = sorted(members(joined & ~graph[node]), key=lambda node: graph[node].bit_count())
         new = [(min(node, other), max(node, other)) for other in others[: max(0, missing)]]
-        graph = with_links(graph, new)
+        graph = with_edges(graph, new)
         links += new
         joined |= 1 << node
     return sorted(links)

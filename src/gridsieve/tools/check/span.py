@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from gridsieve.scenario.graph import Edge, Graph
+from gridsieve.scenario.graph import Edge, Graph, with_edges
 from gridsieve.scenario.limits import LINKS_PER_NODE
-from gridsieve.tools.check.mending import Addition, with_links
+from gridsieve.tools.check.mending import Addition
 from gridsieve.tools.check.robustness import adjacency
 
 Hops = NDArray[np.int16]
@@ -81,7 +81,7 @@ def for_span(graph: Graph, most: int) -> Addition:
     floor = _floor(distances, most)
     links = _around_a_hub(distances, most)
     for link in links.copy():
-        if hops(with_links(graph, [one for one in links if one != link])).max() <= most:
+        if hops(with_edges(graph, [one for one in links if one != link])).max() <= most:
             links.remove(link)
     if len(graph) <= TRY_ALL_UP_TO and len(links) > floor:
         links = _greedily(distances, most, len(links) - 1) or links

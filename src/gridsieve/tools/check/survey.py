@@ -42,7 +42,7 @@ def _mends(
             mend := Mend(goal=goal, target=target, links=pairs, at_least=addition.at_least)
         )
         if goal == "connectivity" and target - 1 > f:
-            mended = mending.with_links(links, addition.links)
+            mended = graph.with_edges(links, addition.links)
             mend.needs_f, mend.exposure = target - 1, liars.exposure(links, mended, target - 1, f)
     return mends
 

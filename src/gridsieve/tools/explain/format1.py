@@ -8,9 +8,7 @@ from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
+from gridsieve.judge.stores import signed_by
 from gridsieve.scenario.model import Island, Scenario
 from gridsieve.tools.explain.evidence import (
     Accusation,
@@ -75,7 +73,7 @@ class Format1:
         ends = [end for line in island.lines for end in (line.start, line.end)]
         self._lines = [ends.count(bus.name) for bus in island.converters]
         self._public, self._operator = public, operator
-        self._signed_by = cache(_signed_by)
+        self._signed_by = cache(signed_by)
 
     def shelf(self, holder: int, stored: list[bytes]) -> Shelf:
         shelf = Shelf({}, [], [])
@@ -302,14 +300,6 @@ class Format1:
 
     def _name(self, index: int) -> str:
         return self._names[index] if index < len(self._names) else f"number {index}"
-
-
-def _signed_by(key: bytes, signed: bytes) -> bool:
-    try:
-        VerifyKey(key).verify(signed)
-    except BadSignatureError:
-        return False
-    return True
 
 
 def _parts(data: bytes) -> Iterator[bytes]:

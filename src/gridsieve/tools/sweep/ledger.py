@@ -11,6 +11,7 @@ import msgspec
 
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.info import as_json
 from gridsieve.tools.sweep.plan import Cell, Identity
 from gridsieve.tools.sweep.trial import RunFigures
 
@@ -48,7 +49,7 @@ class FinishedRuns:
 def open_ledger(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
     """Take a new folder, or one that the same sweep has worked in and no other process has open."""
     mark = folder / IDENTITY
-    text = msgspec.json.format(msgspec.json.encode(identity)).decode() + "\n"
+    text = as_json(identity).decode()
     resumed = mark.is_file()
     if resumed and mark.read_bytes() != text.encode():
         raise InputError(
