@@ -8,7 +8,7 @@ end, whichever minority of the island lies. It may be empty, with its ends the w
 from math import inf, isnan, nan
 from typing import Final, final
 
-from librt.vecs import vec
+from librt.vecs import append, vec
 from mypy_extensions import i64
 
 from gridsieve.control.doubts import Supposition
@@ -20,9 +20,10 @@ from gridsieve.control.params import (
     clip,
 )
 from gridsieve.control.reading import drop_at
-from gridsieve.control.site import Site
+from gridsieve.control.site import Site, place_of
 
 _NOT_YET: Final = 1 << 60
+_UNREACHED: Final = -1
 
 
 @final
@@ -91,21 +92,9 @@ class Entry:
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
         self.awaited = True  # its node started or got a new key at that date, and is not yet heard
-        self.stand_ins: list[StandIn] | None = None  # unless its voltage counts in full
 
-
-@final
-class StandIn:
-    """An entry that speaks for another node's bus, which is at ``place`` among its far ends."""
-
-    def __init__(self, entry: Entry, place: i64) -> None:
-        self.entry = entry
-        self.place = place  # -1 if they share no line
-
-    def voltage(self) -> float:
-        return self.entry.voltage - (
-            drop_at(self.entry.drops, self.place) if self.place >= 0 else 0.0
-        )
+    def is_heard(self) -> bool:
+        return self.live and not self.left_out
 
 
 @final
@@ -129,6 +118,12 @@ class Board:
         # For the mean, which would otherwise fetch every entry in every round.
         self._plain = vec[float]([0.0] * (2 * size))  # each entry's voltage, then this node's
         self._doubtful = vec[bool]([False] * size)  # it has stand-ins, or is disputed
+        # A voltage that does not count in full has the nearest that do as its stand-ins.
+        self._lines_away = vec[i64]([0] * size)  # from those
+        self._outward = vec[i64]()  # the nodes that have some, the nearest first
+        self._astray = vec[bool]([False] * size)  # it is disputed, and apart from the bulk
+        self._lowest, self._highest = vec[float]([0.0] * size), vec[float]([0.0] * size)
+        self._floor = self._ceiling = 1.0  # no voltage counts for more
         self._awaited: i64 = size
         self._expiry: i64 = READING_LIFE_ROUNDS
         self._changed = False
@@ -225,17 +220,25 @@ class Board:
     def _vouched(self, sign: float) -> float:
         """Take others' shares for lies, from one end on, until that refutes the assumptions."""
         entries = self.entries
-        supposed = Supposition(self._grid, self._me, [entry.live for entry in entries])
-        for node, entry in enumerate(entries):
-            if entry.hijacked:
+        live = vec[bool]([False] * self._grid.size)
+        shares = vec[float]([inf] * self._grid.size)  # of those that are yet to be taken for lies
+        for node in range(self._grid.size):
+            entry = entries[node]
+            live[node] = entry.live
+            if entry.counted and node != self._me:
+                shares[node] = sign * entry.share
+        supposed = Supposition(self._grid, self._me, live)
+        for node in range(self._grid.size):
+            if entries[node].hijacked:
                 supposed.add(node)
-        if not supposed.refuted():
-            ranked = [(sign * each.share, at) for at, each in enumerate(entries) if each.counted]
-            for share, node in sorted(ranked):
-                if node != self._me:
-                    supposed.add(node)
-                    if supposed.refuted():
-                        return sign * share
+        while not supposed.refuted():
+            node = _place_of_least(shares)
+            if shares[node] == inf:
+                break
+            supposed.add(node)
+            if supposed.refuted():
+                return sign * shares[node]
+            shares[node] = inf
         return sign * LARGEST
 
     def _set_awaited(self, entry: Entry, awaited: bool) -> None:
@@ -284,56 +287,69 @@ class Board:
 
         Liars side by side bear each other out too, so that counts only in the bulk of the island.
         """
-        entries, wired = self.entries, self._grid.wired
-        undisputed = [entry.live and not entry.left_out and not entry.disputed for entry in entries]
-        full = list(undisputed)
-        heard = [entry.live and not entry.left_out for entry in entries]
-        disputed = [heard[node] and entry.disputed for node, entry in enumerate(entries)]
-        tied = _tied_to_most(wired, disputed)
-        for node in range(len(entries)):
+        entries, wired, size = self.entries, self._grid.wired, self._grid.size
+        disputed = [entry.is_heard() and entry.disputed for entry in entries]
+        tied = _tied_to_most(wired, disputed) if True in disputed else disputed
+        for node in range(size):
+            entry = entries[node]
+            full = entry.is_heard()
             if disputed[node]:
-                full[node] = tied[node] and any(undisputed[far] for far in wired[node])
-        nearest = _nearest(wired, full)
-        for node in range(len(entries)):
-            if disputed[node] and not tied[node]:
-                nearest[node] = [far for far in wired[node] if heard[far]]
-        for node, entry in enumerate(entries):
-            self._doubtful[node] = entry.disputed or not full[node]
-            entry.stand_ins = None
-            if not full[node]:
-                entry.stand_ins = [
-                    StandIn(entries[far], wired[far].index(node) if node in wired[far] else -1)
-                    for far in nearest[node]
-                ]
+                borne_out = any(
+                    entries[far].is_heard() and not disputed[far] for far in wired[node]
+                )
+                full = tied[node] and borne_out
+            self._lines_away[node] = 0 if full else _UNREACHED
+            self._astray[node] = disputed[node] and not tied[node]
+            self._doubtful[node] = entry.disputed or not full
+        self._outward = _search_outward(wired, self._lines_away)
 
     def _mean_offset(self) -> float:
         """An absent voltage is rebuilt from the nearest that count in full, by Ohm's law where
         they share a line with it. Where those differ, and for a doubtful voltage, the value that
         is nearest to the median counts."""
         centre, typical = self._voltages.median(), self._offsets.median()
-        floor = min(centre, 1.0) - (1.0 - self._grid.low_voltage)
-        ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
+        self._floor = min(centre, 1.0) - (1.0 - self._grid.low_voltage)
+        self._ceiling = max(centre, 1.0) + (self._grid.high_voltage - 1.0)
+        for node in self._outward:
+            self._pass_offsets_to(node)
         total = 0.0
-        plain, doubtful = self._plain, self._doubtful
         for node in range(self._grid.converters):
-            offset = clip(plain[2 * node], floor, ceiling) - plain[2 * node + 1]
-            if not doubtful[node]:
+            offset = self._offset(node, 0.0)
+            if not self._doubtful[node]:
                 total += offset
-                continue
-            entry = self.entries[node]
-            stand_ins = entry.stand_ins
-            if stand_ins is not None:
-                low, high = LARGEST, -LARGEST
-                for far in stand_ins:
-                    rebuilt = clip(far.voltage(), floor, ceiling) - far.entry.my_voltage
-                    low, high = min(low, rebuilt), max(high, rebuilt)
-                near = clip(typical, low, high) if stand_ins else typical
-                own_word = entry.live and not entry.left_out
-                offset = between(near, offset, typical) if own_word else near
-            else:  # it is disputed, and whoever bears it out may be an accomplice
-                offset = (offset + typical) / 2.0
-            total += offset
+            elif self._lines_away[node] == 0:  # whoever bears it out may be an accomplice
+                total += (offset + typical) / 2.0
+            else:
+                low, high = self._rebuilt(node)
+                near = clip(typical, low, high) if low <= high else typical
+                total += between(near, offset, typical) if self.entries[node].is_heard() else near
         return total / float(self._grid.converters)
+
+    def _offset(self, node: i64, drop: float) -> float:
+        voltage, my_voltage = self._plain[2 * node], self._plain[2 * node + 1]
+        return clip(voltage - drop, self._floor, self._ceiling) - my_voltage
+
+    def _pass_offsets_to(self, node: i64) -> None:
+        """Its stand-ins are those of the far ends that are a line nearer to them."""
+        low, high, nearer = LARGEST, -LARGEST, self._lines_away[node] - 1
+        for far in self._grid.wired[node]:
+            if self._lines_away[far] == nearer:
+                low = min(low, self._lowest[far] if nearer else self._offset(far, 0.0))
+                high = max(high, self._highest[far] if nearer else self._offset(far, 0.0))
+        self._lowest[node], self._highest[node] = low, high
+
+    def _rebuilt(self, node: i64) -> tuple[float, float]:
+        """The least and the greatest offset that its stand-ins give it."""
+        wired, astray = self._grid.wired, self._astray[node]
+        if self._lines_away[node] > 1 and not astray:
+            return self._lowest[node], self._highest[node]
+        low, high = LARGEST, -LARGEST
+        for far in wired[node]:
+            entry = self.entries[i64(far)]
+            if entry.is_heard() if astray else self._lines_away[far] == 0:
+                offset = self._offset(far, drop_at(entry.drops, place_of(node, wired[i64(far)])))
+                low, high = min(low, offset), max(high, offset)
+        return low, high
 
 
 def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:
@@ -352,22 +368,28 @@ def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:
     return [False] * len(wired)
 
 
-def _nearest(wired: list[list[int]], among: list[bool]) -> list[list[int]]:
-    """For each node, those of ``among`` that are the fewest lines away. One search finds all."""
-    nobody: list[int] = []
-    found = [nobody] * len(wired)
-    rim = [node for node in range(len(wired)) if not among[node]]
-    for node in rim:
-        found[node] = [far for far in wired[node] if among[far]]
-    rim = [node for node in rim if found[node]]
-    while rim:
-        reached: dict[int, list[int]] = {}
-        for near in rim:
-            for far in wired[near]:
-                if not among[far] and not found[far]:
-                    other = reached.get(far)
-                    reached[far] = found[near] if other is None else sorted({*other, *found[near]})
-        for far, ends in reached.items():
-            found[far] = ends
-        rim = list(reached)
-    return found
+def _search_outward(wired: list[list[int]], lines_away: vec[i64]) -> vec[i64]:
+    """Count the lines from the nodes at 0 to all others. Gives those, the nearest first."""
+    outward = vec[i64]()
+    for node in range(i64(len(wired))):
+        if lines_away[node] == _UNREACHED and any(lines_away[far] == 0 for far in wired[node]):
+            lines_away[node] = 1
+            outward = append(outward, node)
+    at: i64 = 0
+    while at < len(outward):
+        near = outward[at]
+        for far in wired[near]:
+            if lines_away[far] == _UNREACHED:
+                lines_away[far] = lines_away[near] + 1
+                outward = append(outward, far)
+        at += 1
+    return outward
+
+
+def _place_of_least(values: vec[float]) -> i64:
+    place: i64 = 0
+    least = inf
+    for at in range(i64(len(values))):
+        if values[at] < least:
+            place, least = at, values[at]
+    return place

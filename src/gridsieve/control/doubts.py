@@ -8,6 +8,7 @@ but a doubt does not say which, so a node is named only if its opponents cannot 
 
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.isolation import Isolation
@@ -32,29 +33,26 @@ def ohm_room(grid: Grid, resistance: float, current: float, near: float, far: fl
 class Supposition:
     """That one node is healthy and some others are not, and what the assumptions make of that."""
 
-    def __init__(self, grid: Grid, healthy: int, in_reach: list[bool] | None = None) -> None:
-        """Only those in reach count toward a minority, and by default that is everybody."""
+    def __init__(self, grid: Grid, healthy: i64, in_reach: vec[bool]) -> None:
+        """Only those in reach count toward a minority."""
         self._grid, self._healthy, self._in_reach = grid, healthy, in_reach
-        self._reachable = 0
-        self._compromised: set[int] = set()
-        self._counts = [0] * grid.size  # of compromised neighbors
+        self._reachable: i64 = 0
+        self._compromised = vec[bool]([False] * grid.size)
+        self._counts = vec[i64]([0] * grid.size)  # of compromised neighbors
 
-    def add(self, node: int) -> None:
+    def add(self, node: i64) -> None:
         """It is compromised, and so is anybody who then has over ``f`` such neighbors."""
-        unvisited = [node]
-        while unvisited:
-            node = unvisited.pop()
-            if node not in self._compromised:
-                self._compromised.add(node)
-                self._reachable += self._in_reach is None or self._in_reach[node]
-                for other in self._grid.links[node]:
-                    self._counts[other] += 1
-                    if self._counts[other] > self._grid.f:
-                        unvisited.append(other)
+        if not self._compromised[node]:
+            self._compromised[node] = True
+            self._reachable += i64(self._in_reach[node])
+            for other in self._grid.links[node]:
+                self._counts[other] += 1
+                if self._counts[other] > self._grid.f:
+                    self.add(other)
 
     def refuted(self) -> bool:
         """Whether that takes in the healthy node itself, or half of the island."""
-        return self._healthy in self._compromised or 2 * self._reachable >= self._grid.size
+        return self._compromised[self._healthy] or 2 * self._reachable >= self._grid.size
 
 
 def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
@@ -64,7 +62,7 @@ def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:
     """
     if len(opponents) < 2:
         return False
-    supposed = Supposition(grid, node)
+    supposed = Supposition(grid, node, vec[bool]([True] * grid.size))
     for opponent in opponents:
         supposed.add(opponent)
     return supposed.refuted()

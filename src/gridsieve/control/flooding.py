@@ -26,7 +26,7 @@ from gridsieve.control.params import (
 )
 from gridsieve.control.reading import Reading, in_turn, is_outdated, sign_reading, with_drop
 from gridsieve.control.sensors import Sensors
-from gridsieve.control.site import Site
+from gridsieve.control.site import Site, place_of
 
 _NOBODY: Final = 0
 
@@ -200,7 +200,7 @@ class Flooding:
         for at, line in enumerate(grid.feeders[me]):
             for far in line.ends:
                 drop = line.resistance * self._sensors.lines[at]
-                drops = with_drop(drops, grid.wired[me].index(far), drop)
+                drops = with_drop(drops, place_of(far, grid.wired[me]), drop)
         return drops
 
     def _start_over(self, slot: i64, incarnation: i64) -> None:

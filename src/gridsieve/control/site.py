@@ -30,6 +30,14 @@ def _vector(values: list[float]) -> vec[float]:
 copyreg.pickle(type(_vector([])), lambda values: (_vector, (list(values),)))
 
 
+def place_of(node: i64, nodes: list[int]) -> i64:
+    """``list.index``, which compiled code would look up by name, and give an object."""
+    place: i64 = 0
+    while nodes[place] != node:
+        place += 1
+    return place
+
+
 @final
 @mypyc_attr(serializable=True)
 class Feeder:
