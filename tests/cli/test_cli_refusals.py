@@ -75,6 +75,17 @@ def test_bad_input_is_refused_without_a_trace(shell, command, cause):
     assert shell.files() == before
 
 
+@pytest.mark.parametrize("folder", ["absent", "small.toml"])
+@pytest.mark.parametrize(
+    "command", ["verify", "gate", "gather", "stop", "report", "export", "explain isle/2"]
+)
+def test_what_is_no_run_folder_is_bad_input(shell, command, folder):
+    verb, *rest = command.split()
+    before = shell.files()
+    assert folder in shell(verb, folder, *rest, expect=2).stderr
+    assert shell.files() == before
+
+
 def test_check_runs_no_plug_in_to_learn_its_options(shell):
     (shell.folder / "trap.py").write_text("open('ran', 'w')")
     shell("check", "small.toml", "--policy", "trap.py:P", "--set", "event.0.attack=trap.py:A")

@@ -237,6 +237,7 @@ def test_overrides_apply_before_generation_and_leave_the_data_alone():
         ("network.los", "did you mean 'loss'"),
         ("island.7.count", "no entry 7"),
         ("island.0.count.x", "plain value"),
+        ("island.skerry.buses.0.load_kw", "its buses are not written out; `gridsieve expand`"),
         ("event.share", "no \\[\\[event\\]\\]"),
     ],
 )

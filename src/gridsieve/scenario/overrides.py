@@ -11,6 +11,7 @@ from gridsieve.scenario import events
 from gridsieve.scenario.place import Place
 
 _INDEX = re.compile(r"\[(\d+)\]")
+_GRID_LISTS = ("buses", "lines", "links")
 
 
 def apply(data: Mapping[str, Any], overrides: Mapping[str, object], place: Place) -> dict[str, Any]:
@@ -40,6 +41,9 @@ def _with(holder: Any, steps: list[str], value: object, place: Place) -> Any:
         if step == "attack" and table.get("do") == "hijack" and isinstance(value, str):
             spare = events.keys_to_drop(table.get("attack"), value)
             table = {key: table[key] for key in table if key not in spare}
+        of_a_grid = step in _GRID_LISTS and rest[1:] and ".options." not in place.key
+        if of_a_grid and not isinstance(table.get(step), list):
+            raise place.error(f"its {step} are not written out; `gridsieve expand` does that")
         table = table | {step: _with(table.get(step), rest, value, place)}
         return {key: item for key, item in table.items() if key != step or item is not None}
     if not isinstance(holder, list):

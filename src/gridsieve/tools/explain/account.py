@@ -152,7 +152,8 @@ def explain(folder: Path | str, node: str) -> Explanation:
 
 def _is_unfinished(folder: Path) -> bool:
     sealed = (folder / manifest.FILE_NAME).exists() or manifest.is_format_1(folder)
-    return not sealed and (folders.is_running(folder) or any(folder.glob("records/*.log")))
+    running = folder.is_dir() and folders.is_running(folder)
+    return not sealed and (running or any(folder.glob("records/*.log")))
 
 
 def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
