@@ -5,6 +5,7 @@ from judge_rigs import broken
 
 from gridsieve import judge
 from gridsieve.errors import InputError
+from gridsieve.judge import outside
 
 HOSTS = [
     {"name": "a", "nodes": ["isle/4"]},
@@ -131,9 +132,16 @@ def test_no_fault_excuses_a_false_isolation(run):
         ("do = 'pause'; hosts = ['a']; at_unix = 2000.0", "outside the run"),
         ("do = 'pause'; hosts = ['a']; at_unix = nan", "at_unix"),
         ("do = pause", "line 2"),
+        ("do = 'crash'; at = 1", "unknown value 'crash'; expected one of .*power_loss"),
+        ("do = 'pause'; at_unix = '12:00'", "at_unix: expected a number, got '12:00'"),
     ],
 )
 def test_a_wrong_file_is_bad_input(run, fault, words):
     run.info(hosts=HOSTS, started_unix=1000.0)
     with pytest.raises(InputError, match=f"faults.toml: .*{words}"):
         told(run, fault)
+
+
+def test_a_file_may_begin_with_a_byte_order_mark(tmp_path):
+    (tmp_path / "faults.toml").write_text("[[fault]]\ndo = 'pause'", encoding="utf-8-sig")
+    assert [fault.do for fault in outside.read(tmp_path / "faults.toml")] == ["pause"]

@@ -14,6 +14,7 @@ from gridsieve.judge.terms import CONNECTS_DELAY, CONNECTS_LOSS, NEVER
 from gridsieve.judge.verdict import OutsideFault
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place, parse_toml, read_text
 
 FILE_NAME = "outside.toml"
 _UNIX_SLACK_S = 1.0
@@ -31,12 +32,8 @@ class Placed(NamedTuple):
 
 
 def read(path: Path) -> list[OutsideFault]:
-    try:
-        return msgspec.toml.decode(path.read_bytes(), type=_File).fault
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path}: {error}") from None
+    file = Place(str(path))
+    return file.convert(parse_toml(read_text(path), file), _File).fault
 
 
 def encode(faults: list[OutsideFault]) -> bytes:

@@ -2,8 +2,6 @@
 
 import os
 import pickle
-import re
-import tomllib
 from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
 from pathlib import Path
@@ -13,7 +11,7 @@ import msgspec
 
 from gridsieve.scenario import series
 from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
-from gridsieve.scenario.place import Place, read_text, shown
+from gridsieve.scenario.place import Place, parse_toml, read_text
 from gridsieve.scenario.resolve import check_resolved, injected, resolve
 
 _BUNDLED = Path(__file__).parent / "bundled"
@@ -57,13 +55,13 @@ def locate(source: str | Path) -> Path:
 def load(source: str | Path, **options: Unpack[Options]) -> Scenario:
     """Read a scenario file, or a bundled scenario by name."""
     path, place = locate(source), Place(str(source))
-    data = {"name": path.stem} | _parse(read_text(path), place)
+    data = {"name": path.stem} | parse_toml(read_text(path), place)
     return _resolve(data, path.parent, place, options)
 
 
 def loads(text: str, *, base: Path | None = None, **options: Unpack[Options]) -> Scenario:
     """Read a scenario's text. Files that it names are relative to `base`."""
-    return from_dict(_parse(text, Place("scenario")), base=base, **options)
+    return from_dict(parse_toml(text, Place("scenario")), base=base, **options)
 
 
 def from_dict(
@@ -85,13 +83,13 @@ def read_resolved(path: str | Path) -> Scenario:
 @lru_cache(maxsize=2)
 def _parsed_once(text: str, place: Place) -> bytes:
     """Judging, reporting and comparing each read a run's scenario, and each may edit its copy."""
-    return pickle.dumps(_parse(text, place))
+    return pickle.dumps(parse_toml(text, place))
 
 
 def read_event(text: str, scenario: Scenario, at: int) -> Event:
     """Check an inline TOML table, without ``at``, as one more event of the scenario."""
     place = Place("event")
-    data = _parse(f"event = {text.strip()}", place) if text.strip().startswith("{") else {}
+    data = parse_toml(f"event = {text.strip()}", place) if text.strip().startswith("{") else {}
     if list(data) != ["event"]:
         raise place.error('write one inline table, such as {do = "trip", nodes = ["harris/quay"]}')
     return injected(data["event"], scenario, at, place)
@@ -148,17 +146,6 @@ def _plain(value: Any) -> Any:
 
 def _scalar(value: Any) -> Any:
     return os.fspath(value) if isinstance(value, Path) else value.tolist()
-
-
-def _parse(text: str, place: Place) -> dict[str, Any]:
-    try:
-        return tomllib.loads(text)
-    except (ValueError, RecursionError) as error:
-        cause = f"not valid TOML: {error}"
-        # Quoted, a line shows its no-break spaces, and its backslashes and curly quotes stand out.
-        if at := re.search(r"\(at line (\d+)", cause):
-            cause += ": " + shown(text.split("\n")[int(at[1]) - 1].rstrip("\r"))
-        raise place.error(cause) from None
 
 
 def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options) -> Scenario:

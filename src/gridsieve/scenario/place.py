@@ -3,6 +3,7 @@
 import difflib
 import os
 import re
+import tomllib
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -90,6 +91,8 @@ class Place:
             keys = [field.encode_name for field in kind.fields]
             stray: str = next(key for key in value if key not in keys)
             return (place / stray).unknown("key", stray, keys)
+        if isinstance(kind, inspect.LiteralType):
+            return place.unknown("value", str(value), map(str, kind.values))
         if missing := re.match(r"Object missing required field `(\w+)`", cause):
             return (place / missing[1]).error("missing")
         if cause.startswith("Expected `array`") and len(getattr(kind, "item_types", ())) == 2:
@@ -135,3 +138,14 @@ def decoded(content: bytes, place: Place) -> str:
         line = error.object.count(b"\n", 0, error.start) + 1
         cause = 'not UTF-8 text; save it as UTF-8, which a spreadsheet calls "CSV UTF-8"'
         raise Place(place.file, f"line {line}").error(cause) from None
+
+
+def parse_toml(text: str, place: Place) -> dict[str, Any]:
+    try:
+        return tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        cause = f"not valid TOML: {error}"
+        # Quoted, a line shows its no-break spaces, and its backslashes and curly quotes stand out.
+        if at := re.search(r"\(at line (\d+)", cause):
+            cause += ": " + shown(text.split("\n")[int(at[1]) - 1].rstrip("\r"))
+        raise place.error(cause) from None
