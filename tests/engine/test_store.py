@@ -121,7 +121,7 @@ def test_any_bytes_open_as_an_empty_store_that_works(junk, offset):
 
 
 def test_a_record_inside_a_notice_is_not_found_when_the_notice_is_damaged():
-    forged = store.Record(3, 0, 1, 1, 7, b"forged").encode()
+    forged = store.StoredPage(3, 0, 1, 1, 7, b"forged").encode()
     for padding in (0, PAGE - 72, PAGE - 36, PAGE - 35):
         image = bytearray(filled([(1.0, [bytes(padding) + forged * 3])]).read())
         image[2 * PAGE] ^= 1
@@ -180,7 +180,7 @@ def test_notices_that_cannot_be_synced_are_not_handed_to_a_controller():
 
 
 def test_a_later_format_is_refused_by_name(tmp_path):
-    record = bytearray(store.Record(2, 0, 1, 1, 0, b"x").encode())
+    record = bytearray(store.StoredPage(2, 0, 1, 1, 0, b"x").encode())
     record[8] = 2
     record[:4] = zlib.crc32(record[4:]).to_bytes(4, "little")
     (tmp_path / "store").write_bytes(bytes(2 * PAGE) + record)

@@ -7,10 +7,12 @@ from scipy.optimize import root
 
 from gridsieve.plant import Plant
 from gridsieve.plant.circuit import Circuit
-from gridsieve.scenario.model import Bus, Island, Line, Scenario, Sensors
+from gridsieve.scenario.model import Bus, Island, Line, Scenario, SensorSheet
 from gridsieve.scenario.schedule import Schedule
 
-PERFECT = Sensors(voltage_noise=0, current_noise=0, voltage_error=0, current_error=0, line_error=0)
+PERFECT = SensorSheet(
+    voltage_noise=0, current_noise=0, voltage_error=0, current_error=0, line_error=0
+)
 
 
 def random_island(seed, converters=8, passive=4, chords=3):

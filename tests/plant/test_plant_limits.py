@@ -11,7 +11,7 @@ from plant_rigs import imbalance, plant_of, random_island, settle
 from gridsieve.plant import precheck
 from gridsieve.plant.draws import true_droops
 from gridsieve.plant.steady import SteadyState
-from gridsieve.scenario.model import Bus, Converters, Event, Island, Line, Scenario, Sensors
+from gridsieve.scenario.model import Bus, Converters, Event, Island, Line, Scenario, SensorSheet
 from gridsieve.scenario.schedule import Schedule
 
 
@@ -125,7 +125,10 @@ EVENTS = [
 
 
 def test_an_injected_event_acts_as_one_in_the_file():
-    filed, injected = plant_of(night(60), EVENTS, Sensors()), plant_of(night(60), [], Sensors())
+    filed, injected = (
+        plant_of(night(60), EVENTS, SensorSheet()),
+        plant_of(night(60), [], SensorSheet()),
+    )
     for round in range(45):
         for number, event in enumerate(EVENTS):
             if event.at == round + 2:

@@ -5,7 +5,7 @@ from plant_rigs import PERFECT, plant_of, random_island
 
 from gridsieve.plant import Plant
 from gridsieve.plant.draws import Stream, true_ohms
-from gridsieve.scenario.model import Bus, Event, Island, Scenario, Sensors
+from gridsieve.scenario.model import Bus, Event, Island, Scenario, SensorSheet
 
 ISLAND = random_island(3)
 NODE = ISLAND.nodes[2]
@@ -42,12 +42,12 @@ def test_healthy_sensors_have_a_fixed_gain_and_the_stated_noise(kind):
     error, noise = (0.001, 0.0005) if kind == "voltage" else (0.005, 0.001)
     island = random_island(4, converters=32)
     truth = history(plant_of(island), 600)[kind]
-    quiet = Sensors(voltage_noise=0, current_noise=0, line_error=0)
+    quiet = SensorSheet(voltage_noise=0, current_noise=0, line_error=0)
     scaled = history(plant_of(island, sensors=quiet), 600)[kind]
     gain = scaled / truth - 1
     assert error / 2 < np.abs(gain).max() <= error
     assert np.ptp(gain, axis=0).max() < 1e-12
-    rest = history(plant_of(island, sensors=Sensors(line_error=0)), 600)[kind] - scaled
+    rest = history(plant_of(island, sensors=SensorSheet(line_error=0)), 600)[kind] - scaled
     assert np.abs(rest).max() <= 4 * noise + 1e-12
     assert rest.std() == pytest.approx(noise, rel=0.03)
 
@@ -65,9 +65,9 @@ def test_true_resistances_fill_the_stated_tolerance():
 @pytest.mark.parametrize("sensor", BUFFERS)
 @pytest.mark.parametrize("fault", ["stuck", "bias", "drift", "noise", "dead"])
 def test_a_fault_changes_its_own_sensor_in_its_own_rounds_only(sensor, fault):
-    healthy = history(plant_of(ISLAND, sensors=Sensors()))
+    healthy = history(plant_of(ISLAND, sensors=SensorSheet()))
     size = None if fault in ("stuck", "dead") else 0.03
-    plant = plant_of(ISLAND, [broken(fault, size, sensor=sensor)], Sensors())
+    plant = plant_of(ISLAND, [broken(fault, size, sensor=sensor)], SensorSheet())
     seen = history(plant)
     column = plant.line_start[2] if sensor == "line" else 2
     good, bad = healthy[sensor][10:20, column], seen[sensor][10:20, column]
@@ -100,7 +100,7 @@ def test_overlapping_faults_add_up_unless_the_sensor_is_stuck_or_dead():
 
 
 def test_a_sensor_stuck_from_the_start_holds_its_first_reading():
-    seen = history(plant_of(ISLAND, [broken("stuck", at=0, until=None)], Sensors()))
+    seen = history(plant_of(ISLAND, [broken("stuck", at=0, until=None)], SensorSheet()))
     assert set(seen["voltage"][:, 2]) == {seen["voltage"][0, 2]}
     assert seen["voltage"][0, 2] > 0.9
 

@@ -47,12 +47,12 @@ def store_of(folder: Path, node: str) -> Path:
     return folder / "state" / node / store.FILE_NAME
 
 
-def first_notice(path: Path) -> store.Record:
+def first_notice(path: Path) -> store.StoredPage:
     """The first notice in a store. In these runs, a neighbor of the liar has its own there."""
     return next(record for record in store.records(path.read_bytes()) if record.page >= 2)
 
 
-def put_record(path: Path, record: store.Record) -> None:
+def put_record(path: Path, record: store.StoredPage) -> None:
     """Overwrite a page, with a checksum that holds."""
     with path.open("r+b") as file:
         file.seek(record.page * store.PAGE)

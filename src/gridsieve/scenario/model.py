@@ -40,7 +40,7 @@ class Network(Struct, kw_only=True, forbid_unknown_fields=True):
     duplicate: Chance = 0.0
 
 
-class Sensors(Struct, kw_only=True, forbid_unknown_fields=True):
+class SensorSheet(Struct, kw_only=True, forbid_unknown_fields=True):
     voltage_noise: Fraction = 0.0005
     current_noise: Fraction = 0.001
     voltage_error: Fraction = 0.001
@@ -347,7 +347,7 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     round_ms: Annotated[float, Meta(ge=0.01, le=60_000)] = 10.0
     control: Control = field(default_factory=Control)
     network: Network = field(default_factory=Network)
-    sensors: Sensors = field(default_factory=Sensors)
+    sensors: SensorSheet = field(default_factory=SensorSheet)
     converters: Converters = field(default_factory=Converters)
     limits: Limits = field(default_factory=Limits)
     programs: list[Program] = field(name="program", default_factory=list)

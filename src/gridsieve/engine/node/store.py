@@ -42,7 +42,7 @@ _SPARE: Final = 256  # pages kept ready for a write, by giving up retired notice
 _BLANK: Final = bytes(PAGE)
 
 
-class Record(NamedTuple):
+class StoredPage(NamedTuple):
     """One intact page."""
 
     page: int
@@ -80,7 +80,7 @@ def parse(image: bytes) -> Contents:
     return _Survey(image).contents
 
 
-def records(image: bytes) -> Iterator[Record]:
+def records(image: bytes) -> Iterator[StoredPage]:
     """Every page whose checksum holds and that lies where it was written."""
     for page, start in enumerate(range(0, len(image) - _BODY + 1, PAGE)):
         magic, version, length, *fields = _HEADER.unpack_from(image, start + _CHECKSUM.size)
@@ -89,7 +89,7 @@ def records(image: bytes) -> Iterator[Record]:
             continue
         if version != FORMAT:
             raise InputError(f"the store has format {version}; this version reads {FORMAT}")
-        record = Record._make([*fields, body[_HEADER.size :]])
+        record = StoredPage._make([*fields, body[_HEADER.size :]])
         fits = length == _SETPOINT.size if page < _SLOTS else length <= _ROOM
         if fits and record.page == page and len(record.payload) == length:
             yield record
@@ -142,7 +142,7 @@ class _Survey:
         )
 
 
-def _notice(first: Record, found: dict[int, Record]) -> list[Record]:
+def _notice(first: StoredPage, found: dict[int, StoredPage]) -> list[StoredPage]:
     """The pages of the notice that starts with this record, if one does and it is whole."""
     if first.page < _SLOTS or first.part != 0:
         return []
@@ -224,7 +224,7 @@ class Store:
         for notice, own in fresh.items():
             for part, page in enumerate(own):
                 piece = notice[part * _ROOM : (part + 1) * _ROOM]
-                record = Record(page, part, len(own), self.sequence, round, piece)
+                record = StoredPage(page, part, len(own), self.sequence, round, piece)
                 pages[page] = record.encode().ljust(PAGE, b"\0")
         self._prepare(max(pages, default=0) + 1)
         self._stale.update(pages)

@@ -13,7 +13,7 @@ from gridsieve.scenario.model import (
     Island,
     Line,
     Network,
-    Sensors,
+    SensorSheet,
     Settings,
 )
 from gridsieve.tools.fuzz import bounds
@@ -23,10 +23,10 @@ BUSBAR_DROP = 0.002  # per unit, at the rated current
 FAR_DROP = 0.03  # per unit, at equal shares
 
 _SENSOR_GRADES = (
-    *[Sensors()] * 6,
-    *[Sensors(voltage_error=0.005, current_error=0.01)] * 2,
-    Sensors(voltage_noise=0.001, current_noise=0.002, line_error=0.3),
-    Sensors(voltage_noise=0, current_noise=0, voltage_error=0, current_error=0, line_error=0),
+    *[SensorSheet()] * 6,
+    *[SensorSheet(voltage_error=0.005, current_error=0.01)] * 2,
+    SensorSheet(voltage_noise=0.001, current_noise=0.002, line_error=0.3),
+    SensorSheet(voltage_noise=0, current_noise=0, voltage_error=0, current_error=0, line_error=0),
 )
 
 

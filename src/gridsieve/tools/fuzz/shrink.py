@@ -13,7 +13,7 @@ from gridsieve import api
 from gridsieve.errors import InputError
 from gridsieve.scenario import islands
 from gridsieve.scenario.events import fitting
-from gridsieve.scenario.model import Converters, Event, Island, Network, Scenario, Sensors
+from gridsieve.scenario.model import Converters, Event, Island, Network, Scenario, SensorSheet
 from gridsieve.tools.fuzz import bounds
 from gridsieve.tools.fuzz.trial import Failure, Trial
 
@@ -102,7 +102,7 @@ def _calmer(scenario: Scenario, _: Failure) -> Iterator[Scenario]:
     yield structs.replace(scenario, network=Network())
     for key in ("loss", "spike_rate", "duplicate"):
         yield structs.replace(scenario, network=structs.replace(scenario.network, **{key: 0.0}))
-    yield structs.replace(scenario, sensors=Sensors())
+    yield structs.replace(scenario, sensors=SensorSheet())
     yield structs.replace(scenario, round_ms=10.0)
     yield structs.replace(scenario, control=structs.replace(scenario.control, f=1))
 
