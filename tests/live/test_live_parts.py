@@ -6,8 +6,6 @@ import pickle
 import signal
 import socket
 import struct
-import subprocess
-import sys
 import time
 from collections import Counter
 from contextlib import closing
@@ -236,34 +234,6 @@ def test_a_port_passes_any_size_in_order_and_names_one_that_cannot_leave():
     assert port.receive() == []
     with pytest.raises(IndexError):
         port.send([(2, b"")])
-
-
-HEAP_TRIAL = """
-import random
-from gridsieve._native import heap
-
-def churn(held, seed):
-    draw = random.Random(seed)
-    for _ in range(150_000):
-        place = draw.randrange(len(held))
-        held[place] += draw.randbytes(draw.randrange(300))  # resizes in place
-        if draw.random() < 0.1:
-            held[place] = bytearray(draw.randrange(3000))
-    return held
-
-older = [bytearray(b"from before") for _ in range(6000)]
-expected = churn([bytearray(b"from before") for _ in range(6000)], 1)
-heap.adopt()
-places = [id(one) for one in [object() for _ in range(100)]]
-assert max(places) - min(places) < 1 << 14 and not any(place % 16 for place in places)
-assert churn(older, 1) == expected and sum(map(len, older)) > 4 << 20
-"""
-
-
-@pytest.mark.parametrize("allocator", ["pymalloc", "debug"])
-def test_the_heap_keeps_objects_whole_when_they_grow_and_when_it_is_full(allocator):
-    environment = os.environ | {"PYTHONMALLOC": allocator}
-    subprocess.run([sys.executable, "-c", HEAP_TRIAL], env=environment, check=True)
 
 
 def test_rows_outlast_their_writer_and_are_split_where_rounds_were_skipped():

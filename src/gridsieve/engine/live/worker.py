@@ -20,7 +20,6 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 from nacl.secret import SecretBox
 
-from gridsieve._native import heap
 from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
@@ -112,11 +111,7 @@ class ControllerConfig(NamedTuple):
     areas: list[Area]
 
     def run(self, birth: Birth, shared: Shared) -> None:
-        pickled = pickle.dumps((self.kit.site, self.kit.keys))
-        heap.adopt()  # and move in what the rounds use
-        site, keys = pickle.loads(pickled)
-        kit = self.kit._replace(site=site, keys=keys)
-        warm_up = shared.warm_up and birth.restart is None
+        kit, warm_up = self.kit, shared.warm_up and birth.restart is None
         if not warm_up:
             _wait(shared.warm_up_gate)  # the store's records are checked against the key tables
             self._limber_up(kit)
