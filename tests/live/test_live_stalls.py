@@ -1,6 +1,8 @@
 """A stall or a delay at the worst moment changes no verdict."""
 
 import shutil
+import signal
+import time
 
 import pytest
 from live_rigs import ENDLESS, hijack, scenario
@@ -138,3 +140,23 @@ def test_host_0_that_died_while_judging_is_told_how_to_get_its_verdict(part, wri
     assert "gridsieve gather" in again.text and "remove" not in again.text
     start(first.out.name, verb=["gather"]).ends(0)
     assert first.summary["rounds_run"] == 50
+
+
+def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, write):
+    write("open_ended = true\n" + scenario(ENDLESS))
+    *lost, survivor = (part(index, 3, *SPREAD, "--wait", 20) for index in range(3))
+    lost[0].reach(40)
+    for command in lost[::-1]:
+        command.kill(lost[0])
+        shutil.rmtree(command.out)
+    survivor.signal_all(signal.SIGSTOP)
+    first, second = (part(index, 3, *SPREAD, "--wait", 20) for index in range(2))
+    time.sleep(4)
+    survivor.signal_all(signal.SIGCONT)
+    for command in (first, second):
+        command.says("started")
+    first.wait(60)
+    operator.stop(first.out)
+    for command in (first, second, survivor):
+        command.ends(0)
+    assert all(first.faults("restart", node=f"isle-0/{host}") for host in (0, 1))

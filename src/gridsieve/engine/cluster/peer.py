@@ -104,7 +104,9 @@ class Cluster(Peers):
                 interrupts.until(
                     lambda: len(self._welcomes | self._troubles) == len(asked), _ASKING_S
                 )
-            if not interrupts.until(self._decide, part.wait_s):
+            if not interrupts.until(self._decide, part.wait_s) and not (
+                self._is_called() and interrupts.until(self._decide, 2 * part.wait_s)
+            ):
                 raise SimulatorError(self._no_answer())
             joined = self._decide()
         finally:
@@ -115,6 +117,11 @@ class Cluster(Peers):
             self._roll_call = None
         dispatcher.listeners.append(self._on_orders)
         return joined
+
+    def _is_called(self) -> bool:
+        """Whether host 0 has answered from a roll call. It then names any host that is missing."""
+        chair = self._welcomes.get(0)
+        return self._terms is None and chair is not None and chair[0].terms is None
 
     def _greet(self, client: Client) -> None:
         try:
@@ -190,7 +197,7 @@ class Cluster(Peers):
         if self._roll_call is not None:
             self._roll_call.abandon(0, reason)
             self._roll_call.linger()
-        elif self._terms is None and self._caller.nonce is not None:
+        elif self._is_called():
             with suppress(OSError), Client(self._caller, 0) as client:
                 client.ask(Abandon(reason), Done)
 

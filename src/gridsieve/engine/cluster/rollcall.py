@@ -28,13 +28,16 @@ class RollCall:
         self._told = {0}  # of the failure
 
     def greet(self, hello: Hello) -> Welcome | Refused:
-        """A host that is part of a run already does not count: host 0 is to join that run."""
+        """A host that is part of a run already does not count: host 0 is to join that run.
+
+        So are the others. They get the new run's nonce only once every host has come without one.
+        """
         if self._failure is not None:
             self._told.add(hello.host)
             return Refused(self._failure)
         if hello.nonce in (None, self.nonce) and hello.digest is not None:
             self._came.add(hello.host)
-        return Welcome(self.nonce)
+        return Welcome(self.nonce if len(self._came) == len(self._hosts.names) else None)
 
     def all_came(self) -> bool:
         if self._failure is not None:
