@@ -61,7 +61,11 @@ def cost(bench: Bench) -> None:
     for load, (draw, most) in LOADS.items():
         case, meter = f"{bench.controllers} on {_cores(CORES)} cores, {load}", Meter(bench.rounds)
         scenario = draw(bench.controllers, bench.rounds, bench.seed, uneven=True)
-        done, _ = _beside_floor(bench, case, scenario, CORES, most, meter)
+        try:
+            done, _ = _beside_floor(bench, case, scenario, CORES, most, meter)
+        except processes.FailedError as error:  # an older version may refuse one of the loads
+            bench.sheet.fail(f"{case}, seed {bench.seed}: {error}")
+            continue
         started = trial.started_unix(done.folder) or math.inf
         add = bench.sheet.add
         add(case, "CPU us, from outside", meter.cpu_us(bench.controllers))
