@@ -14,7 +14,14 @@ from gridsieve import scenario as scenarios
 from gridsieve._native.udp import Port
 from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.engine.live import clock, status, wires
-from gridsieve.engine.live.affinity import AWAY_ROUNDS, FULL_ROUNDS, Affinity, Overload, stand_aside
+from gridsieve.engine.live.affinity import (
+    AWAY_ROUNDS,
+    FULL_ROUNDS,
+    Affinity,
+    Overload,
+    stand_aside,
+    step_in,
+)
 from gridsieve.engine.live.loops import PlantLoop, Terminal
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.spool import memory_file
@@ -25,6 +32,8 @@ import sys, threading
 threading.Thread(target=sys.stdin.read).start()
 print(flush=True)
 """
+# In the run's own session, so that the kernel gives neither a share of its own.
+HOG = "while kill -0 $PPID; do [ -e busy ] || sleep 0.05; done"
 
 
 def places(*rounds, policy=os.SCHED_OTHER):
@@ -84,17 +93,40 @@ def test_a_host_is_overloaded_at_its_start_and_while_every_core_is_behind():
 
 
 @pytest.mark.parametrize("at_home", [True, False])
-def test_the_end_of_a_killed_controller_waits_for_idle_time_if_there_is_any(home, away, at_home):
+def test_a_killed_controller_is_left_to_idle_time_only_if_that_can_be_undone(home, away, at_home):
+    def threads():
+        found = map(int, os.listdir(f"/proc/{process.pid}/task"))
+        return [(os.sched_getaffinity(one), os.sched_getscheduler(one)) for one in found]
+
+    allowed = subprocess.run([sys.executable, "-c", "import os; os.nice(-1)"], check=False)
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", TWO_THREADS], **pipes) as process:
         process.stdout.readline()
         cores, policy = home if at_home else away
         os.sched_setaffinity(process.pid, cores)
         os.sched_setscheduler(process.pid, policy, os.sched_param(0))
-        stand_aside(process.pid)
-        threads = map(int, os.listdir(f"/proc/{process.pid}/task"))
-        seen = [(os.sched_getaffinity(one), os.sched_getscheduler(one)) for one in threads]
-    assert seen == [(away[0], os.SCHED_IDLE if at_home else os.SCHED_OTHER)] * 2
+        before, expected = threads(), at_home and allowed.returncode == 0
+        assert stand_aside(process.pid) == expected
+        assert threads() == ([(away[0], os.SCHED_IDLE)] * 2 if expected else before)
+        step_in(process.pid)
+        assert threads() == [away] * 2
+
+
+@pytest.mark.serial
+def test_a_restart_is_on_time_beside_programs_that_leave_no_idle_time(start, write, tmp_path):
+    def on_one_core_beside_hogs():
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        for _ in range(3):
+            subprocess.Popen(["sh", "-c", HOG], cwd=tmp_path)
+
+    nodes = ["isle-0/1", "isle-1/1"]
+    write(scenario(130, {"at": 60, "until": 64, "do": "crash", "nodes": nodes}, islands=2))
+    run = start("out", "--slowdown", 2, preexec_fn=on_one_core_beside_hogs)
+    run.reach(50)
+    (tmp_path / "busy").touch()
+    run.ends(0)
+    for node in nodes:
+        assert min(round for round in run.rounds_of(node) if round > 60) <= 64 + TIMELY_ROUNDS // 2
 
 
 @pytest.mark.parametrize("lag", [0, 2, 7])

@@ -52,17 +52,32 @@ class Affinity:
                 os.sched_setscheduler(0, policy, os.sched_param(0))
 
 
-def stand_aside(pid: int) -> None:
+def stand_aside(pid: int) -> bool:
     """Give a controller that is about to be killed only the time that nobody else wants.
 
-    Freeing its memory takes as long as 30 of its rounds. One that is not on its own core may be
-    beside busy programs, which would leave it no time, and its restart waits for its end.
+    Freeing its memory takes as long as 30 of its rounds. But there may be no such time, and its
+    restart waits for its end. So this is done only where ``step_in`` is allowed to undo it.
     """
-    with suppress(OSError):
-        if os.sched_getscheduler(pid) == os.SCHED_BATCH:
-            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-                os.sched_setaffinity(thread, os.sched_getaffinity(0))
-                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+    if os.sched_getscheduler(pid) != os.SCHED_BATCH:  # it is not on a crowded core
+        return False
+    try:
+        os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, pid) - 1)
+    except OSError:
+        return False
+    _set_policy(pid, os.SCHED_IDLE)
+    return True
+
+
+def step_in(pid: int) -> None:
+    _set_policy(pid, os.SCHED_OTHER)
+
+
+def _set_policy(pid: int, policy: int) -> None:
+    """Of every thread, on any core."""
+    for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+        with suppress(OSError):  # it has ended
+            os.sched_setaffinity(thread, os.sched_getaffinity(0))
+            os.sched_setscheduler(thread, policy, os.sched_param(0))
 
 
 @final

@@ -19,7 +19,7 @@ from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from gridsieve import plugins
-from gridsieve.engine.live.affinity import stand_aside
+from gridsieve.engine.live.affinity import stand_aside, step_in
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import OrderReader
@@ -84,6 +84,7 @@ class ForkServer:
         self._pids: dict[int, int] = {}  # by worker, until it is reaped
         self._spares: dict[int, Spare] = {}  # by worker
         self._killed: set[int] = set()  # workers
+        self._aside: dict[int, float] = {}  # until when each of those is left to idle time
         self._paused: set[int] = set()  # by the scenario
         self._stopped: set[int] = set()  # by somebody else
         self._started = False
@@ -109,6 +110,7 @@ class ForkServer:
             while self._agenda and self._position(*self._agenda[0]) <= clock.position():
                 self._apply(*self._agenda.popleft())
             self._reap()
+            self._hasten({worker for worker, _ in self._starts})
             if time.monotonic() > accounted + ACCOUNT_S:
                 accounted = self._account()
             if self._wait([plan.end_gate], self._use_time()):
@@ -117,6 +119,7 @@ class ForkServer:
                 return
 
     def clear(self) -> None:
+        self._hasten(self._killed)
         for pid in self._living():
             os.kill(pid, signal.SIGKILL)
         for pid in self._living():
@@ -203,9 +206,17 @@ class ForkServer:
             (self._killed if step.action == "kill" else self._paused).add(worker)
         if step.action == "kill":
             self._spent_s += _cpu_seconds(pid)
-            stand_aside(pid)
+            if stand_aside(pid):
+                self._aside[worker] = time.monotonic() + LOOK_S
         os.kill(pid, number)
         self._tell_step(worker, step, first)
+
+    def _hasten(self, awaited: set[int]) -> None:
+        """Let the killed end like any process, if they are waited for or have had no idle time."""
+        for worker, until in list(self._aside.items()):
+            if worker in awaited or time.monotonic() > until:
+                step_in(self._pids[worker])
+                del self._aside[worker]
 
     def _tell_step(self, worker: int, step: Step, first: int) -> None:
         name, planned = self._children[worker].name, str(step.round)
@@ -258,6 +269,7 @@ class ForkServer:
         del self._pids[worker]
         if worker in self._killed:
             self._killed.remove(worker)
+            self._aside.pop(worker, None)
             return
         round = self._round(worker)
         name = self._children.pop(worker).name  # it stays down, whatever the scenario has planned
