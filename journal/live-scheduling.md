@@ -1,6 +1,6 @@
 # Where and when controllers run
 
-[A later entry](round-in-place.md) traces the missed rounds of the present controller.
+[A later entry](overload.md) traces the missed rounds of the present controller, and changes when one may leave its core.
 
 ## Pinning lost, and then won
 
