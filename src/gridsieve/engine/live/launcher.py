@@ -181,8 +181,10 @@ class Launcher:
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
+        start = self._start_record()  # this can take seconds, so before the first round has a time
+        start.keys = configs.public_keys()
         if part.host == 0:
-            configs.public_keys().save(part.folder)
+            start.keys.save(part.folder)
             RunInfo(engine="live").save(part.folder)
         if terms is None:
             slowdown, self._epoch = self._warm_up(group)
@@ -198,8 +200,7 @@ class Launcher:
         self._interrupts.checks.clear()
         self._slowdown = terms.slowdown
 
-        start = self._start_record(terms)
-        start.keys = configs.public_keys()
+        start.slowdown, start.started_unix = terms.slowdown, terms.started_unix
         recorder = Recorder(held, terms.nonce, SegmentKey(part.host, first, 0), start)
         recorder.add(*found)
         for node, delay in zip(self._nodes, configs.delays, strict=True):
@@ -231,12 +232,10 @@ class Launcher:
         with suppress(OSError):
             info.save(self._part.folder)
 
-    def _start_record(self, terms: Terms | None) -> Start:
+    def _start_record(self) -> Start:
         start = Start(engine="live", hosts=self._part.hosts())
         start.files = dict(scenarios.attachments(self._part.scenario))
         start.files["scenario.toml"] = scenarios.dumps(self._part.scenario).encode()
-        if terms is not None:
-            start.slowdown, start.started_unix = terms.slowdown, terms.started_unix
         return start
 
     def _check_start(self, group: ProcessGroup) -> None:
@@ -306,7 +305,7 @@ class Launcher:
         interrupted = isinstance(error, KeyboardInterrupt)
         self._peers.abandon("it was interrupted" if interrupted else str(error))
         if self._part.host == 0 and not isinstance(error, InputError):
-            nonce, start = joined.nonce if joined else "", self._start_record(None)
+            nonce, start = joined.nonce if joined else "", self._start_record()
             recorder = Recorder(self._held, nonce, SegmentKey(0, 0, 0), start)
             if not interrupted:
                 recorder.fail(str(error), 0)
