@@ -12,6 +12,7 @@ from nacl.bindings import crypto_sign_open, crypto_sign_seed_keypair
 from nacl.exceptions import BadSignatureError
 
 from gridsieve._native import curve
+from gridsieve.control import seal
 from gridsieve.control.seal import sign, verify_signature
 
 P = 2**255 - 19
@@ -24,6 +25,7 @@ NEUTRAL = 0, 1
 def either_arithmetic(request):
     if curve.allow_lanes(request.param) != request.param:
         pytest.skip("this processor has no AVX-512 IFMA")
+    seal._shared.cache_clear()  # or the other arithmetic's verdicts could stand in for this one's
     yield
     curve.allow_lanes(True)
 
