@@ -175,6 +175,10 @@ def dates_signed(rig, rounds):
     return [date for each in dates.values() for date in each]
 
 
+def age_at_renewal(last, grid, voltage, share):
+    return next(age for age in count() if is_outdated(last, grid, last.date + age, voltage, share))
+
+
 def ring_with_chords(size):
     return " ".join(NAMES[k] + NAMES[(k + step) % size] for k in range(size) for step in (1, 6))
 
@@ -195,9 +199,16 @@ def test_a_large_island_starts_with_a_few_readings_and_commits_a_round():
 )
 def test_news_waits_the_longer_the_smaller_it_is_and_the_larger_the_island(size, moves, age):
     rig = Rig(size, chain(size))
-    last = rig.reading("a", 100, 1.0, 0.5)
+    last = rig.reading("a", HEARTBEAT_ROUNDS, 1.0, 0.5)  # on its beat
     for sample in [(1.0 + moves * NEWS_VOLTAGE, 0.5), (1.0, 0.5 - moves * NEWS_SHARE)]:
-        assert next(k for k in count() if is_outdated(last, rig.grid, 100 + k, *sample)) == age
+        assert age_at_renewal(last, rig.grid, *sample) == age
+
+
+def test_heartbeats_part_again_after_all_have_signed_in_one_round():
+    rig = Rig(33, chain(33))
+    ages = [age_at_renewal(rig.reading(name, 300, 1.0, 0.5), rig.grid, 1.0, 0.5) for name in NAMES]
+    early = [age for age in ages if age != HEARTBEAT_ROUNDS]
+    assert len(set(early)) == len(early) > 33 / 3 and max(early) < HEARTBEAT_ROUNDS
 
 
 def test_however_a_load_swings_a_node_keeps_to_its_turns():

@@ -121,13 +121,15 @@ def is_outdated(last: Reading, grid: Grid, date: i64, voltage: float, share: flo
     """Whether a sample is worth a new reading, which costs every node of the island a check.
 
     The least news waits until the last reading is as old as the island's patience, and a move ten
-    times as large until it is a tenth as old.
+    times as large until it is a tenth as old. A heartbeat comes up to that much early to fall on
+    the node's own beat, or all that have reported one step would go on signing in the same round.
     """
     age = date - last.date
+    on_beat = (date + last.origin * HEARTBEAT_ROUNDS // grid.size) % HEARTBEAT_ROUNDS == 0
+    if age >= HEARTBEAT_ROUNDS or (on_beat and age > HEARTBEAT_ROUNDS - grid.patience_rounds):
+        return True
     move = max(abs(voltage - last.voltage) / NEWS_VOLTAGE, abs(share - last.share) / NEWS_SHARE)
-    return age >= HEARTBEAT_ROUNDS or (
-        move > 1.0 and move * float(age) >= float(grid.patience_rounds)
-    )
+    return move > 1.0 and move * float(age) >= float(grid.patience_rounds)
 
 
 def sign_reading(
