@@ -160,3 +160,20 @@ def test_two_replacements_that_meet_first_do_not_begin_a_run_of_their_own(part, 
     for command in (first, second, survivor):
         command.ends(0)
     assert all(first.faults("restart", node=f"isle-0/{host}") for host in (0, 1))
+
+
+# As a scenario of many thousand events does.
+SLOW_TO_WRITE = """
+import time
+from gridsieve import scenario
+dumps = scenario.dumps
+scenario.dumps = lambda *arguments: time.sleep(1.0) or dumps(*arguments)
+"""
+
+
+def test_a_scenario_that_takes_long_to_write_out_costs_no_rounds(start, write, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_WRITE)
+    write(scenario(150))
+    run = start("out", "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
+    run.ends(0)
+    assert min(row["round"] for row in run.rows("rounds")) < 40
