@@ -1,5 +1,7 @@
 # A cold round: what it waits for, and why the start still misses
 
+[Fewer readings](fewer-readings.md) continues this entry.
+
 1,000 controllers on 16 cores cost 2.7 to 3.5 floors at `5c4f6d0`, and every run was inconclusive. **Neither target was reached.**
 *Busy* is a Zen 5 beside other programs, where a 2 MB pointer chase took up to 180 ns a step. *Quiet* is an EPYC of family 25 with 32 cores to itself.
 
