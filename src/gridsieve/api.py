@@ -55,9 +55,12 @@ class Run:
     ) -> pyarrow.Table:
         """One of the folder's tables in Arrow, or only one island's rows of it."""
         import pyarrow.compute as pc
-        import pyarrow.parquet as pq
+        import pyarrow.dataset as ds
 
-        tables = sorted(path.stem for path in self.folder.glob("*.parquet"))
+        from gridsieve.runfolder.tables import batch
+
+        stored = {path.stem for path in self.folder.glob("*.parquet")}
+        tables = sorted(stored | {"left_out"})  # which has no file while it has no rows
         if name not in tables:
             raise InputError(f"there is no table {name!r}; choose from {', '.join(tables)}")
         rows = None
@@ -66,10 +69,12 @@ class Run:
                 raise InputError(f"{self.folder}: there is no island {island!r} in this run")
             node = _NODE_COLUMNS.get(name, "node")
             rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
-        dataset = pq.ParquetDataset(self.folder.absolute() / f"{name}.parquet", filters=rows)
+        path = self.folder.absolute() / f"{name}.parquet"
+        dataset = ds.dataset(path if name in stored else batch(name, []))
         known = dataset.schema.names
         wanted = known if columns is None else [columns] if isinstance(columns, str) else columns
-        return dataset.read([Place(name).choose("column", column, known) for column in wanted])
+        chosen = [Place(name).choose("column", column, known) for column in wanted]
+        return dataset.to_table(chosen, rows)
 
     def frame(
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None

@@ -86,6 +86,13 @@ def test_check_takes_a_scenario_in_any_form():
     assert len(check.analyse(FLEET).islands) == 11
 
 
+def test_a_run_that_left_nobody_out_has_that_table_too(run):
+    assert not (run.folder / "left_out.parquet").exists()
+    table = run.table("left_out")
+    assert (table.column_names, len(table)) == (["round", "observer", "subject", "left_out"], 0)
+    assert run.table("left_out", island="isle-1", columns="subject").to_pydict() == {"subject": []}
+
+
 def test_one_column_needs_no_list(run):
     assert run.table("rounds", island="isle-1", columns="round").column_names == ["round"]
 
