@@ -100,12 +100,8 @@ def test_a_liar_cannot_keep_an_overloaded_node_joining_once_it_counts_as_free():
     unbroken(island("wLabc", "wL wa ab bc", events, 800))
 
 
-@pytest.fixture(scope="module")
-def behind_a_joining_neighbor():
-    events = [
-        {"at": 100, "do": "hijack", "nodes": "L", "attack": DAWDLE},
-        {"at": 0, "do": "link", "nodes": "w", "loss": 0.1, "delay_ms": 50},
-    ]
+def overloaded_behind_a_pausing_neighbor(*hijacks):
+    events = [*hijacks, {"at": 0, "do": "link", "nodes": "w", "loss": 0.1, "delay_ms": 50}]
     for at in range(300, 600, 94):
         events += [
             {"at": at, "until": at + 11, "do": "pause", "nodes": "a"},
@@ -115,8 +111,19 @@ def behind_a_joining_neighbor():
     return attempt(island("wLabc", "La wa ab bc", events, 800))
 
 
-def test_nor_can_it_keep_that_nodes_only_neighbor_joining(behind_a_joining_neighbor):
-    trial = behind_a_joining_neighbor
+@pytest.fixture(scope="module")
+def without_the_dawdler():
+    return overloaded_behind_a_pausing_neighbor()
+
+
+@pytest.fixture(scope="module")
+def with_the_dawdler():
+    dawdle = {"at": 100, "do": "hijack", "nodes": "L", "attack": DAWDLE}
+    return overloaded_behind_a_pausing_neighbor(dawdle)
+
+
+def test_nor_can_it_overload_a_converter_by_keeping_its_only_neighbor_joining(with_the_dawdler):
+    trial = with_the_dawdler
     others = [each for each in trial.failures if not each.kind.startswith("safe: a voltage")]
     assert (others, trial.false_alarms, trial.outside) == ([], 0, [])
     assert trial.promises["range"] == "held"
@@ -223,9 +230,17 @@ def test_the_readings_of_liars_that_are_down_make_no_majority():
     assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 300)).promises["range"] == "held"
 
 
-@miss("after an overload a bus recovers slowly, with or without a liar")
-def test_a_bus_is_safe_through_repeated_overloads(behind_a_joining_neighbor):
-    assert behind_a_joining_neighbor.failures == []
+@miss("after an overload a bus recovers slowly")
+def test_a_bus_is_safe_through_repeated_overloads(without_the_dawdler):
+    assert without_the_dawdler.failures == []
+
+
+@miss("the overloaded node holds for as long as the liar keeps its only neighbor joining")
+def test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer(
+    with_the_dawdler, without_the_dawdler
+):
+    outside = "safe: rounds with the voltage outside"
+    assert with_the_dawdler.margins[outside] <= without_the_dawdler.margins[outside]
 
 
 @miss("90 slanders that look just like true records fill the links for over 50 rounds")

@@ -40,7 +40,7 @@ def test_the_promises_hold_under_random_faults(tmp_path, seed):
 def test_a_baseline_is_broken_and_gets_the_same_verdict_from_outside(shell, name, policy):
     with running(shell, name, *VIRTUAL, "--policy", policy) as run:
         assert run.wrong(must_hold=False) == []
-    assert run.process.returncode == 1 or policy == "threshold"
+    assert run.process.returncode == 1
 
 
 def test_overrides_are_saved_and_the_saved_scenario_gives_the_same_tables(shell):
