@@ -1,6 +1,6 @@
 # The law, clause by clause
 
-[The manual](../docs/controller.md) gives the law as a user needs it. This is every clause with its reason, at be2d236. The entries on the
+[The manual](../docs/controller.md) gives the law as a user needs it. This is every clause with its reason. The entries on the
 controller in [the index](README.md) say which failure led to each. `PULL`, `LIFT`, `URGE`, `SHED` and `SAG` shorten names in
 [params.py](../src/gridsieve/control/params.py).
 
@@ -41,7 +41,6 @@ Liars are a minority, so some healthy node read as low as the low end, and one a
 old, so that was within 200. A reading outlasts its fault, so what the links vouch for counts only after 130 rounds.
 The voltage's interval also reaches toward nominal, as far as a healthy majority on the board would vouch for; a node is counted
 from the start, or its reinstatement, until its reading is due. Without such a majority, that is the promise's one exception.
-With nodes missing, the median moves in jumps that reach nodes at different times, so the reported share is smoothed.
 
 ## The setpoint
 
@@ -52,7 +51,8 @@ it out. Otherwise all converters would lower their output together after a load 
 `e_s` adds at most `STRIDE_SHARE` to the lift, and `e_v` counts beyond `SAG` only as far as the node's own bus is off that way.
 So no deceived converter outruns the others' filters. `lift` moves smoothly to 1 with over half of
 the island on the board, and else to 0: a minority's board may be all lies. It is also 0 while a node doubts its own sensors, on
-which its offset rests, and `e_s` then counts for about `REACH_SHARE` at most. With a noisy ammeter, the part of `e_s` that could
+which its offset rests, and `e_s` then counts for about `REACH_SHARE` at most. A minority with sound sensors keeps the urge for the part of `e_v` that is
+within `2 MARGIN` of the limits or beyond. With a noisy ammeter, the part of `e_s` that could
 be noise counts for less, so that the true share wanders by under `MARGIN / 6`.
 
 **The rest point.** At rest all nodes hold one board, so their estimates are equal. Then `Δu = 0` at the median node, whose `e_s`

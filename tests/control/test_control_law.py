@@ -15,9 +15,9 @@ from docs import generate
 from gridsieve.control import params
 from gridsieve.control.board import Board
 from gridsieve.control.consensus import Estimator, Hull, average
-from gridsieve.control.message import Message
+from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.reading import drop_at, with_drop
-from gridsieve.control.secondary import filtered
+from gridsieve.control.secondary import filtered, wanted_move
 from gridsieve.tools.check.stability import spectral_radius
 
 ROOT = Path(__file__).parents[2]
@@ -123,6 +123,24 @@ def test_what_the_links_vouch_for_is_reported_only_after_a_readings_life(site):
         if round < start + params.READING_LIFE_ROUNDS:
             assert message.low_share == 0.9
     assert message.low_share == 0.4
+
+
+@pytest.mark.parametrize(
+    ("mean", "own", "flags", "way"),
+    [
+        (0.96, 0.98, 0, 1),
+        (1.04, 1.02, 0, -1),
+        (0.975, 0.96, 0, 0),
+        (0.5, 1.0, 0, 0),
+        (0.96, 0.98, SENSOR_FAULT, 0),
+    ],
+)
+def test_a_minority_answers_only_a_mean_near_the_limits_that_its_own_bus_bears_out(
+    site, mean, own, flags, way
+):
+    message = Message(0)
+    message.est_voltage, message.voltage, message.flags, message.lift = mean, own, flags, 0.0
+    assert np.sign(wanted_move(site.grid, message, 0.0)) == way
 
 
 def test_a_safe_interval_is_forgotten_in_time_however_many_rounds_are_skipped():

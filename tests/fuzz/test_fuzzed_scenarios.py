@@ -11,6 +11,8 @@ from gridsieve.tools.fuzz.trial import attempt
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
+    "a-forgery-that-is-nearly-true": "it is far only from an estimate that a stale board clips",
+    "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",

@@ -6,7 +6,7 @@ Both are functions of the message alone, so each neighbor can redo them.
 from math import inf
 
 from gridsieve.control.consensus import pull
-from gridsieve.control.message import Message
+from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
     LIFT_PER_ROUND,
     MARGIN,
@@ -39,7 +39,8 @@ def share_error(message: Message) -> float:
 def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     """du = a g e_s + lift (b d e_v + c (e_v beyond the sag)): equal shares, and a nominal mean.
 
-    A minority's board may be all lies, so it restores no voltage.
+    A minority's board may be all lies, so it restores no voltage, but for a mean that nears the
+    limits. Below that, a converter at its rating could shed no more, and would get no help.
     """
     error_share -= grid.noise_discount * clip(error_share, -grid.share_noise, grid.share_noise)
     # Liars can choose a hijacked node's errors, and its converter must not outrun the others'
@@ -47,6 +48,10 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     error = clip(1.0 - message.est_voltage, -SAG_VOLTAGE, SAG_VOLTAGE)
     sag = between(1.0 - message.est_voltage - error, 0.0, 1.0 - message.voltage)
     lift = message.lift * (LIFT_PER_ROUND * grid.droop * (error + sag) + URGE_PER_ROUND * sag)
+    if sag != 0.0 and not message.flags & SENSOR_FAULT:
+        low, high = grid.low_voltage + 2.0 * MARGIN, grid.high_voltage - 2.0 * MARGIN
+        beyond = clip(message.est_voltage, low, high) - message.est_voltage
+        lift += (1.0 - message.lift) * URGE_PER_ROUND * between(beyond, 0.0, sag)
     gain = PULL_PER_ROUND * grid.share_gains[message.sender]
     limited = message.at_floor or message.at_ceiling  # then a move changes no current
     stride = inf if limited else gain * STRIDE_SHARE
