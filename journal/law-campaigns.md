@@ -53,7 +53,7 @@ compromised changes within a reading's life. One rule for that gap is what is ne
 
 No search broke one of those four either, or overloaded a converter without a cause. With one seed of the search a row, its counts vary more than the commits do.
 199df50's scenarios fail 44 times at 85ca371, where they failed 22. True shares apart went from 2 to 21, and 19 of those have a full disk, which the judge used to excuse.
-Seed 92001938 holds a converter at a share of up to 1.5 between rounds 447 and 556 with no cause. That is not traced. Its first failure, of `agreement`, shrinks to seven crashes and a full disk on a tree of 31 nodes.
+Seed 92001938 holds a converter at a share of up to 1.5 between rounds 447 and 556 with no cause. [A later entry](last-kinds.md) traces that. Its first failure, of `agreement`, shrinks to seven crashes and a full disk on a tree of 31 nodes.
 
 Of the `garbage` case, only the attack changed. A neighbor had got an untagged datagram and a well-formed one dated ahead, and an honest network can bring both.
 Each sealed datagram now carries a false estimate too. So the attack is easier to catch than it was, and a wild round number alone is no longer among its datagrams.
