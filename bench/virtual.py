@@ -18,10 +18,15 @@ def cost(bench: Bench) -> None:
         case = f"virtual, {bench.controllers} controllers, {load}"
         scenario = draw(bench.controllers, bench.rounds, bench.seed, uneven=True)
         work = partial(trial.run, bench, case, scenario, *VIRTUAL, cores=FEW_CORES)
-        done, least = floor.around(work, bench.scratch, bench.controllers, CORES)
+        try:
+            done, least = floor.around(work, bench.scratch, bench.controllers, CORES)
+        except processes.FailedError as error:  # an older version may refuse one of the loads
+            bench.sheet.fail(f"{case}, seed {bench.seed}: {error}")
+            continue
         whole = 1e6 * done.run.cpu_seconds / bench.controllers / bench.rounds
         bench.sheet.add(case, "CPU us, the rounds alone", done.cpu_us)
         bench.sheet.add(case, "CPU us, the whole command", whole)
+        bench.sheet.add(case, "s, the whole command", done.run.seconds)
         bench.sheet.add(case, "of the floor", whole / least.cpu_us, 1 / 5)
 
 
