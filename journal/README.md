@@ -14,7 +14,7 @@ commit that it names. [The manual](../README.md#manual) describes the product as
 | the judge | [Reading the promises against the judge](judge-audit.md); [A verdict that cannot hide harm](verdict-and-harm.md); [The outside check, for format 2](outside-check.md) |
 | records | [The log, gathering and the manifest](log.md); [An hour of 1,000 controllers: what gathering and judging need](long-runs.md); [The store: fixed pages, overwritten in place](store.md) |
 | the engines | [The virtual engine: one island at a time, in whole rounds](virtual-engine.md); [What a virtual round costs, and what is left](virtual-cost.md); [Plug-ins that take their process down](native-plugins.md); [A live round costs cache misses, not instructions](live-cost.md); [A live round in place, and what is left of it](round-in-place.md); [A cold round: what it waits for](cold-round.md); [Fewer readings, and the account of a live round](fewer-readings.md); [Where and when controllers run](live-scheduling.md); [Who pays for an overload, and what the storm waited for](overload.md); [One log per host, and faults that the run measures itself](one-log-per-host.md); [A verdict every time on real machines](real-machines.md); [A gap is excused by one stall, or not at all](witnessed-gaps.md) |
-| tools | [One chart stack: Vega-Lite](one-chart-stack.md); [The live page](live-page.md); [What a sweep keeps of each run, for ROC curves](detector-study.md); [What a sweep may take over from an earlier attempt](sweep-resume.md); [A user's program as a controller, and a scenario as a gate](own-firmware.md); [A rig as the plant](modbus-rig.md); [The site study](site-study.md) |
+| tools | [What each command costs](command-cost.md); [One chart stack: Vega-Lite](one-chart-stack.md); [The live page](live-page.md); [What a sweep keeps of each run, for ROC curves](detector-study.md); [What a sweep may take over from an earlier attempt](sweep-resume.md); [A user's program as a controller, and a scenario as a gate](own-firmware.md); [A rig as the plant](modbus-rig.md); [The site study](site-study.md) |
 | installing and testing | [Tests run against a compiled install](compiled-install.md); [Tests on the wall clock run side by side](tests-side-by-side.md) |
 
 ## Partly replaced

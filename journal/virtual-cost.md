@@ -1,9 +1,41 @@
 # What a virtual round costs, and what is left
 
 The target is a fifth of the C floor for the whole command, about 9 µs a controller-round. An island of 64 should cost at most 1.4 times
-one of 16 for each controller, and one of 256 at most 3 times. **All three are still missed.**
+one of 16 for each controller, and one of 256 at most 3 times. **The first is missed by half, the second is met on an idle machine, and the third nearly.**
 
-## The result
+## Where it stands
+
+Three runs each of 1,000 controllers and 1,000 rounds, the commits in turn. CPU is in µs a controller-round. `199df50` refuses the moving loads' profile.
+
+| idle, 4 cores, seeds 61301 on | the rounds alone | the whole command | of the floor |
+|---|---|---|---|
+| `0946d7b`, at rest | 7.4–7.8 | 11.8–12.4 | **0.29–0.30** |
+| moving loads | 8.9–9.7 | 14.2–15.5 | **0.34–0.37** |
+| under attack | 8.3–10.7 | 12.8–15.9 | **0.31–0.38** |
+| `199df50`, at rest | 14.3–14.9 | 16.5–17.3 | 0.41–0.43 |
+
+| busy, 2 cores, seeds 73401 on: the whole command | at rest | its seconds | under attack | its seconds |
+|---|---|---|---|---|
+| `08d29d3` | 10.3–13.3 | 5.7–7.5 | 12.3–14.2 | 7.2–8.2 |
+| `199df50` | 17.3–17.9 | 9.2–9.7 | 21.2–23.1 | 11.4–12.6 |
+| `7363587` | 20.0–23.5 | 10.5–12.5 | 20.1–31.1 | 10.8–16.5 |
+
+| a controller's cost, over that in islands of 16 | islands of 64 | of 256 |
+|---|---|---|
+| `0946d7b`, idle | 1.24–1.28 | **3.04–3.14** |
+| `0946d7b`, busy | 1.0–**1.7** | **4.3–6.8** |
+| `08d29d3`, busy, in turn with that | 1.3–**1.7** | **5.1–6.6** |
+| `08d29d3`, busy, seeds 73401 on | 1.2–**2.4** | **4.9–5.2** |
+
+Nothing in the engine's rounds changed since `bd279db`, so the better ratios come from [the controller](fewer-readings.md) or from the machine; that commit was not run beside these. The busy machine
+ran 1,000 live controllers on its other cores. It slows large islands most, probably through the shared cache.
+
+The rounds alone are 0.18 of the floor, so the target leaves under 1 µs for what now takes 4.5. In one busy run at rest, those were:
+imports and the scenario 0.5, keys, starts and the log 1.0, tables and stores 1.2, the manifest with its 2,000 syncs 0.6, and the judge 1.4.
+None has a hot spot. The [savings in the workers](command-cost.md) took a third of the page faults, but the whole command's gain was within its scatter at rest.
+`199df50` spent only 2.3 there, and had no digests.
+
+## The earlier result
 
 An idle machine with 32 cores, old (`5c4f6d0`) and new (`bd279db`) in turn, three runs each. Fleets are those of `bench/fleets.py`, with
 seed 8100 and 1,000 rounds, on 4 cores. The floor was 41 to 47 µs. The new commit also has that day's changes to the controller.
