@@ -83,6 +83,30 @@ With a quarter missing, the 2,000 seeds from which I had taken those scenarios w
 it mended 3 and broke 4. It trades gaps of 0.005 for larger ones, as the lag slows a minority that is already creeping. Scenarios that are chosen for failing
 show only the gain of a change, even on new seeds.
 
+## What the next 5,000 showed
+
+Seeds 95000000 to 95004999 at 51133c2 had three kinds that the campaigns before had not. All three fail at c30d28c too.
+
+**A node wakes overloaded on a slow disk (95000266): mended.** It had been paused with a move uncommitted, so its commit was overdue at once. It was `ok`,
+but could not shed until a sync of 50 rounds had ended, and stood at up to 1.21. A setpoint does not move in a pause, so those rounds no longer count
+toward the 96, unless a write then fails. I tried it on 400 islands of 6 with pauses at the edges of disk faults (seeds from 93800000), and on some 1,080 of the 5,000,
+among them all in which one node has both.
+
+| the pause does not count | of the 400: mended, broken | of the fuzzed |
+|---|---|---|
+| ever | 1, 1 | 1, 1 |
+| **unless a write fails** | 1, 0 | 1, 0 |
+
+The first form lets a node on a full disk steer on and fall back later, and the island has less time to recover from that.
+
+**A hijack as two nodes restart (95001904) breaks `range`,** by 0.00011 toward nominal. Six of 11 nodes are on the board, and one starts to lie a round after two others
+have restarted. Those two make the piece a majority, but have not signed yet. This is [the returning node](range-and-strides.md) that only made-up attacks had shown.
+
+**A leaf is `degraded` for six rounds (95001330).** At 20% loss with spikes of 8 rounds, nothing timely came over its one link for 18 rounds. `hold` allows it 20, and it keeps
+three for its own lateness. I left that.
+
+The search's first failure with one liar is a driven converter that holds a bus near its limit, so that the filter parts the shares. That kind is pinned already.
+
 ## Two tests
 
 The `threshold` baseline was excused from breaking a promise in the outside check, though it breaks one in both scenarios. And one `xfail` put a bus's sag down

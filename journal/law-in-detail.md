@@ -74,6 +74,7 @@ a bus without a converter. Each clip overrules those before it:
 
 A moving setpoint is committed every 48 rounds,
 and in each round once the last usable neighbor is late, so that a hold undoes none of the filter's work.
+A pause does not make a commit overdue, unless the disk then fails.
 No node can know that its disk is old, so every start [waits for the neighbors' records](../docs/screening.md#isolation).
 
 ## On the wire

@@ -8,7 +8,7 @@ import pytest
 from control_rig import NAMES, Disk, Rig, false_share, with_liar
 
 from gridsieve.control.commits import Commits
-from gridsieve.control.params import RETRY_ROUNDS
+from gridsieve.control.params import OVERDUE_ROUNDS, RETRY_ROUNDS
 from gridsieve.control.records import sign_isolation, sign_order
 
 
@@ -310,3 +310,21 @@ def test_a_very_slow_write_of_the_same_setpoint_gains_no_time_to_move():
     assert commits.take(10, 1.0) is not None  # what the failure left on the disk is unknown
     commits.confirm(110, ok=True, holding=False)
     assert commits.overdue(110)
+
+
+@pytest.mark.parametrize(("confirmed", "left"), [(10, OVERDUE_ROUNDS - 30), (540, OVERDUE_ROUNDS)])
+def test_a_pause_neither_uses_up_nor_adds_to_the_time_to_move(confirmed, left):
+    commits = Commits(1.0, 0)
+    commits.take(0, 1.01)
+    commits.confirm(confirmed, ok=True, holding=False)
+    commits.wake(540, skipped=500)
+    assert not commits.overdue(540 + left - 1) and commits.overdue(540 + left)
+
+
+def test_a_disk_that_fails_after_a_pause_gains_no_time_from_it():
+    commits = Commits(1.0, 0)
+    commits.take(0, 1.0)
+    commits.wake(540, skipped=500)
+    commits.take(540, 1.01)
+    commits.confirm(541, ok=False, holding=False)
+    assert commits.overdue(541)

@@ -14,7 +14,6 @@ KNOWN_MISSES = {
     "a-forgery-that-is-nearly-true": "it is far only from an estimate that a stale board clips",
     "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
     "a-hijack-as-two-nodes-restart": "a node cannot tell that its piece is still a majority",
-    "an-overloaded-node-wakes-on-a-slow-disk": "the pause has made its commit overdue",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",

@@ -29,6 +29,7 @@ class Commits:
         self._synced = self.committed  # the same, but for a commit that landed during a hold
         self.confirmed_at: i64 = -1  # in this life
         self.failing = False  # the last commit failed
+        self._paused_rounds: i64 = 0  # since the disk last answered
         self._phase = phase
         self._due_at: i64 = phase % (1 + min(patience_rounds, FIRST_COMMIT_ROUNDS))
         self._outdated = False  # the disk may hold a setpoint other than ``committed``
@@ -54,9 +55,14 @@ class Commits:
         """The node does not hold, so nothing keeps it from the setpoint that is on its disk."""
         self.committed = self._synced
 
+    def wake(self, round: i64, skipped: i64) -> None:
+        """Its setpoint stood still while it did not run. That time counts only if a write fails."""
+        if self.confirmed_at >= 0 and not self.failing:
+            self._paused_rounds = min(self._paused_rounds + skipped, round - self.confirmed_at)
+
     def overdue(self, round: i64) -> bool:
         """Whether the disk has been failing for so long that the setpoint must not move."""
-        return round - self.confirmed_at >= OVERDUE_ROUNDS
+        return round - self.confirmed_at - self._paused_rounds >= OVERDUE_ROUNDS
 
     def settled(self) -> bool:
         """Whether the disk has answered in this life, and holds every record."""
@@ -74,7 +80,7 @@ class Commits:
             return None
         self._due_at = round + COMMIT_ROUNDS - (round + self._phase) % COMMIT_ROUNDS
         if setpoint == self.committed and not self._queue and not self._outdated:
-            self.confirmed_at = round
+            self.confirmed_at, self._paused_rounds = round, 0
             return None
         self._out_records, self._queue = self._queue, []
         retired, self._retired = self._retired, []
@@ -92,7 +98,7 @@ class Commits:
         if commit is None:
             raise RuntimeError("no commit is out")
         self._out, self._out_records = None, []
-        self.failing = not ok
+        self.failing, self._paused_rounds = not ok, 0
         if not ok:
             self._queue = records + self._queue
             self._retired = commit.retired + self._retired

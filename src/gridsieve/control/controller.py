@@ -102,6 +102,8 @@ class Controller:
             self.links.flooding.forfeit_turns(round)
         skipped = round - own.round - 1
         own.round = round
+        if skipped > TIMELY_ROUNDS:
+            self.isolation.commits.wake(round, skipped)
         if skipped > TIMELY_ROUNDS or age > (OLDEST_SAMPLE_ROUNDS if own.joined else TIMELY_ROUNDS):
             self._rejoin()
         self._forget_old_keys()
