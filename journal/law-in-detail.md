@@ -14,7 +14,8 @@ converter that is always tripped. It counts in the safe intervals below, but not
 
 A node signs a *reading* when its values have moved, and on a heartbeat: its voltage, share, line drops and
 [doubts](../docs/screening.md#doubts). Each has a number, its *turn*, which limits their rate. In an island of over 16, a small move
-waits longer than a large one, and the nodes sign their first readings one after another. Every node passes on each node's
+waits longer than a large one, and the nodes sign their first readings one after another. Until a neighbor's first
+has come, its messages are held to Ohm's law in its place. Every node passes on each node's
 latest reading, and keeps it for 130 rounds; two with the same turn cancel each other. So connected nodes hold the same
 *board*, and a liar controls only its own entry. Leaving out named and isolated nodes, each node computes three figures from it:
 

@@ -101,10 +101,21 @@ def faulty(controllers, load, rounds, *events):
     return api.build({"rounds": rounds, "island": [island], "event": list(events)})
 
 
+def cancelling(at):
+    bias = {"at": at, "do": "sensor", "nodes": ["isle/1"], "fault": "bias"}
+    return bias | {"sensor": "voltage", "size": 0.025}, bias | {"sensor": "current", "size": -0.5}
+
+
 def test_two_sensor_faults_that_cancel_on_the_droop_line():
-    bias = {"at": 300, "do": "sensor", "nodes": ["isle/1"], "fault": "bias"}
-    faults = bias | {"sensor": "voltage", "size": 0.025}, bias | {"sensor": "current", "size": -0.5}
-    assert attempt(faulty(5, 0.8, 900, *faults)).failures == []
+    assert attempt(faulty(5, 0.8, 900, *cancelling(300))).failures == []
+
+
+def test_they_are_noticed_before_a_large_island_has_signed_its_first_readings():
+    island = {"name": "isle", "controllers": 64}
+    trial = attempt(
+        api.build({"seed": 2, "rounds": 70, "island": [island], "event": [*cancelling(0)]})
+    )
+    assert (trial.failures, trial.promises["caught"]) == ([], "held")
 
 
 def test_a_restart_on_an_old_disk_that_is_full_and_then_a_cut():

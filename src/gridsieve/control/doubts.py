@@ -106,6 +106,13 @@ class Doubts:
         ):
             self._doubt(round, later.sender)
 
+    def watch_message(self, message: Message) -> None:
+        """It stands in for a neighbor's first reading, which in a large island waits its turn."""
+        if message.flags:
+            self._at_odds.discard(message.sender)
+        else:
+            self._watch_lines(message.sender, message.sensed_at, message.voltage)
+
     def watch_reading(
         self, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
     ) -> None:
