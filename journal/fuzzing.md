@@ -33,6 +33,26 @@ cause. About one scenario in twenty ends that way. Long spikes count as measured
 minority assumption left for a few rounds in one scenario in nine, and shrinking no longer refuses those.
 [Searching for attacks](attack-search.md) lists what the wider fuzzer found.
 
+## Large islands at their start
+
+The fuzzer seldom puts an event in the first rounds of a large island, which is where [fewer readings](fewer-readings.md) changed the
+controller. So its own parts were made to draw such scenarios, mostly of 20 to 64 controllers, and each ran at 732c9a8 and again after the change.
+They had liars and broken sensors from round 0, load steps, mass restarts, halves cut off, slow lossy links and ladders of up to 32 hops.
+
+Of 2,401 pairs, none had a false alarm or broke `hold`, `stale` or `durable`. One ladder broke `range` in both, as a known miss allows.
+`agreement` failed about as often before as after, on partly different scenarios.
+
+**One kind was new.** Two sensor faults that cancel on the droop line show only against the far ends' readings, and in an island of 64
+the first of those now came as late as round 49. From round 0, such a node was `faulty` after 52 rounds, not 3. A shorter spread would have given back
+what it gained. Instead a neighbor's messages stand in until its first reading: 6 rounds, and the same records wherever Ohm's law holds.
+Where the far ends are not the node's neighbors, it still takes up to 25 rounds longer than it did, and one run of 100 went from 45 rounds to 63.
+That placement was a miss already, wider than the manual said: 133 of 167 such runs broke `caught` at 732c9a8, and none of the 33 others.
+
+**Another miss is older.** It needs most loads stepping again and again between almost nothing and the most that the island can carry.
+Of 191 scenarios with one to nine such steps, the same 9 broke `safe` without a cause before and after. Six were run again without their liars, and
+broke it still, two of them for a converter. In `two-steps-to-nearly-full-load.toml` the mean sags by 0.045, and each step keeps one bus low for 16 to 18 rounds.
+Generated islands of 8 and 16 with default settings held under steps between 0.1 and 1.5 times their load. No repair was tried.
+
 ## What a seed draws today
 
 | part | range |

@@ -127,6 +127,12 @@ def test_two_faults_that_cancel_at_a_bus_with_one_line_are_noticed():
     unbroken(island("wabcd", "wa wb ab bc cd", events, 360))
 
 
+@miss("both far ends could be liars, as no node has both for neighbors")
+def test_two_faults_that_cancel_between_nodes_that_are_far_apart_are_noticed():
+    events = [bias("w", "voltage", 0.021), bias("w", "current", -0.42)]
+    unbroken(island("awbcde", "ac cw wd de eb", events, 360))
+
+
 @miss("a node whose one healthy neighbor is still joining must hold, though it counts as free")
 def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other():
     events = [

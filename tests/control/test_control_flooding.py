@@ -193,6 +193,14 @@ def test_a_large_island_starts_with_a_few_readings_and_commits_a_round():
     assert {node.status for node in rig.nodes.values()} == {"ok"}
 
 
+def test_a_node_that_restarts_as_its_island_starts_signs_within_a_turn():
+    rig = Rig(32, ring_with_chords(32))
+    rig.run(3)
+    rig.start("a")
+    rig.run(rig.grid.turn_rounds + 1)
+    assert rig.nodes["a"].controller.links.flooding.standing[0] is not None
+
+
 @pytest.mark.parametrize(
     ("size", "moves", "age"),
     [(16, 1.1, 0), (32, 1.1, 30), (32, 11, 3), (32, 0.9, HEARTBEAT_ROUNDS)],

@@ -17,6 +17,7 @@ KNOWN_MISSES = {
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
+    "two-steps-to-nearly-full-load": "each step keeps a bus low for nearly all of its 20 rounds",
 }
 
 
