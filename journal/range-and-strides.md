@@ -47,6 +47,17 @@ just before its true words are due, and in that round the next one's sensor is m
 So no rule closes this kind. The kept attacks take one step and not nine. A protocol in which all sign the same dates, and confirm them, could stop
 those. At today's heartbeat that takes over 200 rounds, and I did not build it. The node that returns as another is hijacked is such a case.
 
+The fuzzer has met that case too: in seed 95001904 a hijack follows two restarts by one round, and an estimate is 0.00011 outside. I tried a narrower wait for it, on
+the widening toward nominal alone, begun anew whenever a node goes missing (`experiments/wait-for-the-common-voltage.patch`).
+
+| what must have stood for a reading's life | that seed | the kept attack with a mended sensor | kept cases of `agreement` that break |
+|---|---|---|---|
+| the point nearest to nominal | holds | still breaks | three; and 3 more of 519 fuzzed seeds |
+| its distance from the node's own sample of the same date | holds | still breaks | one of those three, by 0.0009; no others were run |
+
+Each mends the seed and not its kind, so neither is kept. The wait is long only because a restarted node may not sign for up to 108 rounds. A signed word
+that it is back, which spends no turn, would make it *awaited* on every board within a flood's 50 rounds. A wait that short might fit in the 200 of `agreement`. That is not built.
+
 **A majority that is far away.** A chain of 64 has late and lossy links, so the 32nd reading takes over 200 rounds to reach n1. n0 says 1.05, and the
 others read 0.99. Further links, which are cut, keep the span within 8.
 
