@@ -53,6 +53,10 @@ Of 191 scenarios with one to nine such steps, the same 9 broke `safe` without a 
 broke it still, two of them for a converter. In `two-steps-to-nearly-full-load.toml` the mean sags by 0.045, and each step keeps one bus low for 16 to 18 rounds.
 Generated islands of 8 and 16 with default settings held under steps between 0.1 and 1.5 times their load. No repair was tried.
 
+**The judge was wrong about very slow disks.** In 500 runs with repeated pauses and syncs of up to 300 rounds, it called `durable` broken in 10. The outside check,
+run on three of them, did not. The store held the write that was still out, but the judge looked for its value only in the last 100 rounds, and took a round without a row for
+a commit. It now accepts exactly the setpoints that the node has had since its last commit, and none of the 10 is broken.
+
 ## What a seed draws today
 
 | part | range |

@@ -35,6 +35,18 @@ def test_a_crash_hides_no_overload(tmp_path):
     assert words.count(f"next: gridsieve explain {run.path} i/0") == words.count("next:") >= 3
 
 
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_write_that_has_been_out_for_long_is_no_lost_setpoint(tmp_path, paused):
+    """It began in round 300. The setpoint has since moved back toward the committed one."""
+    events = [
+        event(0, "disk", "i/1", fault="slow", delay_ms=3000),
+        event(310, "load", *(f"i/{at}" for at in range(8)), scale=0.3),
+        *[event(420, "pause", "i/1", until=432)] * paused,
+    ]
+    verdict = calm(tmp_path / "run", *events, rounds=560).judge()
+    assert verdict.promises["durable"] in ("held", "not_exercised")
+
+
 def test_an_overloaded_island_is_unsafe_and_says_why(tmp_path):
     run = calm(tmp_path / "run", event(210, "load", *(f"i/{at}" for at in range(8)), scale=2.8))
     verdict = run.judge()

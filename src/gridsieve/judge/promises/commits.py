@@ -32,11 +32,12 @@ class Memory(NamedTuple):
         """Its store is never older than its last row. If it ran on, that may be much newer."""
         if math.isnan(self.committed):
             return True
-        if stored != self.committed and stored in self.earlier:
-            # A write that is out holds a setpoint from since the last one ended. Values can recur.
-            since = np.flatnonzero(self.earlier != self.committed).max(initial=0)
-            if stored not in self.setpoints[since:]:
-                return False
+        # A write that is out holds a setpoint from since the last one ended, however long ago.
+        since = np.flatnonzero(np.abs(self.earlier - self.committed) > 0).max(initial=0)
+        if stored == self.committed or stored in self.setpoints[since:]:
+            return True
+        if stored in self.earlier:
+            return False
         if self.final:
             return self.low - ONE_STEP <= stored <= self.high + ONE_STEP
         return not math.isnan(stored)
