@@ -22,10 +22,15 @@ from gridsieve.engine.live.affinity import (
     stand_aside,
     step_in,
 )
-from gridsieve.engine.live.loops import PlantLoop, Terminal
+from gridsieve.engine.live.loops import ControllerLoop, PlantLoop, Terminal
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.spool import memory_file
+from gridsieve.engine.node import outfit
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import Writer
 from gridsieve.plant import Plant
+from gridsieve.runfolder.raw import Notes, RoundLog
 
 TWO_THREADS = """
 import sys, threading
@@ -129,15 +134,21 @@ def test_a_restart_is_on_time_beside_programs_that_leave_no_idle_time(start, wri
         assert min(round for round in run.rounds_of(node) if round > 60) <= 64 + TIMELY_ROUNDS // 2
 
 
-@pytest.mark.parametrize("lag", [0, 2, 7])
-def test_a_plant_that_lags_by_a_few_rounds_still_gives_timely_samples(lag):
-    model, period = scenarios.loads(scenario(40)), 100.0
-    plant = Plant(model, model.islands[0])
+def shared_memory(end):
+    """A clock, and the pages of a controller and a plant."""
     files = memory_file("clock", clock.SIZE), memory_file("pages", 2 * status.PAGE)
     shared, pages = clock.SharedClock(files[0], True), status.StatusPages(files[1], 0, 2)
     for descriptor in files:
         os.close(descriptor)
-    shared.set_end(40)
+    shared.set_end(end)
+    return shared, pages
+
+
+@pytest.mark.parametrize("lag", [0, 2, 7])
+def test_a_plant_that_lags_by_a_few_rounds_still_gives_timely_samples(lag):
+    model, period = scenarios.loads(scenario(40)), 100.0
+    plant = Plant(model, model.islands[0])
+    shared, pages = shared_memory(40)
     size = len(wires.frame(plant, 0, 0))
     with socket.socket(type=socket.SOCK_DGRAM) as own:
         port, terminals = Port(own.fileno(), []), [Terminal(plant, 0, 0)]
@@ -148,3 +159,27 @@ def test_a_plant_that_lags_by_a_few_rounds_still_gives_timely_samples(lag):
             page = pages.memory[: status.PAGE]
             newest = max(wires.round_of(page, status.FRAMES + at) for at in (0, size))
             assert round + lag + 1 - newest <= TIMELY_ROUNDS
+
+
+def test_a_restarted_controller_skips_a_round_whose_sample_is_overwritten_before_it_looks():
+    model, period = scenarios.loads(scenario(40)), 100.0
+    plant, kit = Plant(model, model.islands[0]), outfit.kits(model, bytes(32))[0]
+    writer, (shared, pages) = Writer(kit, Drive.simulated()), shared_memory(40)
+    node, observer = Node(kit, 1, writer, RoundLog(40), Notes(len)), Observer(len, "")
+    lines = plant.line_start[1] - plant.line_start[0]
+
+    def lose_the_core(_):
+        shared.set(time.monotonic() - 23.8 * period, period)
+        PlantLoop(shared, pages, 1, port, observer, 0.0, [plant], terminals, []).run(
+            [], int, 23, 25
+        )
+
+    with socket.socket(type=socket.SOCK_DGRAM) as own:
+        own.bind(("127.0.0.1", 0))
+        port = Port(own.fileno(), [own.getsockname()] * len(kit.neighbors))
+        terminals = [Terminal(plant, 0, 0)]
+        shared.set(time.monotonic() - 21.5 * period, period)
+        shared.set_orders(1)  # they are obeyed between its look at the clock and at the sample
+        loop = ControllerLoop(shared, pages, port, observer, kit.name, None, 0.0, lines)
+        assert loop.run(node, writer, lose_the_core, 20, 24) == 1
+    assert node.setpoint == plant.setpoints[0]

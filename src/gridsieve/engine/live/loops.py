@@ -94,6 +94,7 @@ class ControllerLoop:
         self._lines: i64 = lines
         self._inbox = Frame(UDP_LIMIT)
         self._waiting = False  # whether that holds a datagram for the next round
+        self._taken: list[bytes] = []  # for a round that was skipped after all
         self._words: i64 = wires.frame_size(lines) // WORD_BYTES  # of a sample
         self._samples = vec[float]([0.0] * (2 * self._words))
         self._command = vec[float]([0.0] * (COMMAND_SIZE // WORD_BYTES))
@@ -142,6 +143,10 @@ class ControllerLoop:
                 if inbox is None:  # it may have been hijacked
                     continue
             sample = self._newest(round, sample, node.is_plain())
+            untimely = sample is None or round - sample.round > TIMELY_ROUNDS
+            if untimely and clock.position() - phase >= float(round + 1):
+                self._taken = inbox or []  # the round is over, and its sample may be overwritten
+                continue
             if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
             else:
@@ -185,7 +190,7 @@ class ControllerLoop:
 
     def _take_all(self) -> list[bytes]:
         waiting, self._waiting = self._waiting, False
-        inbox = self._port.receive()
+        inbox, self._taken = self._taken + self._port.receive(), []
         return [self._inbox.dump(), *inbox] if waiting else inbox
 
     def _newest(self, round: i64, last: Sample | None, reuse: bool) -> Sample | None:
