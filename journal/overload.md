@@ -89,3 +89,15 @@ Linux allows that only with `CAP_SYS_NICE` or a raised `ulimit -e`. **Without ei
 
 Not built: `SIGSTOP` first, so that a restart need not wait for the exit. It would work for any user. But a crash would no longer be one signal,
 and a controller's program would outlive its restart.
+
+## The final runs
+
+[The manual](../docs/performance.md) has the figures of `17f4380`. On 16 cores all 18 runs passed, with longest gaps of 4 to 10 rounds. That leaves no margin.
+On 12 they were 11 or 12, and no run passed. Neither target for missed rounds was reached.
+
+Two of six storms were inconclusive, and neither's records were kept. One had a gap from round 4, and a median of 3. In that turn of 200 s the machine's cores
+waited 19 s for the host's, where the other five waited 0.6 to 8. That is the likely cause, but no witness in the run accounted for the gap.
+
+In the other, a node had no sample in round 451, just after its restart. A page holds two samples. A controller that loses its core between
+reading the clock and reading the page can find both overwritten by later ones, and a restarted one has no earlier sample to go on with. The verdict then blamed the plant.
+A test reproduces that. Now the controller skips such a round, which is over anyway, and keeps its datagrams for the next.
