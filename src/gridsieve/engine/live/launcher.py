@@ -32,8 +32,6 @@ from gridsieve.runfolder.segment import PLANT, End, Injected, Observation, Segme
 from gridsieve.scenario.model import Scenario
 
 TICK_S = 0.05
-_WARM_UP_ROUND_S = 0.01
-_WARM_UP_WORKER_S = 250e-6  # more than a worker is likely to need in a round
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
 _LEAD_S = 0.1  # from opening a gate until the first round
 _REJOINING_LEAD_S = 0.3  # the same where nothing has been warmed up
@@ -260,8 +258,8 @@ class Launcher:
         self._call_roll(group, FORKED)
         idle = limits.idle_cores()
         usable = pacing.usable_cores(cores, idle) if part.paced else cores
-        wanted = part.layout.workers[part.host] * _WARM_UP_WORKER_S / cores
-        period, moment = self._agree(max(_WARM_UP_ROUND_S, wanted))
+        workers = part.layout.workers[part.host]
+        period, moment = self._agree(pacing.warm_up_round_s(workers, cores, part.networked))
         group.warm_up(moment + lead_s + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
         busy_s = self._busy_s(group) if part.networked else 0.0
         self._call_roll(group, WARM)

@@ -7,6 +7,8 @@ import math
 _CALM_LOAD, _REAL_CALM_LOAD = 0.5, 0.6
 _START_LOAD, _LONG_START_LOAD = 0.75, 1.15
 _LONG_ROUNDS = 1000
+_WARM_UP_ROUND_S = 0.01
+_WORKER_S, _NETWORKED_WORKER_S = 250e-6, 1e-3  # more than one is likely to cost in a round
 _CROWDED_IDLE = 0.5  # of the cores; with less, other programs crowd the machine
 _CROWDED_SHARE = 0.125  # of the cores, which a run gets even then
 _CROWDED_SLOWDOWN = 5.0
@@ -24,6 +26,15 @@ _SETTLING = 4  # rounds for which workers still report the pace before
 _CALM_ROUNDS = 150
 _CALM_DEBT = 0.5
 _SLOWEST = 20  # times the first slowdown
+
+
+def warm_up_round_s(workers: int, cores: float, networked: bool) -> float:
+    """Long enough for the machine to keep up.
+
+    The network's work shows only in how busy the machine is, and a full one can show no more.
+    """
+    worker_s = _NETWORKED_WORKER_S if networked else _WORKER_S
+    return max(_WARM_UP_ROUND_S, workers * worker_s / cores)
 
 
 def least_slowdown(
