@@ -212,4 +212,101 @@ a pause, a slow disk, an empty disk, another under loss, a clock step, and a par
 The likely cause, reproduced on one machine: a host whose first round lay past the end waited for all of `--wait` for workers that would never run.
 Host 0 then gave its verdict late, and that host exited with 3. Such a host now ends at once. That has been tried on one machine only.
 
-**331** had no measured fault but slow syncs. The 20 faulted runs, the ten without a fault and the 30 minutes have not been repeated in full.
+**331** had no measured fault but slow syncs, and the 3.6 points follow from the promises. A sync of over 10 rounds counts as a `disk` event, and any such event ends
+its island's quiet. On one machine, a second of slow syncs under 32 controllers took `agreement` from 80.0 to 57.6% judged. A virtual run with the same syncs as `disk` events gave 57.6% too.
+So the judge stays as it is. About 30 such syncs cost 3.6 points, and one stall of a disk that 126 controllers share can make as many.
+
+## Random failures near the start and the end
+
+About 300 runs on one machine, of 8 controllers on two or three hosts, had kills, empty disks, pauses, cuts, and reboots faked by another boot id and a torn log.
+Two thirds of the faults were drawn near the first or the last round. No verdict was falsely broken, and three things were mended, each with a test.
+
+- **A replacement that came after the end** took the run for somebody else's, and host 0 took it for still running. The verdict came a whole `--wait` late.
+  Host 0 now tells a host that it is waiting for it, and that host joins and ends. This is a second way into run 302's delay.
+- **Two replacements that met first** began a roll call of their own. Host 0 then heard of the run and rejoined, and the other was turned away.
+  Now nobody gets a new run's nonce until every host has come without one.
+- **Host 0, killed while it judged,** was advised to remove its folder. It is now pointed to `gather`.
+
+Left as they are: a failure before round 0 ends the start, and a run whose end no host saw is inconclusive. A host that comes back after host 0 has finished waits for `--wait` and exits with 3.
+
+The checker had two mistakes of its own. It took a row inside a measured outage for the next life's, and so for a lost isolation. And it averaged the islands' shares of missed rounds, which was NaN for a lost island.
+It now also reads one island at a time, so it checks 30 minutes whole, in 102 s.
+
+## On small machines
+
+The hosts had 4 cores, half as many as before, and these runs took 53 core-hours. Runs 402 and 410 to 416 are of `8219328`. The others are of `c021cb2`, from 453 on with the longer warm-up below.
+Runs 402 to 442 had `--slowdown 2.8`, so that faults could be timed; the others chose their own. The runs without a fault had 3,000 rounds, and the short faulted ones 1,071 to 2,286.
+In those, 42 liars began 3 rounds apart around one host's failure, and the other 21 throughout. Two trials with 192 controllers on three hosts came first, and held.
+
+The number after a fault is the host's index. *Even* is a partition into halves, and *alone* cuts one host off. From 411 to 430, and from 470 on, the last of three or four faults lay over the end of the run.
+The hosts that were destroyed in 402, 410, 417 and 424 were replaced.
+
+| run | faults | verdict | slowdown | rounds to isolation: median, most | `agreement` judged | rounds missed | CPU, µs | seconds from the end to the verdict |
+|---|---|---|---|---|---|---|---|---|
+| 400 | none | **inconclusive** | 1.6 | 1, 14 | 80% | 3.12% | 156 | 6 |
+| 402 | 25, in 30 minutes | held | 2.8 | 1, 1 | 89% | 0.00% | 166 | 147 |
+| 410 | pause 0, destroyed 0 | held | 2.8 | 1, 3 | 64% | 0.14% | 190 | 12 |
+| 411 | power 0, alone 2, loss, power 4 | **inconclusive** | 2.8 | 1, 2 | 30% | 0.23% | 197 | 5 |
+| 412 | empty 0, pause 4, loss, even | held | 2.8 | 1, 9 | 26% | 0.21% | 199 | 10 |
+| 413 | pause 4, even, one-way, power 6 | held | 2.8 | 1, 5 | 12% | 0.22% | 190 | 7 |
+| 414 | power 0, empty 0, disk 4, empty 1 | held | 2.8 | 1, 6 | 26% | 0.15% | 187 | 5 |
+| 415 | empty 0, power 7, clock 1, empty 3 | **inconclusive** | 2.8 | 1, 1 | 27% | 0.22% | 191 | 5 |
+| 416 | pause 0, pause 3, alone 5, alone 5 | held | 2.8 | 1, 9 | 10% | 0.22% | 200 | 11 |
+| 417 | destroyed under loss 0 | held | 2.8 | 1, 3 | 71% | 0.09% | 186 | 7 |
+| 418 | empty 0, clock 0, empty 4, power 0 | held | 2.8 | 1, 2 | 25% | 0.12% | 196 | 4 |
+| 419 | pause 0, loss, disk 0, power 3 | held | 2.8 | 1, 10 | 42% | 0.23% | 193 | 6 |
+| 420 | power 7, even, one-way, even | held | 2.8 | 1, 1 | 12% | 0.10% | 191 | 9 |
+| 421 | empty 6, power 0, loss, empty 0 | held | 2.8 | 1, 3 | 26% | 0.13% | 189 | 9 |
+| 422 | pause 7, empty 6, alone 0, power 0 | held | 2.8 | 1, 12 | 16% | 0.15% | 192 | 5 |
+| 423 | power 7, power 7, one-way, power 2 | held | 2.8 | 1, 3 | 21% | 0.19% | 192 | 6 |
+| 424 | destroyed under loss 5 | held | 2.8 | 1, 4 | 71% | 0.05% | 177 | 7 |
+| 425 | pause 5, loss, disk 1, empty 5 | held | 2.8 | 1, 3 | 42% | 0.10% | 184 | 5 |
+| 426 | power 5, clock 4, loss, power 0 | held | 2.8 | 1, 2 | 38% | 0.08% | 190 | 7 |
+| 427 | empty 0, even, pause 0, power 0 | held | 2.8 | 1, 2 | 16% | 0.07% | 179 | 6 |
+| 428 | pause 4, empty 1, even, even | held | 2.8 | 1, 5 | 19% | 0.07% | 179 | 10 |
+| 429 | power 0, power 0, loss, power 3 | held | 2.8 | 1, 2 | 27% | 0.01% | 181 | 7 |
+| 430 | empty 4, disk 6, alone 0, power 7 | held | 2.8 | 1, 4 | 24% | 0.00% | 174 | 5 |
+| 440 | destroyed under loss 3, destroyed under loss 5 | held | 2.8 | 1, 3 | 31% | 0.04% | 186 | 26 |
+| 441 | power 6, destroyed 3, destroyed 7 | held | 2.8 | 1, 1 | 21% | 0.01% | 192 | 26 |
+| 442 | destroyed under loss 1, destroyed under loss 5 | held | 2.8 | 1, 3 | 32% | 0.10% | 182 | 26 |
+| 450 | none | **inconclusive** | 2.0 | 1, 9 | 81% | 0.43% | 170 | 7 |
+| 451 | none | **inconclusive** | 1.6 | 1, 16 | 80% | 3.46% | 166 | 8 |
+| 452 | none | held | 2.6 | 1, 2 | 81% | 0.08% | 177 | 8 |
+| 453 | none | held | 3.7 | 1, 1 | 81% | 0.00% | 168 | 7 |
+| 454 | none | held | 3.8 | 1, 1 | 81% | 0.00% | 163 | 6 |
+| 455 | none | held | 3.7 | 1, 1 | 81% | 0.00% | 171 | 6 |
+| 456 | none | held | 3.7 | 1, 1 | 81% | 0.00% | 161 | 4 |
+| 457 | none | held | 3.7 | 1, 1 | 80% | 0.00% | 158 | 5 |
+| 458 | none | held | 3.6 | 1, 1 | 81% | 0.00% | 154 | 6 |
+| 459 | none | held | 3.5 | 1, 1 | 80% | 0.00% | 152 | 6 |
+| 460 | none | held | 3.3 | 1, 1 | 81% | 0.00% | 143 | 6 |
+| 461 | none | held | 3.6 | 1, 1 | 81% | 0.00% | 150 | 5 |
+| 462 | none | held | 3.4 | 1, 1 | 80% | 0.00% | 148 | 6 |
+| 470 | empty 0, loss, power 2 | held | 3.7 | 1, 2 | 24% | 0.00% | 183 | 4 |
+| 471 | pause 3, even, empty 2 | held | 3.8 | 1, 1 | 12% | 0.01% | 180 | 5 |
+| 472 | power 1, disk 1, power 0 | held | 3.5 | 1, 5 | 23% | 0.00% | 192 | 4 |
+| 473 | destroyed 5, pause 0, partition | held | 4.6 | 1, 1 | 20% | 0.01% | 206 | 27 |
+
+The checker found nothing in the 38 runs that held. In the other five it found the same missing rows as the judge, and in 400 and 451 also some rounds in which a node was not `ok`.
+No run had a false isolation or a false alarm.
+
+**400, 450 and 451: the automatic slowdown was too small.** The network's cost shows only in how busy the whole machine is during the warm-up. Its rounds were 10 ms, so
+4 cores could show 40 ms of work at most, where a round needs about 75. On 8 cores that would just fit. Between hosts, a warm-up now allows 1 ms for each worker, in place of 0.25.
+The choice went from 1.6 to 2.6, to 3.3 to 4.6. In the 14 runs since, the first 30 rounds lacked one row in all, where they had lacked thousands a run. What it now chooses on 8 cores is not measured.
+The ten runs without a fault equal the virtual engine's `judged` for every promise, to 0.1 point.
+
+**411 and 415: one slow machine, at the start.** It ran half of its controllers' first rounds, and one of them had a gap of 11. Steal time was under 2%, so nothing accounts for that, and the verdict is right to stay open.
+In four of those seven runs the machine had said that it needed 3.5 to 4.6, though not in 415. These two were not run again, and only 470 to 473 had both faults and the mended choice.
+So twenty faulted runs in a row with the automatic slowdown have not been shown on this source.
+
+**The end.** In 17 runs a host started again between 5 s before the end and 2 s after it, and the verdict came at most 9 s after the end. A host that stays away costs the 20 s for which host 0 waits.
+
+**Rows lost with a destroyed host,** from its log's end to the last heartbeat that any other host had: 0.08 to 0.32 s for five hosts on a clean network, and 0.20 to 0.45 s for six under loss.
+At this slowdown a log has half the bytes a second that it had on 8 cores.
+
+**A failure at the moment of attack.** 399 liars began within 20 rounds of one. 368 were isolated by every neighbor in reach: median 1 round, p99 3, worst 9. Thirty had no neighbor in reach.
+The last, in 424, counts as uncaught like the one in 187: three neighbors isolated it in the next round, and the fourth's log ends there.
+
+**Thirty minutes.** Run 402 had 64,286 rounds. Host 0 lost its disk twice, and its folder was on a disk whose unsynced writes a power loss does not drop. The first verdict had every log without a hole, and judged `durable` in 98.8%.
+Memory is not quite flat. A launcher's resident size went from 105 MB to 114 to 121 on the hosts that never restarted, and was at most 128 on any. It grew by about 0.2 MB a minute, and otherwise in steps of 2 to 4 MB that were not traced.
+The rest of a host's anonymous memory and page tables went from about 655 to 680 MB, or 700 after a restart: by 8 MB in the first five minutes and by 3 in the last.
