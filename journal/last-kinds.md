@@ -105,7 +105,9 @@ have restarted. Those two make the piece a majority, but have not signed yet. Th
 **A leaf is `degraded` for six rounds (95001330).** At 20% loss with spikes of 8 rounds, nothing timely came over its one link for 18 rounds. `hold` allows it 20, and it keeps
 three for its own lateness. I left that.
 
-The search's first failure with one liar is a driven converter that holds a bus near its limit, so that the filter parts the shares. That kind is pinned already.
+The search from 95100000 failed 6, 63 and 375 times with one, three and seven liars, and in none of the gravest ways. Four files were kept with one liar, three of them a `drive`.
+In two the true shares part; in the one that I traced, the driven converter holds a bus near its limit, which is a pinned kind. In the other two a cut island's estimates part by at most 0.0061.
+All four, and both kept files with an unsafe bus, give the same figures at c30d28c.
 
 ## Two tests
 
