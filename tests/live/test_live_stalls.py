@@ -177,3 +177,19 @@ def test_a_scenario_that_takes_long_to_write_out_costs_no_rounds(start, write, t
     run = start("out", "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
     run.ends(0)
     assert min(row["round"] for row in run.rows("rounds")) < 40
+
+
+SLOW_TO_KILL = """
+import time
+from gridsieve.engine.live import affinity
+affinity.stand_aside = lambda pid: bool(time.sleep(0.1))
+"""
+
+
+def test_a_kill_that_is_held_up_is_recorded_when_it_came(start, write, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SLOW_TO_KILL)
+    write(scenario(80, {"at": 50, "do": "crash", "nodes": ["isle-0/1"]}))
+    run = start("out", "--slowdown", 2, env={"PYTHONPATH": str(tmp_path)})
+    run.ends(0)
+    (crash,) = run.rows("events")
+    assert 50 < max(run.rounds_of("isle-0/1")) < crash["round"]

@@ -198,17 +198,17 @@ class ForkServer:
     def _signal(self, worker: int, step: Step) -> None:
         pid = self._pids[worker]
         if step.action == "wake":
-            number, first = signal.SIGCONT, self._round(worker)
+            first = self._round(worker)
             self._paused.discard(worker)
+            os.kill(pid, signal.SIGCONT)
         else:
-            number = signal.SIGKILL if step.action == "kill" else signal.SIGSTOP
-            first = max(int(self._pages.get(worker, DONE)), self._clock.first)
             (self._killed if step.action == "kill" else self._paused).add(worker)
-        if step.action == "kill":
-            self._spent_s += _cpu_seconds(pid)
-            if stand_aside(pid):
-                self._aside[worker] = time.monotonic() + LOOK_S
-        os.kill(pid, number)
+            if step.action == "kill":
+                self._spent_s += _cpu_seconds(pid)
+                if stand_aside(pid):
+                    self._aside[worker] = time.monotonic() + LOOK_S
+            os.kill(pid, signal.SIGKILL if step.action == "kill" else signal.SIGSTOP)
+            first = max(int(self._pages.get(worker, DONE)), self._clock.first)  # it ran until now
         self._tell_step(worker, step, first)
 
     def _hasten(self, awaited: set[int]) -> None:
