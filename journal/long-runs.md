@@ -29,8 +29,40 @@ Not measured: a run whose overload makes verdicts change all the time. `gather` 
 
 ## The hour itself
 
-`bench endurance`, seed 670484549, at 85ca371, on 24 cores while fuzzing kept the other 8 busy. Gathering, judging, a second `verify` and the short virtual run took under 6 minutes together,
-and `verify` 260 MiB. A controller-round cost 127 µs, and 0.083% of rounds were missed.
+`bench endurance`, twice, on 24 cores of a Zen 5 while fuzzing kept the other 8 busy. Gathering, judging, a second `verify` and the short virtual run took under 6 minutes together.
 
-The verdict was inconclusive: controller i3/5 lacks rows from round 357297, and no fault accounts for that. The launcher was flat at 122 MiB through the second quarter, and averaged 132 in the last.
-Neither is traced, because the folder was not kept: `--keep` copies it, and the disk had no room for that. It should move the folder instead.
+| commit, seed | µs | rounds missed | the launcher, second and last quarter | verdict |
+|---|---|---|---|---|
+| 85ca371, 670484549 | 127 | 0.083% | 122 and 132 MiB of PSS | inconclusive: a gap from round 357297. The folder was not kept. |
+| 8fbaec3, 147321596 | 118 | 0.082% | 165 and 166 MiB resident | inconclusive: two gaps of 11 rounds |
+
+The second had no false alarm, and isolated every liar within 3 rounds. A run of 170 controllers for 32 minutes, on 4 cores, held.
+
+**The growth was most likely the gauge.** PSS shares a library's pages among all programs that have loaded it, so it moves as those come and go.
+In the second hour the launcher's PSS went from 119 to 128, while its resident size stood still. The benchmark now reads that.
+
+**A backlog did stay, though.** Stopped for 8 s, a launcher of 170 controllers was 25 MiB larger for good. It now trims both of its allocators every 10 s.
+
+| trimmed | MiB before and after 20 s of rows from 200 controllers in one segment |
+|---|---|
+| nothing | 67, 111 |
+| the C library's heap | 66, 90 |
+| Arrow's pool | 65, 85 |
+| both | 63, 63 |
+
+**A first try at the second hour was stopped after two minutes.** Every controller had lost rounds 0 to 70. The launcher wrote out the scenario, with its many thousand events, after it had
+given round 0 a time. The monitor started as late as the rest, so this would have passed for a frozen machine. The scenario is now written first.
+
+**The two gaps are waits for a core.** The kernel counted 12 and 13 rounds of waiting for those two controllers, and no other lost over 10 rounds in a row. A real-time thread on each core was never 40 ms late,
+so the hypervisor is ruled out. Each gap began about three rounds after some hundred controllers, on many cores, had lost two rounds at once. What took those cores is not known.
+
+I guessed that such a stall sets all controllers roaming, and that the kernel then heaps them on a few cores. `experiments/hiccups.py` takes a third of the cores away for 30 ms, ten times in a run.
+On an idle machine that does not bear the guess out (three runs each, in turn, 1,000 controllers on 24 cores):
+
+| after a stall | the longest gap | µs |
+|---|---|---|
+| all roam for 300 rounds, as they do | 4 | 107–121 |
+| only the late ones roam | 4 | 93–100 |
+| none roams | 4 or 5 | 96–99 |
+
+So the busy neighbors probably matter, and an hour on an idle machine is still to be run. Roaming costs 15 to 21% while it lasts. It stays, since it is meant for busy programs, and this trial had none.
