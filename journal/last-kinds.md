@@ -109,6 +109,9 @@ The search from 95100000 failed 6, 63 and 375 times with one, three and seven li
 In two the true shares part; in the one that I traced, the driven converter holds a bus near its limit, which is a pinned kind. In the other two a cut island's estimates part by at most 0.0061.
 All four, and both kept files with an unsafe bus, give the same figures at c30d28c.
 
+At 0ad79f5 the same 5,000 seeds fail 54 times, where they failed 55: only the waking node has changed. 199df50's scenarios fail 46 times, against 44 at 85ca371.
+The soak from 95200000 had no false alarm in 10⁹ link-rounds. Each of its six failures of `agreement` has a converter on a full disk at one end of the spread.
+
 ## Two tests
 
 The `threshold` baseline was excused from breaking a promise in the outside check, though it breaks one in both scenarios. And one `xfail` put a bus's sag down
