@@ -32,6 +32,9 @@ I drew 200 feeders of 12 to 24 nodes with a heavy step and trips, most of them c
 The kind is narrow: 80 variations of the shrunk case overloaded no converter under either law. A bus was outside without a cause in 40 of them, and is in 33.
 The rule is no bound, as a piece with room may see a better mean than the island has.
 
+It also blunted the attack that the site study's test had found on a battery that cuts its island: from 47% of the room to 10%. With 12 trials the search then settled on
+an attack whose harm ranges from 2 to 85% by seed, and the study found no gain beyond its error. With 40 it finds one that does 63% on every seed. The test now uses the default of 48.
+
 ## A forgery that is nearly true: pinned
 
 In seed 92004170 the grid rises from 0.919 to nominal in 25 rounds, after an overload. A forger says 0.9843 for one round. The mean is 0.9957, its honest
