@@ -13,8 +13,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from gridsieve import scenario as scenarios
 from gridsieve import workers as pools
 from gridsieve.engine.node import outfit, store, weather
@@ -24,6 +22,7 @@ from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import Fault, SegmentKey
+from gridsieve.runfolder.sources import saved_info
 from gridsieve.scenario.model import Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
@@ -62,7 +61,7 @@ def gather(
     """
     sources = [found for up in (folder, *parts) for found in (up, *sorted(up.glob("host-*/")))]
     entries = log.index(sources)
-    history, before = History(entries), _saved_info(folder)
+    history, before = History(entries), saved_info(folder)
     if before is not None and before.run and history.run and before.run != history.run:
         raise InputError(f"{folder}: this is the folder of another run than those logs are of")
     if _holds_more(folder, before, history):
@@ -91,12 +90,6 @@ def _scenario(folder: Path, history: History, sync: bool) -> Scenario:
     for name, content in history.files.items():
         folders.replace(folder / Path(name).name, content, sync=sync)
     return scenarios.read_resolved(folder / "scenario.toml")
-
-
-def _saved_info(folder: Path) -> RunInfo | None:
-    with suppress(OSError, ValueError):
-        return msgspec.json.decode((folder / "run.json").read_bytes(), type=RunInfo)
-    return None
 
 
 def _holds_more(folder: Path, before: RunInfo | None, history: History) -> bool:

@@ -109,6 +109,7 @@ class History:
         return RunInfo(
             engine=start.engine,
             run=self.run,
+            mark=start.mark,
             slowdown=_mean_slowdown(paces, rounds, scenario.round_ms) or start.slowdown,
             paces=paces,
             started_unix=start.started_unix,

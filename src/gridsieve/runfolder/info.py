@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.mark import Mark
 
 FORMAT = 2
 
@@ -24,6 +25,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     format: int = FORMAT
     engine: str
     run: str = ""  # what its logs call it
+    mark: Mark | None = None
     slowdown: float = 1.0  # over the whole run
     paces: list[Pace] = []  # empty if it never changed
     started_unix: float | None = None  # when round 0 of a live run was due

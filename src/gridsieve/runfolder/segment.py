@@ -8,6 +8,7 @@ from typing import Final, Literal
 from msgspec import Struct, field
 
 from gridsieve.runfolder.info import Pace, PublicKeys
+from gridsieve.runfolder.mark import Mark
 from gridsieve.scenario.model import Event
 
 FaultKind = Literal["restart", "lost", "skipped", "silence", "no_plant", "slow_sync", "long_spike"]
@@ -52,6 +53,7 @@ class Start(Struct, kw_only=True):
     """What a host knew before its first round. Of all hosts', any one will do, but for keys."""
 
     engine: str
+    mark: Mark | None = None
     files: dict[str, bytes] = {}  # scenario.toml as it was before round 0, and its attachments
     keys: PublicKeys = field(default_factory=PublicKeys)
     hosts: list[Host] = []  # of a live run

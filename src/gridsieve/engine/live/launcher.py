@@ -124,6 +124,11 @@ class NotRejoined(SimulatorError):
     """This start of a host has failed, and the run has not."""
 
 
+def _opening(start: Start) -> RunInfo:
+    """What ``run.json`` says until the run is gathered."""
+    return RunInfo(engine="live", run=start.mark.run if start.mark else "", mark=start.mark)
+
+
 class Launcher:
     def __init__(self, part: Part, peers: Peers, progress: Progress | None) -> None:
         self._part = part
@@ -179,11 +184,11 @@ class Launcher:
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
-        start = self._start_record()  # this can take seconds, so before the first round has a time
+        start = self._start_record(joined.nonce)  # can take seconds, so before round 0 has a time
         start.keys = configs.public_keys()
         if part.host == 0:
             start.keys.save(part.folder)
-            RunInfo(engine="live").save(part.folder)
+            _opening(start).save(part.folder)
         if terms is None:
             slowdown, self._epoch = self._warm_up(group)
             started_unix = time.time() + self._epoch - time.monotonic()
@@ -225,13 +230,14 @@ class Launcher:
 
     def _announce(self, start: Start) -> None:
         """Say in ``run.json`` when round 0 is due. The log meets any error of the disk too."""
-        info = RunInfo(engine="live", slowdown=start.slowdown, started_unix=start.started_unix)
+        info = _opening(start)
+        info.slowdown, info.started_unix = start.slowdown, start.started_unix
         info.hosts = list(map(asdict, start.hosts))
         with suppress(OSError):
             info.save(self._part.folder)
 
-    def _start_record(self) -> Start:
-        start = Start(engine="live", hosts=self._part.hosts())
+    def _start_record(self, nonce: str) -> Start:
+        start = Start(engine="live", mark=self._part.mark(nonce), hosts=self._part.hosts())
         start.files = dict(scenarios.attachments(self._part.scenario))
         start.files["scenario.toml"] = scenarios.dumps(self._part.scenario).encode()
         return start
@@ -303,8 +309,8 @@ class Launcher:
         interrupted = isinstance(error, KeyboardInterrupt)
         self._peers.abandon("it was interrupted" if interrupted else str(error))
         if self._part.host == 0 and not isinstance(error, InputError):
-            nonce, start = joined.nonce if joined else "", self._start_record()
-            recorder = Recorder(self._held, nonce, SegmentKey(0, 0, 0), start)
+            nonce = joined.nonce if joined else ""
+            recorder = Recorder(self._held, nonce, SegmentKey(0, 0, 0), self._start_record(nonce))
             if not interrupted:
                 recorder.fail(str(error), 0)
             recorder.close(0, "interrupted", [])

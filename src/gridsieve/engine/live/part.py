@@ -10,11 +10,15 @@ from pathlib import Path
 
 import msgspec
 
+from gridsieve import plugins
 from gridsieve.engine.live import limits
 from gridsieve.engine.live.layout import Layout
 from gridsieve.errors import InputError
+from gridsieve.runfolder.log import run_id
+from gridsieve.runfolder.mark import Mark, plug_in_digests
 from gridsieve.runfolder.segment import Host
 from gridsieve.scenario.model import Scenario
+from gridsieve.version import build
 
 RECEIVE_BUFFER = 1 << 20  # so that oversized garbage cannot crowd out honest datagrams
 _LOOPBACK = "127.0.0.1"
@@ -52,10 +56,21 @@ class Part:
         self.networked = not all(ip_address(address).is_loopback for address in self.addresses)
         self.nodes = [island.nodes for island in self.scenario.islands]
         self.layout = Layout(list(map(len, self.nodes)), len(self.names), self.spread)
+        self._plug_ins = plug_in_digests(plugins.specs(self.scenario))
 
     def key(self, nonce: str, purpose: str) -> bytes:
         master = blake2b(self.secret).digest()
         return blake2b(f"{nonce}/{purpose}".encode(), key=master, digest_size=32).digest()
+
+    def mark(self, nonce: str | None) -> Mark:
+        """What this host would bring to the run of that nonce."""
+        return Mark(
+            run=run_id(nonce).hex() if nonce else "",
+            hosts=self.names,
+            version=build(),
+            plug_ins=self._plug_ins,
+            secret=self.key(nonce, "check value").hex()[:16] if nonce else "",
+        )
 
     def period(self, slowdown: float) -> float:
         return self.scenario.round_ms * slowdown / 1000

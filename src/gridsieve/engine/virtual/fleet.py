@@ -10,6 +10,8 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
+import msgspec
+
 from gridsieve import plugins
 from gridsieve import workers as pools
 from gridsieve.engine.node import outfit
@@ -17,9 +19,11 @@ from gridsieve.engine.progress import Progress, Silent
 from gridsieve.engine.virtual.island import Job, run_island
 from gridsieve.engine.virtual.supervisor import Supervisor
 from gridsieve.errors import SimulatorError
-from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.mark import Mark, plug_in_digests
 from gridsieve.scenario.model import Scenario
+from gridsieve.version import build as version
 
 _ECHO_S = 1.0  # `timeout` and shells send one signal twice: to the process, and to its group
 
@@ -44,9 +48,12 @@ def run(
     the round, sender, receiver and bytes of each datagram that gets through the weather.
     """
     files = {path.name: path.read_bytes() for path in manifest.scenario_files(out)}
-    name = hashlib.sha256(files["scenario.toml"]).hexdigest()
+    mark = Mark(version=version(), plug_ins=plug_in_digests(plugins.specs(scenario)))
+    # Named by all that its records follow from, so that a seed gives the same run.json too.
+    name = hashlib.sha256(msgspec.msgpack.encode([files, mark])).hexdigest()
+    mark = msgspec.structs.replace(mark, run=log.run_id(name).hex())
     foreign = bool(plugins.specs(scenario)) and build is tap is None
-    job = Job(outfit.split(scenario), out, files, name, sync, foreign, build, tap)
+    job = Job(outfit.split(scenario), out, files, name, mark, sync, foreign, build, tap)
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))
     with folders.running(out), _deferred_signals(tally.stop):

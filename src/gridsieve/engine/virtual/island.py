@@ -13,6 +13,7 @@ from gridsieve.engine.node import outfit, store
 from gridsieve.engine.virtual.world import World
 from gridsieve.errors import SimulatorError
 from gridsieve.runfolder import folders, log
+from gridsieve.runfolder.mark import Mark
 from gridsieve.runfolder.raw import Notes
 from gridsieve.runfolder.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
@@ -42,6 +43,7 @@ class Job:
     out: Path
     files: dict[str, bytes]  # the scenario's
     run: str  # its name in the log
+    mark: Mark
     sync: bool
     foreign: bool  # a plug-in runs, and may take its process down at any time
     build: Callable[..., Any] | None
@@ -64,7 +66,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     """Whatever ends the island's run, its log is whole up to there. A failure stops all islands."""
     part, key = job.parts[number], SegmentKey(number, 0, 0)
     file = log.Log(job.out, number, 0, sync=False)
-    start = Start(engine="virtual", files=job.files if number == 0 else {})
+    start = Start(engine="virtual", mark=job.mark, files=job.files if number == 0 else {})
     if watcher.stopping():
         file.append(log.encode(job.run, Segment(key, start=start, end="interrupted")))
         return

@@ -20,7 +20,8 @@ from gridsieve.precheck import precheck
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
-from gridsieve.tools.sweep.trial import SweepJob, build, plug_in_files, program_digests
+from gridsieve.tools.sweep.trial import SweepJob, plug_in_files, program_digests
+from gridsieve.version import build
 
 FORMAT = 2
 MOST_VARIANTS = 1_000

@@ -4,18 +4,18 @@ import copy
 import hashlib
 import os
 import tempfile
-from functools import cache
 from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
-from gridsieve import __version__, api, plugins
+from gridsieve import plugins
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
 from gridsieve.tools.sweep.detection import Detection
+from gridsieve.version import build
 
 if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
@@ -108,16 +108,6 @@ class RunFigures(Struct, kw_only=True):
             islands_outside_assumptions=sum(bool(i.assumptions_left) for i in verdict.islands),
             detection=detection,
         )
-
-
-@cache
-def build() -> str:
-    """The version and a digest of the sources, because two commits may share a version."""
-    digest = hashlib.sha256()
-    for path in sorted(Path(api.__file__).parent.rglob("*")):
-        if path.suffix in (".py", ".c"):
-            digest.update(path.read_bytes())
-    return f"{__version__}+{digest.hexdigest()[:12]}"
 
 
 def plug_in_files(scenario: Scenario) -> list[str]:

@@ -1,0 +1,51 @@
+"""A run's mark: what every part, backup and rejoin of one run has in common."""
+
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+
+class Mark(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What is empty is not known: before the roll call, or in the records of an older release."""
+
+    run: str = ""  # as in run.json, and in hex what each frame of its log says
+    hosts: list[str] = []  # their names; a virtual run has none
+    version: str = ""
+    plug_ins: dict[str, str] = {}  # the digest of each one's file, by ``file.py:Class``
+    secret: str = ""  # a check value, which does not give the secret away
+
+
+def difference(ours: Mark, theirs: Mark) -> str | None:
+    """What ``theirs`` has that ``ours`` has not, as in "another secret". None: they may be one run.
+
+    Hosts are compared by their number, because a replacement may have another name.
+    """
+    if _differ(ours.run, theirs.run):
+        return f"another run ({theirs.run[:8]}, not {ours.run[:8]})"
+    if _differ(len(ours.hosts), len(theirs.hosts)):
+        return f"another number of hosts ({len(theirs.hosts)}, not {len(ours.hosts)})"
+    if _differ(ours.version, theirs.version):
+        return f"another version of gridsieve ({theirs.version}, not {ours.version})"
+    for name, digest in ours.plug_ins.items():
+        if _differ(digest, theirs.plug_ins.get(name)):
+            return f"another version of the plug-in {name}"
+    if _differ(ours.secret, theirs.secret):
+        return "another secret"
+    return None
+
+
+def _differ(ours: object, theirs: object) -> bool:
+    return bool(ours and theirs) and ours != theirs
+
+
+def plug_in_digests(specs: Iterable[str]) -> dict[str, str]:
+    """Without each one's folder, which may differ from host to host."""
+    digests: dict[str, str] = {}
+    for spec in specs:
+        name, file = Path(spec).name, Path(spec.rpartition(":")[0])
+        if file.is_file():  # one that is missing is refused by whoever loads it
+            namesakes = digests.get(name, "").encode()
+            digests[name] = hashlib.sha256(namesakes + file.read_bytes()).hexdigest()
+    return digests
