@@ -1,60 +1,18 @@
 """A rig as an island's plant. The server is libmodbus, which each test starts on loopback."""
 
 import json
-import os
-import shutil
 import signal
-import subprocess
 import tomllib
-from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 import pytest
 from firmware_rigs import EXAMPLE, eventually, working_in
+from rig_bench import FOUND
 
 import gridsieve
 from gridsieve.errors import InputError
 from gridsieve.firmware.modbus import Codec, blocks
 from gridsieve.scenario.model import Register
-
-FOUND = [385, 386, 384, 387, 383]  # the setpoints with which the server starts
-
-
-class Bench:
-    def __init__(self, program, shell):
-        self._log = program.with_name(f"{shell.folder.name}.log")
-        with self._log.open("w") as log:
-            self.process = subprocess.Popen([program, "0"], stdout=log)
-        with suppress(PermissionError):  # a device has its own processor, which no load starves
-            os.setpriority(os.PRIO_PROCESS, self.process.pid, -10)
-        eventually(self._log.read_text)
-        port = int(self._log.read_text())
-        shutil.copy(EXAMPLE / "rig.toml", shell.folder)
-        self.run = "run", "rig.toml", "--set", f"rig.port={port}", "--out", "out", "--no-report"
-        self.drive = *self.run, "--drive-rig", "--json"
-
-    def writes(self):
-        lines = self._log.read_text().split("\n")[1:-1]
-        return [list(map(float, line.split())) for line in lines]
-
-
-@pytest.fixture(scope="module")
-def server(tmp_path_factory):
-    if not Path("/usr/include/modbus/modbus.h").exists():
-        pytest.skip("libmodbus is not installed")
-    program = tmp_path_factory.mktemp("server") / "bench"
-    flags = "-O2", "-Wall", "-Werror", "-lmodbus", "-lm"
-    subprocess.run(["cc", EXAMPLE / "bench.c", "-o", program, *flags], check=True)
-    return program
-
-
-@pytest.fixture
-def bench(server, shell):
-    bench = Bench(server, shell)
-    yield bench
-    bench.process.kill()
-    bench.process.wait()
 
 
 def finish(process, expect):

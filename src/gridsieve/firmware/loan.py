@@ -1,26 +1,35 @@
 """A rig is only borrowed: however a run ends, it gets back the setpoints that it had.
 
-They are put back by a process of its own, which outlives even a launcher that gets SIGKILL.
+They are put back by a process of its own, the keeper, which outlives even a launcher that gets
+SIGKILL. The plant's process announces each write to the keeper, over a socket that is named after
+the rig. So the keeper knows when no more can be sent, and whether one may still be on its way.
 """
 
-import os
+import hashlib
 import pickle
+import select
 import signal
+import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 
 from gridsieve.engine.live.group import environment, python
+from gridsieve.engine.live.interrupts import Interrupts
+from gridsieve.engine.live.operator import is_own_user
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
 from gridsieve.scenario import rigs
-from gridsieve.scenario.model import Rig, Scenario
+from gridsieve.scenario.model import Register, Rig, Scenario
 
-_PATIENCE_S = 10.0  # for a rig that is out of reach at the end
-_QUIET_S = 0.2  # for the plant's process to end, and its last write to arrive
+_PATIENCE_S = 10.0  # for a rig that is out of reach, and for a write that is held up on its way
+_RETRY_S = 0.2
 _PLAUSIBLE_VOLTAGE = 0.5, 1.5
+_SENT, _ACCEPTED = b"?."
 
 
 def read_registers(scenario: Scenario, rig: Rig) -> Words:
@@ -45,60 +54,143 @@ def read_registers(scenario: Scenario, rig: Rig) -> Words:
 
 @contextmanager
 def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
-    """Setpoints may be written in this block, by processes that have ended when it does."""
-    found = read_registers(scenario, rig)
-    keeper = subprocess.Popen(
-        python(__name__),
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        env=environment(),
-        start_new_session=True,
-    )
-    assert keeper.stdin is not None and keeper.stdout is not None
-    try:
+    """A `Borrower` may write setpoints in this block, in a process that has ended when it does.
+
+    No signal cuts the wait for the keeper short, or takes the place of its failure.
+    """
+    interrupts = Interrupts()
+    with interrupts.listening():
+        with _reserve(rig) as listener:
+            found = read_registers(scenario, rig)
+            keeper = subprocess.Popen(
+                python(__name__),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                pass_fds=[listener.fileno()],
+                env=environment(),
+                start_new_session=True,
+            )
+            terms = pickle.dumps((rig, found, listener.fileno()))
+        assert keeper.stdin is not None and keeper.stdout is not None
         with suppress(BrokenPipeError):
-            pickle.dump((rig, found), keeper.stdin)
+            keeper.stdin.write(terms)
             keeper.stdin.flush()
         if not keeper.stdout.readline():
+            keeper.communicate()
             raise SimulatorError("the process that puts the rig's setpoints back did not start")
+        try:
+            if interrupts.interrupted:
+                raise KeyboardInterrupt
+            yield
+        finally:
+            regret = keeper.communicate(b"\n")[0].decode()
+            if keeper.returncode != 0:  # it was killed
+                regret = _put_back(rig, found, in_doubt=True)
+            if regret:
+                raise SimulatorError(regret)
+    if interrupts.interrupted:
+        raise KeyboardInterrupt
+
+
+class Borrower:
+    """The writing process's line to the keeper. Without a keeper, nothing is written."""
+
+    def __init__(self, rig: Rig) -> None:
+        self._address = _address(rig)
+        self._line: socket.socket | None = None
+
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """A write that fails leaves the keeper in doubt whether it will yet arrive."""
+        self._tell(_SENT)
         yield
-    finally:
-        keeper.communicate()
-        if keeper.returncode != 0 and not _put_back(rig, found, 0.0):
-            raise SimulatorError(_regret(rig, found))
+        self._tell(_ACCEPTED)
+
+    def _tell(self, byte: int) -> None:
+        try:
+            if self._line is None:
+                self._line = socket.socket(socket.AF_UNIX)
+                self._line.connect(self._address)
+            self._line.send(bytes([byte]))
+        except OSError:
+            raise SimulatorError("the process that puts the rig's setpoints back is gone") from None
 
 
-def _put_back(rig: Rig, found: Words, patience_s: float) -> bool:
-    """Whether the rig has them again, going by what it reads back."""
-    setpoints = blocks(one for one in rig.registers if one.signal == "setpoint")
-    deadline = time.monotonic() + patience_s
+def _setpoints(rig: Rig) -> list[Register]:
+    return [one for one in rig.registers if one.signal == "setpoint"]
+
+
+def _address(rig: Rig) -> str:
+    which = rig.host, rig.port, blocks(_setpoints(rig))
+    return f"\0gridsieve/rig/{hashlib.sha256(repr(which).encode()).hexdigest()}"
+
+
+@contextmanager
+def _reserve(rig: Rig) -> Iterator[socket.socket]:
+    """A second run would find the first one's setpoints, and leave the rig at those."""
+    with socket.socket(socket.AF_UNIX) as listener:
+        try:
+            listener.bind(_address(rig))
+        except OSError:
+            cause = "another run is driving it, or is still putting its setpoints back"
+            raise InputError(f"{Device(rig).name}: {cause}") from None
+        listener.listen()
+        yield listener
+
+
+def _put_back(rig: Rig, found: Words, in_doubt: bool) -> str:
+    """What to tell the user of the setpoints that do not read back, if there are any.
+
+    While a write is in doubt, each converter is watched from the moment that it answers again.
+    """
+    setpoints = _setpoints(rig)
+    fewest, watched_until, deadline = len(setpoints), 0.0, time.monotonic() + _PATIENCE_S
     with closing(Device(rig)) as device:
         while True:
-            time.sleep(_QUIET_S)
-            with suppress(Lost):
-                device.write(setpoints, found)
-                if device.read(setpoints).items() <= found.items():
-                    return True
-            if time.monotonic() > deadline:
-                return False
+            astray = [one for one in setpoints if not _restore(device, one, found)]
+            now = time.monotonic()
+            if in_doubt and len(astray) < fewest:
+                fewest = len(astray)
+                watched_until = deadline = now + _PATIENCE_S
+            if now > (deadline if astray else watched_until):
+                break
+            time.sleep(_RETRY_S)
+    volts = ", ".join(f"{one.bus} {Codec(one).decode(found):g} V" for one in astray)
+    return volts and f"could not put back the setpoints of {device.name}. Set them by hand: {volts}"
 
 
-def _regret(rig: Rig, found: Words) -> str:
-    setpoints = ", ".join(
-        f"{one.bus} {Codec(one).decode(found):g} V"
-        for one in rig.registers
-        if one.signal == "setpoint"
-    )
-    return f"could not put back the setpoints of {Device(rig).name}. Set them by hand: {setpoints}"
+def _restore(device: Device, register: Register, found: Words) -> bool:
+    """Each converter has requests of its own, so that one that is offline stops no other."""
+    with suppress(Lost):
+        device.write([register.cells], found)
+        return device.read([register.cells]).items() <= found.items()
+    return False
+
+
+def _borrower(listener: socket.socket) -> socket.socket | None:
+    """The line from the plant's process, or None once the launcher is done without any."""
+    while listener in select.select([listener, sys.stdin], [], [])[0]:
+        line = listener.accept()[0]
+        if is_own_user(line):
+            return line
+        line.close()
+    return None
 
 
 def main() -> None:
-    """Wait until the launcher closes this process's input, or dies."""
+    """The keeper. Its line to the plant ends with that process, however that ends."""
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
-    launcher = os.getppid()
-    rig, found = pickle.load(sys.stdin.buffer)
+    rig, found, descriptor = pickle.load(sys.stdin.buffer)
+    listener = socket.socket(fileno=descriptor)
     print("ready", flush=True)
-    sys.stdin.buffer.read()
-    if not _put_back(rig, found, _PATIENCE_S):
-        sys.exit(1 if os.getppid() == launcher else f"gridsieve: {_regret(rig, found)}")
+    if (line := _borrower(listener)) is None:
+        return
+    told = Counter[int]()
+    for some in iter(partial(line.recv, 4096), b""):
+        told.update(some)
+    if regret := _put_back(rig, found, in_doubt=told[_SENT] > told[_ACCEPTED]):
+        # The launcher may be dead, or die before it has told the user.
+        for stream, text in ((sys.stderr, f"gridsieve: {regret}\n"), (sys.stdout, regret)):
+            with suppress(OSError), open(stream.fileno(), "wb", closefd=False) as file:
+                file.write(text.encode())

@@ -2,18 +2,22 @@
 
 import logging
 import math
+import socket
 import struct
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
-from typing import Final
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import Final, NamedTuple
 
+from anyio.from_thread import BlockingPortal, start_blocking_portal
 from pymodbus import ModbusException
-from pymodbus.client import ModbusTcpClient
+from pymodbus.client import AsyncModbusTcpClient
 from pymodbus.pdu import ModbusPdu, PDUexception
 
 from gridsieve.scenario.model import Register, Rig, WordAddress
 
 _MOST_WORDS: Final = 123  # in one request
+_ABORT: Final = struct.pack("ii", 1, 0)  # linger, for no time
 _CODES: Final = {"int16": "h", "uint16": "H", "int32": "i", "uint32": "I", "float32": "f"}
 
 Words = dict[WordAddress, int]
@@ -23,45 +27,81 @@ class Lost(Exception):
     """A request had no good answer."""
 
 
+class _Session(NamedTuple):
+    portal: BlockingPortal  # to the thread in which the client runs
+    client: AsyncModbusTcpClient
+
+
 class Device:
     """It connects when it must. Neighboring registers share a request."""
 
     def __init__(self, rig: Rig) -> None:
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # each failure is raised
         self.name = f"the rig at {rig.host}:{rig.port}"
-        self._client = ModbusTcpClient(rig.host, port=rig.port, timeout=rig.timeout_s, retries=0)
+        self._rig = rig
+        self._exits = ExitStack()
+        self._session: _Session | None = None
 
     def read(self, wanted: Iterable[list[WordAddress]]) -> Words:
         words: Words = {}
-        client = self._client
         for block in wanted:
             unit, table, address = block[0]
-            ask = client.read_input_registers if table == "input" else client.read_holding_registers
-            with self._request(block):
-                answer = _accepted(ask(address, count=len(block), device_id=unit))
-                words.update(zip(block, answer.registers, strict=True))
+            with self._request(block) as (portal, client):
+                inputs = table == "input"
+                ask = client.read_input_registers if inputs else client.read_holding_registers
+                answer = portal.call(partial(ask, address, count=len(block), device_id=unit))
+                words.update(zip(block, _accepted(answer).registers, strict=True))
         return words
 
     def write(self, wanted: Iterable[list[WordAddress]], words: Mapping[WordAddress, int]) -> None:
         for block in wanted:
             unit, _, address = block[0]
-            with self._request(block):
-                values = [words[cell] for cell in block]
-                _accepted(self._client.write_registers(address, values, device_id=unit))
+            values = [words[cell] for cell in block]
+            with self._request(block) as (portal, client):
+                ask = partial(client.write_registers, address, values, device_id=unit)
+                _accepted(portal.call(ask))
 
     def close(self) -> None:
-        self._client.close()
+        self._exits.close()
+        self._session = None
 
     @contextmanager
-    def _request(self, block: list[WordAddress]) -> Iterator[None]:
+    def _request(self, block: list[WordAddress]) -> Iterator[_Session]:
         """After a failure the connection is closed, or a late answer could pass for the next."""
         try:
-            yield
+            if self._session is None or not self._session.client.connected:
+                self.close()
+                portal = self._exits.enter_context(start_blocking_portal())
+                self._session = _Session(portal, portal.call(_connect, self._rig))
+                self._exits.callback(portal.call, self._session.client.close)
+            yield self._session
         except (ModbusException, OSError, ValueError) as error:
             self.close()
             unit, table, first = block[0]
             where = f"unit {unit}, {table} registers {first} to {block[-1].address}"
             raise Lost(f"{self.name} ({where}): {error}") from None
+
+
+async def _connect(rig: Rig) -> AsyncModbusTcpClient:
+    """Closing the client aborts its connection. Else the kernel would go on sending an old request,
+    even after this process has died. Only the asynchronous client shows its socket for that."""
+
+    def changed(connected: bool) -> None:
+        if connected:
+            end = client.ctx.transport.get_extra_info("socket")
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORT)
+
+    client = AsyncModbusTcpClient(
+        rig.host,
+        port=rig.port,
+        timeout=rig.timeout_s,
+        retries=0,
+        reconnect_delay=0,
+        trace_connect=changed,
+    )
+    if not await client.connect():
+        raise ConnectionError("no connection")
+    return client
 
 
 def _accepted(answer: ModbusPdu) -> ModbusPdu:

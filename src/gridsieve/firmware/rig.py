@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from gridsieve.control.params import TIMELY_ROUNDS, clip
+from gridsieve.firmware.loan import Borrower
 from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.segment import Observation
@@ -26,6 +27,7 @@ class RigPlant:
         self._plant = plant
         self._tell = tell
         self._device = Device(rig)
+        self._borrower = Borrower(rig)
         self._codecs = {signal: Codec(one) for signal, one in rigs.by_signal(rig).items()}
         self._reads = blocks(rig.registers)
         self._writes = blocks(one for one in rig.registers if one.signal == "setpoint")
@@ -102,5 +104,6 @@ class RigPlant:
                 encoded = codec.encode(setpoint * volts, low * volts, high * volts)
                 self._asked[index] = clip(setpoint, low, high), encoded
                 wanted |= encoded
-        changed = (run for run in self._writes if any(wanted[at] != words[at] for at in run))
-        self._device.write(changed, wanted)
+        if changed := [run for run in self._writes if any(wanted[at] != words[at] for at in run)]:
+            with self._borrower.writing():
+                self._device.write(changed, wanted)

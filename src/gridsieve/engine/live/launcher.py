@@ -97,11 +97,12 @@ def run(
     workers: int | None = None,
 ) -> None:
     """Run on this machine alone, and fill ``out``."""
-    with gathering(out, workers), ExitStack() as exits:
+    with ExitStack() as exits:
         if scenario.rig:
             from gridsieve.firmware import loan
 
             exits.enter_context(loan.borrowed(scenario, scenario.rig))
+        exits.enter_context(gathering(out, workers))
         Launcher(Part(scenario, out, slowdown), Peers(), progress).run()
 
 

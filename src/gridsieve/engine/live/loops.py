@@ -214,7 +214,7 @@ class Terminal:
         self.plant = plant
         self.index: i64 = index
         self.worker: i64 = worker  # -1: the controller is on another host
-        self.commands: list[bytes] = []  # from the plant link, by rising round
+        self.commands: list[bytes] = []  # that are not yet due, by rising round
 
     def follow(self, command: bytes, round: i64) -> bool:
         """Take up a command for the step of this round, if it was given in an earlier one."""
@@ -314,11 +314,14 @@ class PlantLoop:
         """A late plant finds commands from rounds that it has yet to reach. Those must wait."""
         pages = self._pages.memory
         for terminal in self._terminals:
+            commands = terminal.commands
             if terminal.worker >= 0:
                 start = terminal.worker * PAGE
-                terminal.follow(pages[start : start + COMMAND_SIZE], round)
-            while terminal.commands and terminal.follow(terminal.commands[0], round):
-                terminal.commands.pop(0)
+                command = pages[start : start + COMMAND_SIZE]
+                if not commands or commands[-1] != command:
+                    commands.append(command)
+            while commands and terminal.follow(commands[0], round):
+                commands.pop(0)
 
     def _give_samples(self, round: i64) -> None:
         pages = self._pages.memory

@@ -112,7 +112,7 @@ def _address(folder: Path) -> str:
     return f"\0gridsieve/{os.geteuid()}/{found.st_dev}/{found.st_ino}"
 
 
-def _is_own_user(end: socket.socket) -> bool:
+def is_own_user(end: socket.socket) -> bool:
     raw = end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
     return bool(_CREDENTIALS.unpack(raw)[1] == os.geteuid())
 
@@ -121,7 +121,7 @@ def _connect(folder: Path) -> Connection:
     for own in (folder, *sorted(folder.glob("host-*"))):
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
             end.connect(_address(own))
-            if _is_own_user(end):
+            if is_own_user(end):
                 return Connection(end.detach())
     raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
@@ -174,7 +174,7 @@ class OperatorServer:
                 time.sleep(_RETRY_S)
                 continue
             with end:
-                if _is_own_user(end):
+                if is_own_user(end):
                     Thread(
                         target=self._serve, args=(Connection(end.detach()),), daemon=True
                     ).start()

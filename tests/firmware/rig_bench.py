@@ -1,0 +1,109 @@
+"""The example's rig, behind libmodbus on loopback, and a gateway that a test can disturb."""
+
+import os
+import socket
+import struct
+import subprocess
+import threading
+import time
+from contextlib import suppress
+
+from firmware_rigs import EXAMPLE, eventually
+
+FOUND = [385, 386, 384, 387, 383]  # the setpoints with which the server starts
+WRITE = 16
+_TARGET_FAILED = 11
+
+
+def build_server(folder):
+    flags = "-O2", "-Wall", "-Werror", "-lmodbus", "-lm"
+    subprocess.run(["cc", EXAMPLE / "bench.c", "-o", folder / "bench", *flags], check=True)
+    return folder / "bench"
+
+
+def command(port):
+    return "run", "rig.toml", "--set", f"rig.port={port}", "--out", "out", "--no-report"
+
+
+class Bench:
+    def __init__(self, program, folder):
+        self._log = program.with_name(f"{folder.name}.log")
+        with self._log.open("w") as log:
+            self.process = subprocess.Popen([program, "0"], stdout=log)
+        with suppress(PermissionError):  # a device has its own processor, which no load starves
+            os.setpriority(os.PRIO_PROCESS, self.process.pid, -10)
+        eventually(self._log.read_text)
+        self.port = int(self._log.read_text())
+        (folder / "rig.toml").write_text((EXAMPLE / "rig.toml").read_text())
+        self.run = command(self.port)
+        self.drive = *self.run, "--drive-rig", "--json"
+
+    def writes(self):
+        lines = self._log.read_text().split("\n")[1:-1]
+        return [list(map(float, line.split())) for line in lines]
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def read_frame(end):
+    head = end.recv(6, socket.MSG_WAITALL)
+    return head and head + end.recv(int.from_bytes(head[4:]), socket.MSG_WAITALL)
+
+
+class Gateway:
+    """Takes any number of clients. It calls ``hold`` with each request before it passes that on."""
+
+    def __init__(self, bench):
+        self.hold = lambda request: None
+        self.silent = False
+        self.offline = set()  # units
+        self.restoring = threading.Event()  # set by the first request that puts a setpoint back
+        self._bench = socket.create_connection(("127.0.0.1", bench.port))
+        self._lock = threading.Lock()
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self._listener.getsockname()[1]
+        self.drive = *command(self.port), "--drive-rig", "--json", "--set", "expect=unset"
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def close(self):
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+        self._bench.close()
+
+    def _listen(self):
+        with suppress(OSError):
+            while True:
+                client = self._listener.accept()[0]
+                threading.Thread(target=self._serve, args=(client,), daemon=True).start()
+
+    def _serve(self, client):
+        with client, suppress(OSError):
+            while request := read_frame(client):
+                if self.silent and self._puts_back(request):
+                    self.restoring.set()
+                if not self.silent:
+                    self.hold(request)
+                    client.sendall(self._answer(request))
+
+    def _answer(self, request):
+        unit, function = request[6:8]
+        if unit in self.offline:
+            return request[:4] + struct.pack(">HBBB", 3, unit, function | 0x80, _TARGET_FAILED)
+        with self._lock:
+            self._bench.sendall(request)
+            return read_frame(self._bench)
+
+    @staticmethod
+    def _puts_back(request):
+        return request[7] == WRITE and request[13:15] == (50 * FOUND[0]).to_bytes(2)
+
+
+def slowly(seconds):
+    return lambda request: time.sleep(seconds)
+
+
+def units():
+    """Options that make each converter's setpoint a unit of its own, from 2 up."""
+    return [f"--set=rig.registers.{place}.unit={place + 2}" for place in range(len(FOUND))]

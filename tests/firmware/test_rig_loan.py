@@ -1,0 +1,161 @@
+"""A rig gets its setpoints back, or the user is told which ones it lacks."""
+
+import ctypes
+import json
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+from firmware_rigs import eventually, working_in
+from rig_bench import FOUND, WRITE, slowly, units
+
+import gridsieve
+from gridsieve.firmware.modbus import Device, Lost
+from gridsieve.scenario.model import Rig, WordAddress
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # BPF: return 0
+
+
+def steered(bench):
+    eventually(lambda: len(bench.writes()) > 10)
+
+
+def test_a_write_that_timed_out_is_not_sent_again_when_the_link_is_back():
+    cell = WordAddress(1, "holding", 0)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        device = Device(Rig(host="127.0.0.1", port=listener.getsockname()[1], registers=[]))
+        ends = []
+
+        def answer_and_go_deaf():
+            ends.append(end := listener.accept()[0])
+            request = end.recv(100)
+            program = struct.pack("HP", 1, ctypes.addressof(DROP_ALL))
+            end.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+            end.send(request[:4] + struct.pack(">HBBBH", 5, 1, 3, 2, 0))
+
+        threading.Thread(target=answer_and_go_deaf).start()
+        device.read([[cell]])
+        with pytest.raises(Lost):
+            device.write([[cell]], {cell: 7})
+    with ends[0] as end:
+        end.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        end.settimeout(3)  # by when the kernel would have tried twice more
+        with pytest.raises((TimeoutError, ConnectionResetError)):
+            end.recv(100)
+
+
+@pytest.mark.serial
+def test_a_write_that_a_gateway_holds_up_until_after_the_restore_is_undone(shell, bench, gateway):
+    held, landed = threading.Lock(), threading.Event()
+
+    def hold(request):
+        if request[7] == WRITE and len(bench.writes()) > 10 and held.acquire(blocking=False):
+            eventually(lambda: bench.writes()[-1] == FOUND)
+            time.sleep(1)
+            landed.set()
+
+    gateway.hold = hold
+    shell(*gateway.drive, "--rounds", 200)
+    assert landed.wait(10)
+    time.sleep(0.5)
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_a_unit_that_is_offline_keeps_no_other_from_its_setpoint(shell, bench, gateway):
+    with shell.start(*gateway.drive, *units(), "--open-ended") as process:
+        eventually(lambda: len(bench.writes()) > 50)
+        gateway.offline = {2}
+        process.send_signal(signal.SIGINT)
+        out, _ = process.communicate()
+    assert process.returncode == 3
+    assert json.loads(out)["error"].endswith("Set them by hand: a 385 V")
+    assert bench.writes()[-1][1:] == FOUND[1:]
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGALRM], ids=["Ctrl-C", "timeout"])
+def test_no_signal_hides_a_failed_restore(shell, bench, gateway, number):
+    def hold(request):
+        gateway.silent = len(bench.writes()) > 10
+
+    gateway.hold = hold
+    options = "--rounds", 150, "--timeout", 250, "--junit", "result.xml"
+    with shell.start(*gateway.drive, *options) as process:
+        assert gateway.restoring.wait(60)
+        time.sleep(2)
+        process.send_signal(number)
+        process.communicate()
+    assert process.returncode == 3
+    assert "Set them by hand: a 385 V" in (shell.folder / "result.xml").read_text()
+
+
+FORKS = """
+import multiprocessing, sys, threading, gridsieve
+
+scenario = gridsieve.load("rig.toml", rounds=200, overrides={"rig.port": int(sys.argv[1])})
+options = {"drive_rig": True, "report": False}
+run = threading.Thread(target=gridsieve.run, args=(scenario, "out"), kwargs=options, daemon=True)
+run.start()
+input()
+with multiprocessing.get_context("fork").Pool(1):
+    run.join(40)
+    sys.exit(run.is_alive())
+"""
+
+
+@pytest.mark.serial
+def test_a_forked_child_of_the_caller_holds_no_restore_up(shell, bench):
+    words = [sys.executable, "-c", FORKS, str(bench.port)]
+    with subprocess.Popen(words, cwd=shell.folder, stdin=subprocess.PIPE) as process:
+        steered(bench)
+        process.communicate(b"\n")
+    assert process.returncode == 0
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_a_second_run_is_refused_while_the_first_has_the_rig(shell, bench, gateway):
+    with shell.start(*gateway.drive, "--open-ended") as first:
+        steered(bench)
+        second = shell.start(*gateway.drive, "--rounds", 50, "--out", "second")
+        refusal = second.communicate()[1]
+        first.send_signal(signal.SIGINT)
+    assert second.returncode == 2
+    assert "another run is driving it" in refusal
+    assert not (shell.folder / "second").exists()
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_the_launcher_stands_in_for_a_keeper_that_was_killed(shell, bench):
+    with shell.start(*bench.drive, "--open-ended") as process:
+        steered(bench)
+        (keeper,) = (one for one in working_in(shell.folder) if "loan" in one.info["cmdline"][-1])
+        keeper.kill()
+        with suppress(subprocess.TimeoutExpired):
+            process.communicate(timeout=60)
+        process.kill()
+    assert process.returncode == 3
+    assert bench.writes()[-1] == FOUND
+
+
+@pytest.mark.serial
+def test_a_rig_that_answers_slowly_gets_each_setpoint(shell, bench, gateway):
+    gateway.hold = slowly(0.02)  # so an exchange takes a round and a half
+    slow = "--set=round_ms=40", "--set=converters.lag_ms=80", "--slowdown=1", "--rounds=190"
+    shell(*gateway.drive, *slow)
+    run = gridsieve.open_run(shell.folder / "out")
+    both = run.frame("rounds").merge(run.frame("plant"), on=["round", "node"])
+    for _, own in both.sort_values("round").groupby("node"):
+        waiting = (own.setpoint_x - own.setpoint_y).abs() > 1e-6
+        waiting &= own.setpoint_x.diff() == 0
+        assert waiting.rolling(15).sum().max() < 15
+    assert len(bench.writes()) > 20
