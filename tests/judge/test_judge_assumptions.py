@@ -196,11 +196,10 @@ def test_a_full_disk_excuses_only_setpoints_that_the_others_cannot_suit(still, o
         ("node == 'i/1'", {"share": 0.53}, {"true shares apart"}),
         ("node == 'i/1'", {"voltage": 0.94}, {"voltage off nominal"}),
         ("node != 'i/0'", {"voltage": 0.98}, {"mean voltage off"}),
-        ("node != 'i/0'", {"share": 0.94, "voltage": 0.98}, {"mean voltage off"}),
-        ("node != 'i/0'", {"share": 0.96, "voltage": 0.98}, set()),
+        ("node != 'i/0'", {"share": 0.96, "voltage": 0.98}, {"mean voltage off"}),
     ],
 )
-def test_the_others_make_up_for_a_full_disk_while_they_can(tmp_path, where, values, clauses):
+def test_the_others_make_up_for_a_full_disk(tmp_path, where, values, clauses):
     full = event(0, "disk", "i/0", fault="full")
     run = record(tmp_path / "run", {"rounds": 220, "island": [island("i")], "event": [full]})
     run.set("plant", "round >= 200", share=0.5, voltage=1.0)

@@ -120,9 +120,11 @@ def test_a_share_at_a_limit_may_stay_behind(still, limit, share, allowed):
 
 
 def test_the_grid_need_not_be_right_under_overload(still):
-    still.set("plant", "round == 500", share=0.94, voltage=0.98)
-    fails(still, "agreement", "mean voltage off")
-    still.set("plant", "round == 500", share=0.96)
+    still.set("plant", "round == 500", share=0.96, voltage=0.98)
+    fails(still, "agreement", "mean voltage off")  # the loads ask for 0.42, whatever flows
+    still.add_event(0, "load", *(f"i/{at}" for at in range(8)), scale=1.9)
+    still.plan(lambda plan: setattr(plan.limits, "share", 0.83))
+    still.set("plant", "round == 500", share=0.82)
     assert excuses(still, "agreement") == {"overload"}
 
 

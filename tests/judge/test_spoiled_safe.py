@@ -108,17 +108,35 @@ def test_a_bus_without_a_converter_counts(tmp_path):
     assert run.judge().promises["safe"] == "inconclusive"
 
 
-@pytest.mark.parametrize(("others", "expected"), [(0.935, "overload"), (0.925, None)])
-def test_overload_is_when_equal_shares_would_be_over_95_percent(still, others, expected):
-    still.set("plant", "round == 300", share=others)
+EVERYBODY = [f"i/{at}" for at in range(8)]  # 400 kW of converters, and 167 kW of loads
+
+
+@pytest.mark.parametrize(("scale", "expected"), [(2.28, "overload"), (2.27, None)])
+def test_overload_is_when_equal_shares_would_be_over_95_percent(still, scale, expected):
+    still.add_event(0, "load", *EVERYBODY, scale=scale)
     still.set("plant", rows("i/1", 300), share=1.1)
+    assert cause(still, "i/1", "share") == expected
+
+
+def test_currents_that_a_sag_has_raised_are_no_overload(still):
+    still.add_event(0, "load", *EVERYBODY, scale=2.1)
+    still.set("plant", "round == 300", voltage=0.9, share=0.975)
+    assert cause(still, "i/1", "voltage") is None
+
+
+@pytest.mark.parametrize(("voltage", "expected"), [(1.0, "overload"), (1.04, None)])
+def test_nor_is_what_a_swell_takes_from_a_frozen_converter(still, voltage, expected):
+    still.add_event(0, "load", *EVERYBODY, scale=2.1)
+    still.add_event(0, "disk", "i/2", fault="full")
+    still.set("plant", "round == 300", voltage=voltage, share=1.01)
+    still.set("plant", rows("i/2", 300), share=0.0)
     assert cause(still, "i/1", "share") == expected
 
 
 def test_each_converter_carries_only_what_its_own_limit_allows(still):
     still.set("plant", rows("i/1", 300), share=1.4)
     assert cause(still, "i/1", "share") is None
-    still.add_event(0, "limit", *(f"i/{at}" for at in range(2, 8)), max_kw=20.0)
+    still.add_event(0, "limit", *EVERYBODY[2:], max_kw=11.0)
     assert cause(still, "i/1", "share") == "overload"
 
 

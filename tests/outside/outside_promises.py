@@ -88,11 +88,19 @@ def free(isle: Island) -> np.ndarray:
 
 @lru_cache(1)
 def overload_or_weak_lines(isle: Island) -> np.ndarray:
-    grid, share = isle.grid, isle.column["share"]
-    level, shares = grid.shared_equally(free(isle), share, np.clip(isle.voltage, 0.7, 1.3))
-    over = (free(isle) & (abs(shares) > 0.95 * grid.limits["share"])).any(axis=1)
-    weak = grid.past_limits(grid.voltages_if_shared(free(isle), share), 0.01).any(axis=1)
-    return over | (abs(level) > 1.5) | weak
+    """It must be so with the others where they are, and where a nominal mean would have them."""
+    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
+    rise = 1 - isle.column["voltage"][:, grid.converts].mean(axis=1, keepdims=True)
+    on_line = (isle.column["followed"] - isle.column["voltage"]) / droop
+    unlimited = np.where(np.any(grid.at_limit(share), axis=0), on_line, share)
+    over = weak = True
+    for others in (share, np.clip(unlimited - rise / droop, grid.floor, grid.ceiling)):
+        voltage = grid.voltages_if_shared(free(isle), others)
+        level, shares = grid.shared_equally(free(isle), others, voltage.clip(0.7))
+        full = (free(isle) & (abs(shares) > 0.95 * grid.limits["share"])).any(axis=1)
+        over &= full | (abs(level) > 1.5)
+        weak &= grid.past_limits(voltage, 0.01).any(axis=1)
+    return over | weak
 
 
 def agreement_binds(isle: Island) -> np.ndarray:

@@ -4,7 +4,7 @@ Each mask has a row for each of the rounds that were asked about.
 """
 
 from functools import cached_property
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import numpy as np
 
@@ -23,6 +23,14 @@ _BISECTIONS = 20
 _ROUNDING = 1e-6
 
 
+class LoadFlow(NamedTuple):
+    """A steady state at nominal mean voltage and the lines' stated resistance, by round."""
+
+    voltage: Array  # by bus
+    share: Array  # by converter, had it been among those that share
+    demand_kw: Array  # the current that those must give together, at nominal voltage
+
+
 class Causes:
     def __init__(self, chunk: Chunk, rows: Array) -> None:
         self._chunk, self._rows = chunk, rows
@@ -39,66 +47,88 @@ class Causes:
         self.free = (able & (beside | (chunk.status == OK)))[rows]
         self._free_kw = self.free * self._grid.rating_kw
 
-    def of_shares(self, out: Array) -> Array:
-        """For each share that is ``out``: the first cause that applies, as an index, or -1."""
-        return self._first(self._held(self._share < 0), False, out)
+    def of_shares(self) -> Array:
+        """For each share: the first cause that applies, as an index, or -1."""
+        return self._first(self._held(self._share < 0), False)
 
-    def of_voltages(self, out: Array) -> Array:
+    def of_voltages(self) -> Array:
         """The same for each bus's voltage."""
         chunk, rows = self._chunk, self._rows
         held = np.repeat(~self.free.any(axis=1)[:, None], len(self._grid.names), axis=1)
         held[:, : self.free.shape[1]] |= self._held(chunk.voltage[rows] < 1)
         apart = (self.free & chunk.setting.timeline.minor[chunk.stretch[rows]]).any(axis=1)
         spare = self.free & (np.abs(self._share) < _FULL * self._limits.share)
-        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0), out)
+        return self._first(held, apart[:, None] & (spare @ self._grid.beside.T == 0))
 
     @cached_property
     def overload(self) -> Array:
         full = _FULL * self._limits.share
-        demand = (self._share * self._free_kw).sum(axis=1)
         most = (np.minimum(self._ceiling, full) * self._free_kw).sum(axis=1)
         least = (np.maximum(self._floor, -full) * self._free_kw).sum(axis=1)
-        beyond = (demand >= most - _ROUNDING) | (demand <= least + _ROUNDING)
-        result: Array = beyond & self.free.any(axis=1)
+        result: Array = np.asarray(self.free.any(axis=1))
+        for flow in self._flows:
+            result &= (flow.demand_kw >= most - _ROUNDING) | (flow.demand_kw <= least + _ROUNDING)
         return result
 
     @cached_property
     def weak_lines(self) -> Array:
-        voltage = self.shared_equally(self.free)[0]
-        weak = (near_a_limit(voltage, self._limits.voltage) & self._grid.is_bus).any(axis=1)
-        return np.asarray(weak & self.free.any(axis=1))
+        result: Array = np.asarray(self.free.any(axis=1))
+        for flow in self._flows:
+            weak = near_a_limit(flow.voltage, self._limits.voltage) & self._grid.is_bus
+            result &= weak.any(axis=1)
+        return result
 
-    def shared_equally(self, sharing: Array) -> tuple[Array, Array]:
-        """Voltages and shares by a load flow: these converters share, and the others stay."""
+    @cached_property
+    def _flows(self) -> list[LoadFlow]:
+        """With the others where they are, and where droop would put them at nominal mean voltage.
+
+        A cause must show in both, or the free converters could make one by dragging the grid.
+        """
+        chunk, rows, converters = self._chunk, self._rows, self._grid.is_converter
+        flows = [self.shared_equally(self.free, self._share)]
+        if not self.free[:, converters].all():
+            droop, voltage = chunk.setting.case.island.droop, chunk.voltage[rows]
+            limited = (chunk.at_floor | chunk.at_ceiling)[rows]
+            asked = np.where(limited, (chunk.followed[rows] - voltage) / droop, self._share)
+            asked += (voltage[:, converters].mean(axis=1, keepdims=True) - 1) / droop
+            flows.append(self.shared_equally(self.free, asked.clip(self._floor, self._ceiling)))
+        return flows
+
+    def shared_equally(self, sharing: Array, others: Array) -> LoadFlow:
+        """The scenario's loads, if these converters share what the others' shares leave them."""
         now, rows, size = self._conditions, self._rows, self.free.shape[1]
         power, current, resistance = (kw[rows] for kw in now[:3])
         closed = now.line_closed[rows]
         changes = np.flatnonzero((closed[1:] != closed[:-1]).any(axis=1)) + 1
-        others = np.where(sharing, 0, self._share) * self._grid.rating_kw
+        others_kw = np.where(sharing, 0, others) * self._grid.rating_kw
         sharing_kw, shares = sharing * self._grid.rating_kw, np.zeros(sharing.shape)
-        voltage, converters = np.ones(power.shape), self._grid.is_converter.sum()
+        voltage, demand_kw = np.ones(power.shape), np.zeros(len(rows))
+        converters = self._grid.is_converter.sum()
         for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
             impedance = self._grid.impedance(closed[part[0]])
             for _ in range(_FLOW_PASSES):
                 at = voltage[part].clip(_LOWEST_VOLTAGE)
                 flow = -(power[part] / at + current[part] + resistance[part] * at)
-                flow[:, :size] += others[part]
-                shares[part] = self._equal_shares(-flow.sum(axis=1), sharing_kw[part], part)
+                flow[:, :size] += others_kw[part]
+                demand_kw[part] = -flow.sum(axis=1)
+                shares[part] = self._equal_shares(demand_kw[part], sharing_kw[part], part)
                 flow[:, :size] += sharing_kw[part] * shares[part]
                 drops = flow @ impedance
                 voltage[part] = drops + 1 - drops[:, :converters].mean(axis=1, keepdims=True)
-        return voltage, shares
+        return LoadFlow(voltage, shares, demand_kw)
 
     def _equal_shares(self, demand_kw: Array, rating: Array, part: Array) -> Array:
         """One share for all that meets the demand, as far as each converter's limits allow."""
         floor, ceiling = self._floor[part], self._ceiling[part]
         level: Array = (demand_kw / rating.sum(axis=1).clip(_ROUNDING))[:, None]
-        if (((level < floor) | (level > ceiling)) & (rating > 0)).any():
+        limited = (((level < floor) | (level > ceiling)) & (rating > 0)).any(axis=1, keepdims=True)
+        if limited.any():
             low, high = floor.min(axis=1, keepdims=True), ceiling.max(axis=1, keepdims=True)
             for _ in range(_BISECTIONS):
-                level = (low + high) / 2
-                short = ((level.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
-                low, high = np.where(short, level, low), np.where(short, high, level)
+                trial = (low + high) / 2
+                short = ((trial.clip(floor, ceiling) * rating).sum(axis=1) < demand_kw)[:, None]
+                low, high = np.where(short, trial, low), np.where(short, high, trial)
+            level = np.where(limited, trial, level)
         return level.clip(floor, ceiling)
 
     @cached_property
@@ -119,12 +149,8 @@ class Causes:
         result: Array = ~self.free | np.where(should_give_more, at_ceiling, at_floor)
         return result
 
-    def _first(self, held: Array, unseen: Array | bool, out: Array) -> Array:
-        cheap = self.overload[:, None] | held | unseen
-        weak = np.zeros(len(out), bool)  # a load flow is dear
-        if len(rest := np.flatnonzero((out & ~cheap).any(axis=1))):
-            weak[rest] = Causes(self._chunk, self._rows[rest]).weak_lines
-        masks = self.overload[:, None], held, unseen, weak[:, None], self._step[:, None]
+    def _first(self, held: Array, unseen: Array | bool) -> Array:
+        masks = self.overload[:, None], held, unseen, self.weak_lines[:, None], self._step[:, None]
         return np.select(np.broadcast_arrays(*masks), range(len(CAUSES)), -1)
 
 

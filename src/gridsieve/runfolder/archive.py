@@ -123,8 +123,10 @@ class Archive:
             "claims": tables.locate(folder / "claims.parquet", "node", []),
         }
 
-    def dossier(self, number: int) -> Dossier:
-        island, run = self.scenario.islands[number], self._run
+    def dossier(self, name: str) -> Dossier:
+        """Islands go by name, since those that ran no round are not among the ``cases``."""
+        (island,) = (one for one in self.scenario.islands if one.name == name)
+        run = self._run
         return Dossier(
             folder=self.folder,
             settings=msgspec.structs.replace(self.scenario, islands=[], events=[]),

@@ -143,7 +143,7 @@ class Agreement(Check):
         rows, size = _judged_rows(chunk, wrong), self.graph.size
         sharing = (chunk.healthy & self.setting.grid.is_converter)[rows]
         stuck = sharing & ~self.timeline.can_commit[chunk.stretch[rows]]
-        voltage, share = Causes(chunk, rows).shared_equally(sharing)
+        voltage, share, _ = Causes(chunk, rows).shared_equally(sharing, chunk.share[rows])
         droop = self.setting.case.island.droop
         offsets = np.where(stuck, chunk.followed[rows] - droop * share - voltage[:, :size], np.nan)
         low, high = np.fmin.reduce(offsets, axis=1), np.fmax.reduce(offsets, axis=1)

@@ -64,7 +64,7 @@ class _Gauge:
         rows = np.flatnonzero(out.any(axis=1))
         causes = Causes(chunk, rows + chunk.start - chunk.first)
         cause = np.full(out.shape, -1)
-        cause[rows] = (causes.of_shares if self.what == "share" else causes.of_voltages)(out[rows])
+        cause[rows] = causes.of_shares() if self.what == "share" else causes.of_voltages()
         both = np.concatenate([self._before, np.stack([out, out & (cause < 0)], axis=1)])
         self._before = both[1 - WINDOW :]
         counts = windows.count(both, WINDOW - 1)[WINDOW - 1 :]

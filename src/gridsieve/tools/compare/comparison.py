@@ -148,7 +148,7 @@ def _write(runs: list[api.Run], titles: list[str], folder: Path, workers: int | 
     jobs = [
         (
             [
-                (own[number], archive.dossier(number))
+                (own[number], archive.dossier(own[number].island.name))
                 for own, archive in zip(cases, archives, strict=True)
             ],
             page.points(2 * len(drawn)),

@@ -87,8 +87,7 @@ def explain(folder: Path | str, node: str) -> Explanation:
     folder = Path(folder)
     unfinished = _is_unfinished(folder)  # asked first, as the run may end at any moment
     archive = Archive(folder)
-    islands = enumerate(archive.scenario.islands)
-    homes = {name: number for number, island in islands for name in island.nodes}
+    homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
     if node not in homes:
         if any(node in island.points for island in archive.scenario.islands):
             raise Place(str(folder)).error(f"{node} is a bus without a converter: no node is there")

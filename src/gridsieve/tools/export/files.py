@@ -80,8 +80,7 @@ def _convert(table: Path, sheet: Path) -> None:
 def _label(archive: Archive, sheet: Path, table: Path) -> None:
     schema = dataset.SCHEMA
     islands = (
-        dataset.batches(case, archive.dossier(number))
-        for number, case in enumerate(archive.cases([]))
+        dataset.batches(case, archive.dossier(case.island.name)) for case in archive.cases([])
     )
     with (
         pq.ParquetWriter(

@@ -116,7 +116,7 @@ def points(charts: int) -> int:
 def _entries(archive: Archive, verdict: Verdict) -> list[IslandEntry]:
     entries = []
     for number, judged in enumerate(verdict.islands):
-        dossier = archive.dossier(number)
+        dossier = archive.dossier(judged.name)
         entries.append(IslandEntry(number, judged, dossier, fleet.standing(judged, dossier)))
     return sorted(
         entries,

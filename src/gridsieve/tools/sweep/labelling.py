@@ -41,10 +41,10 @@ class _Samples:
 def measure(run: Run) -> Detection:
     archive, found = Archive(run.folder), Detection()
     samples: dict[str, _Samples] = defaultdict(_Samples)
-    for number, case in enumerate(archive.cases([])):
+    for case in archive.cases([]):
         setting = Setting(case)
         scores = _scores(run, case.island.name, setting.graph.names)
-        _add_island(found, samples, setting, archive.dossier(number).hits, scores)
+        _add_island(found, samples, setting, archive.dossier(case.island.name).hits, scores)
     found.scores = {name: own.score(len(found.delays)) for name, own in samples.items()}
     return found
 
