@@ -1,6 +1,10 @@
-"""Commissioning: from a scenario to what each controller is told."""
+"""Commissioning: from a scenario to what each controller is told.
 
-from math import exp
+Each host works this out for itself, and neighbors redo each other's arithmetic bit for bit. So it
+uses only operations whose result is defined to the last bit: no ``math.exp``, ``**`` or BLAS.
+"""
+
+from decimal import Context, Decimal
 from zlib import crc32
 
 from gridsieve.control.site import Accuracy, Feeder, Grid, Site
@@ -16,7 +20,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
     nodes_at: dict[str, list[int]] = {bus.name: [] for bus in island.buses}
     for node, bus in enumerate(island.node_buses):
         nodes_at[bus].append(node)
-    kw_per_siemens = island.volts**2 / 1000
+    kw_per_siemens = island.volts * island.volts / 1000
     feeders: list[list[Feeder]] = [[] for _ in ratings]
     for line in island.lines:
         for near, far in ((line.start, line.end), (line.end, line.start)):
@@ -32,7 +36,7 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         round_ms=float(scenario.round_ms),
         droop=float(island.droop),
         droop_error=float(converters.droop_error),
-        lag=exp(-settling_ms / converters.lag_ms) if converters.lag_ms else 0.0,
+        lag=_decay(settling_ms / converters.lag_ms) if converters.lag_ms else 0.0,
         low_voltage=float(limits.voltage[0]),
         high_voltage=float(limits.voltage[1]),
         share_limit=float(limits.share),
@@ -52,18 +56,28 @@ def sites(scenario: Scenario, island: Island) -> list[Site]:
         programmed=[node in programmed for node in island.nodes],
         links=island.neighbors(),
         feeders=feeders,
-        impedances=_impedances(island) + [float(island.droop)] * meters,
+        impedances=_impedances(island, kw_per_siemens) + [float(island.droop)] * meters,
         phase=crc32(island.name.encode()),
     )
     return [Site(grid, i, name) for i, name in enumerate(island.nodes)]
 
 
-def _impedances(island: Island) -> list[float]:
+def _decay(time_constants: float) -> float:
+    return float(Context().exp(Decimal(-time_constants)))
+
+
+def _impedances(island: Island, kw_per_siemens: float) -> list[float]:
     """The step of each setpoint that moves its converter's share by 1, at the stated ohms."""
     import numpy as np  # only here, so that a controller's process does not load NumPy
 
     stiffness = np.array([bus.rating_kw for bus in island.converters]) / island.droop  # kW a unit
-    admittance = kron(island) * island.volts**2 / 1000 + np.diag(stiffness)
-    response = 1.0 - np.diag(np.linalg.inv(admittance)) * stiffness
-    # Neighbors redo the filter bit for bit, and machines differ in the last bits of an inverse.
+    admittance = kron(island) * kw_per_siemens + np.diag(stiffness)
+    # Gauss-Jordan, element by element. The diagonal dominates, so no rows need be swapped.
+    size = len(stiffness)
+    system = np.hstack([admittance, np.diag(stiffness)])
+    for bus in range(size):
+        row = system[bus] / system[bus, bus]
+        system -= np.outer(system[:, bus], row)
+        system[bus] = row
+    response = 1.0 - np.diag(system[:, size:])
     return [float(f"{island.droop / max(part, _LEAST_RESPONSE):.4g}") for part in response]
