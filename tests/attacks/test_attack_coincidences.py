@@ -80,8 +80,8 @@ def heard_bare_and_then_lost(tmp_path_factory):
     return last_of(verdicts(case, tmp_path_factory.mktemp("bare")), "w", "L")
 
 
-def test_a_liar_stays_left_out_if_only_the_bare_record_outlived_the_disk(heard_bare_and_then_lost):
-    assert heard_bare_and_then_lost in ("suspect", "hijacked")
+def test_an_isolation_that_a_neighbor_heard_bare_comes_back_in_full(heard_bare_and_then_lost):
+    assert heard_bare_and_then_lost == "hijacked"
 
 
 def test_a_slandered_node_with_a_broken_sensor_is_faulty():
@@ -107,11 +107,6 @@ def test_bare_slander_does_not_keep_readings_from_a_long_island():
 
 
 # Known misses. The journal says why each is not mended.
-
-
-@miss("its evidence was on no other disk, so the liar stays suspect")
-def test_an_isolation_that_a_neighbor_heard_bare_comes_back_in_full(heard_bare_and_then_lost):
-    assert heard_bare_and_then_lost == "hijacked"
 
 
 @miss("a lie under the old key proves nothing, as the observer's own malware had that key")

@@ -65,6 +65,31 @@ def test_a_record_runs_ahead_of_its_evidence_which_only_the_accusers_neighbors_s
     assert not any(rig.packet(link).records for link in rig.sent if "a" not in link)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_nobody_hears_of_an_isolation_before_its_evidence_has_left_the_accuser(seed):
+    rig, draw = Rig(3, "ab bc").settle(), random.Random(seed)
+    rig.delays["bc"] = lambda: [] if draw.random() < 0.3 else [0]
+    rig.lie("ab", lambda packet: bytes(packet_start(packet)) + bytes(2100))
+    heard = rig["c"].controller.isolation
+    assert {record.whole for _ in rig.each(30) for record in heard.records.values()} == {True}
+
+
+def test_orders_that_were_superseded_while_the_disk_was_away_are_not_written():
+    rig = Rig(3)
+    site, keys = rig["b"].site, rig["b"].keys
+    isolation = Isolation(site, Keyring(keys, site.neighbors), None, [])
+    for round in range(60):
+        isolation.order(keying.reinstatement(SECRET, rig.island, round % 3, round, 1))
+        isolation.take_rekeyed()
+        isolation.accuse(round, 0, "wrong result", [b"..."])
+        if isolation.commits.take(round, 1.0):
+            isolation.confirm(round, False, False)
+    written = isolation.commits.take(100, 1.0).records
+    orders = [record.round for record in map(Record, written) if record.is_order]
+    assert orders == [57, 58, 59] and len(written) == 4
+    assert Isolation(site, Keyring(keys, site.neighbors), None, written).isolated[0]
+
+
 def test_the_evidence_comes_back_when_all_who_stored_it_lose_their_disks_at_once():
     rig = with_liar(5, "ab bc cd de")
     stored = rig["b"].disk.records

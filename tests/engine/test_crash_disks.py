@@ -6,6 +6,8 @@ import time
 
 import pytest
 
+from gridsieve import api
+from gridsieve.control.records import Record
 from gridsieve.engine.node import store
 from gridsieve.engine.node.drive import Drive
 
@@ -106,3 +108,23 @@ def test_sigkill_at_any_moment_loses_no_confirmed_write(tmp_path, disk):
         assert found.setpoint in (confirmed, confirmed + 1)
         assert len(found.notices) > confirmed
         assert found.notices == [b"%d," % number * 900 for number in range(len(found.notices))]
+
+
+def test_a_hold_does_not_move_when_the_first_commit_lands(tmp_path):
+    slow = {"at": 0, "until": 100, "do": "disk", "fault": "slow", "delay_ms": 1200}
+    events = [event | {"nodes": ["i/0"]} for event in (slow, {"at": 80, "do": "cut"})]
+    tables = {"rounds": 200, "island": [{"name": "i", "controllers": 4}], "event": events}
+    run = api.run(api.build(tables), tmp_path, engine="virtual", workers=1, report=False)
+    rows = [row for row in run.table("rounds").to_pylist() if row["node"] == "i/0"]
+    (held,) = {row["setpoint"] for row in rows if row["status"] == "degraded"}
+    assert held > 1.01 and rows[-1]["committed"] == held
+    assert run.verdict.promises["hold"] == "held"
+
+
+def test_a_node_on_an_empty_disk_stores_only_the_orders_that_still_count(tmp_path):
+    events = [{"at": at, "do": "reinstate", "nodes": ["i/0", "i/1"]} for at in range(10, 40)]
+    events += [{"at": 50, "until": 60, "do": "crash", "nodes": ["i/0"], "disk": "empty"}]
+    tables = {"rounds": 100, "island": [{"name": "i", "controllers": 4}], "event": events}
+    api.run(api.build(tables), tmp_path, engine="virtual", workers=1, report=False)
+    stored = store.read(tmp_path / "state/i/0").notices
+    assert [Record(signed).round for signed in stored] == [39, 39]

@@ -27,6 +27,7 @@ class Commits:
         """
         self.committed = nan if setpoint is None else setpoint
         self._synced = self.committed  # the same, but for a commit that landed during a hold
+        self._setpoint = nan  # the node's newest
         self.confirmed_at: i64 = -1  # in this life
         self.failing = False  # the last commit failed
         self._paused_rounds: i64 = 0  # since the disk last answered
@@ -40,6 +41,11 @@ class Commits:
         self._out_records: list[Record] = []
 
     def append(self, record: Record) -> None:
+        """An order takes the place of an earlier one that still waits, and of all that names that
+        one's key. So however long the disk is away, no more waits than a store can hold."""
+        if record.is_order:
+            for old in [each for each in self._queue if each.topic == record.topic]:
+                self._queue = [each for each in self._queue if not each.rests_on(old)]
         self._queue.append(record)
 
     def retire(self, record: Record) -> None:
@@ -74,6 +80,7 @@ class Commits:
 
     def take(self, round: i64, setpoint: float) -> Commit | None:
         """What must go to the disk now."""
+        self._setpoint = setpoint
         if self._out is not None or isnan(setpoint):
             return None
         if round < self._due_at and (self.failing or not self._queue):
@@ -91,8 +98,8 @@ class Commits:
     def confirm(self, round: i64, ok: bool, holding: bool) -> list[Record]:
         """Returns the records that are now on disk.
 
-        A ``holding`` node has fallen back on its committed setpoint and must not move. If a
-        commit from before lands only now, it is overwritten, and adopted only when the hold ends.
+        A ``holding`` node must not move. If a commit of any other setpoint than the one that it
+        holds lands only now, it is overwritten, and adopted only when the hold ends.
         """
         commit, records = self._out, self._out_records
         if commit is None:
@@ -108,7 +115,7 @@ class Commits:
         # A write of the same setpoint gains no time for the moves that were made while it was out.
         self.confirmed_at = self._out_at if commit.setpoint == self.committed else round
         self._synced = commit.setpoint
-        self._outdated = holding and not isnan(self.committed) and commit.setpoint != self.committed
+        self._outdated = holding and commit.setpoint != self._setpoint
         if self._outdated:
             self._due_at = round
         else:

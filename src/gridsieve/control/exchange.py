@@ -3,7 +3,8 @@
 Each end then lists the topics and versions that it holds, and sends what the other's list lacks,
 in pieces. That needs no memory of the link, so it is the same after any restart: a node that lost
 its disk gets its own signed words back, and need take nobody else's. Beyond the accuser's neighbors
-a record travels bare, several to a datagram, and its evidence follows when the link has room.
+a record travels bare, several to a datagram, and its evidence follows when the link has room. It
+leaves the accuser only whole, so once anybody has heard of it, the evidence is on a second node.
 """
 
 import struct
@@ -14,6 +15,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
+from gridsieve.control.packet import Packet
 from gridsieve.control.params import (
     AWAIT_RECORDS_ROUNDS,
     AWAIT_SILENT_ROUNDS,
@@ -75,15 +77,11 @@ class Offer:
         """
         return not self.direct and (self.is_spare() or self.wordy or crowded[self.record.accuser])
 
-    def goes_ahead_bare(self, neighbor: int, room: i64) -> bool:
-        """Whether the neighbor lacks even the bare form, and must not wait for the evidence.
-
-        A liar chooses how long that is. And a node that has lost its own record is joining.
-        """
+    def goes_ahead_bare(self, neighbor: int) -> bool:
+        """Whether the neighbor has lost its own record. It is joining, so it must not wait."""
         record = self.record
-        if not self.direct or record.is_order or self.their_rank >= 2 * record.version:
-            return False
-        return record.accuser == neighbor or len(record.signed) > room
+        lost = record.accuser == neighbor and self.their_rank < 2 * record.version
+        return lost and not record.is_order
 
     def data(self) -> bytes:
         return self.record.signed if self.direct or self.is_spare() else self.record.bare
@@ -161,7 +159,7 @@ class Peer:
 @final
 class Exchange:
     def __init__(self, site: Site, keyring: Keyring, isolation: Isolation) -> None:
-        self._own_order = topic_of(site.index, site.index)
+        self._me = site.index
         self._keyring = keyring
         self._isolation = isolation
         self._peers = [Peer(site.index, index) for index in site.neighbors]
@@ -202,21 +200,25 @@ class Exchange:
         silent = round - peer.heard_at > STALE_ROUNDS
         return silent or (peer.their_digest ^ self.digest(slot)) & _URGENT != 0
 
-    def fill(self, round: i64, slot: i64, room: i64, readings_wait: bool) -> bytes:
+    def fill(self, round: i64, slot: i64, packet: Packet, readings_wait: bool) -> bytes:
         """What to send a neighbor in this round, at the very end of the datagram's body."""
         peer = self._peers[slot]
         if round - peer.heard_at > STALE_ROUNDS:
-            order = self._isolation.records.get(self._own_order)
+            order = self._isolation.records.get(topic_of(self._me, self._me))
             return b"" if order is None else _PAGE.pack(1, 0, 0) + _piece(order.signed, 0)
         if peer.their_digest == self.digest(slot):
             return b""
         parts = [peer.page(round)]
-        room -= len(parts[0])
+        room = packet.room_for_records() - len(parts[0])
         crowded = self._isolation.crowded
         due = peer.due(round, crowded)
         if readings_wait:
             due = [offer for offer in due if not offer.can_wait(crowded)]
-        for offer in [each for each in due if each.goes_ahead_bare(peer.index, room)]:
+        # A liar chooses how long the proof against it is. That must not delay its first link.
+        long = [o for o in due if o.record.accuser == self._me and len(o.record.signed) > room]
+        if long:
+            room = packet.spare_bytes() - len(parts[0])
+        for offer in [each for each in due if each.goes_ahead_bare(peer.index)]:
             piece = _piece(offer.record.bare, 0)
             if len(piece) <= room and len(parts) <= _PIECES_PER_DATAGRAM:
                 parts.append(piece)
@@ -232,7 +234,7 @@ class Exchange:
                 parts.append(piece)
                 offer.piece = (offer.piece + 1) % _count(data)
                 if offer.piece == 0:
-                    offer.due_at = round + RESEND_ROUNDS
+                    offer.due_at = round + (1 if offer in long else RESEND_ROUNDS)
         return b"".join(parts)
 
     def wake(self, round: i64) -> None:

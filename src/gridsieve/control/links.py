@@ -179,13 +179,12 @@ class Links:
         leave, as liars can make enough of either to fill a link for hundreds of rounds."""
         exchange, flooding = self.exchange, self.flooding
         if exchange.is_urgent(round, slot):
-            room, behind = packet.room_for_records(), flooding.is_behind(slot)
-            packet.records = exchange.fill(round, slot, room, behind)
+            packet.records = exchange.fill(round, slot, packet, flooding.is_behind(slot))
             flooding.fill(round, slot, packet)
         else:
             flooding.fill(round, slot, packet)
             if packet.has_room_for_records():
-                packet.records = exchange.fill(round, slot, packet.room_for_records(), False)
+                packet.records = exchange.fill(round, slot, packet, False)
 
     def _adopt(self, round: i64, neighbor: Neighbor, packet: Packet) -> None:
         message = packet.message

@@ -82,6 +82,14 @@ class Record:
         self.topic = topic_of(self.accuser, self.subject)
         self.version = self.accuser_generation + self.subject_generation
 
+    def rests_on(self, order: "Record") -> bool:
+        """Whether it names the key that this order gave."""
+        key = order.subject, order.subject_generation
+        return key in (
+            (self.accuser, self.accuser_generation),
+            (self.subject, self.subject_generation),
+        )
+
 
 def sign_order(operator_key: bytes, subject: int, round: int, public: bytes) -> bytes:
     """The operator's word that ``subject`` is clean from ``round`` on, and has this key."""

@@ -143,8 +143,8 @@ class Node:
 
     def begin(self, round: i64, sample: Sample | None) -> None:
         try:
-            while self._orders and self._orders[0][0] <= round:
-                self._controller.order(round, self._orders.pop(0)[1])
+            if self._orders and self._orders[0][0] <= round:
+                self._hand_orders(round)
         except (Exception, SystemExit) as error:
             raise self._blame_policy(error) from error
         if self._writing:  # after the orders, which may void an isolation that it has synced
@@ -153,6 +153,13 @@ class Node:
             self._controller.begin(round, sample)
         except (Exception, SystemExit) as error:
             raise self._blame_policy(error) from error
+
+    def _hand_orders(self, round: i64) -> None:
+        """The newest first, so that those which it supersedes cost no check and no page."""
+        due = [order for at, order in self._orders if at <= round]
+        del self._orders[: len(due)]
+        for order in reversed(due):
+            self._controller.order(round, order)
 
     def receive(self, frame: Frame) -> None:
         try:
