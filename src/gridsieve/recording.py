@@ -101,12 +101,10 @@ def _claim(
     scenario: Scenario, out: Path, engine: str, hosts: Hosts | None, sync: bool
 ) -> AbstractContextManager[None]:
     """The hosts of one run may share a file system, and each may come back to its own part."""
-    if hosts is not None and hosts.is_guest:
-        if (out / "summary.json").exists():
-            raise folders.taken(out)
+    if hosts is not None and hosts.returns_to(out):
         return nullcontext()
-    shared = hosts is not None and hosts.may_use(out)
     text, beside = scenarios.dumps(scenario), dict(scenarios.attachments(scenario))
-    if hosts is None:  # from here on it is a run's folder, however soon the run is killed
+    shared = hosts is not None and hosts.may_use(out, {"scenario.toml", *beside})
+    if not shared:  # from here on it is a run's folder, however soon the run is killed
         beside["run.json"] = RunInfo(engine=engine).encode()
     return folders.claim(out / "scenario.toml", text, beside, shared=shared, sync=sync)

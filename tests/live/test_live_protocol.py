@@ -25,7 +25,10 @@ from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.observer import Observer
 from gridsieve.errors import Superseded
 from gridsieve.runfolder import log
+from gridsieve.runfolder.mark import Mark
 from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
+
+MARK = Mark(run=log.run_id("run").hex())
 
 
 @pytest.fixture
@@ -70,7 +73,7 @@ def hosts(tmp_path):
     port, made = free_port(), []
     with ExitStack() as exits:
         for index in range(3):
-            caller = Caller(Hosts(NAMES, index=index, port=port), NAMES, b"secret", "digest", "run")
+            caller = Caller(Hosts(NAMES, index=index, port=port), NAMES, b"secret", "digest", MARK)
             held = exits.enter_context(closing(HostLog(tmp_path / str(index), index)))
             exits.enter_context(closing(Server(caller, held, lambda *_: Welcome())))
             made.append((caller, held))
@@ -84,12 +87,13 @@ def frames(numbers, run="run"):
 def test_a_new_backup_gets_the_newest_segments_first_and_then_all(hosts, tmp_path):
     (caller, own), (_, first), (_, second) = hosts
     target = [(1, 0)]
-    with closing(Backup(caller, own, lambda: target[0])) as backup:
+    with closing(Backup(caller, own, [1, 2], lambda: target[0])) as backup:
         own.add(frames(range(200)))
         wait_for(backup.idle)
         target[0] = 2, 0
         own.add(frames([200]))
         wait_for(backup.idle)
+    second.sync()
     assert len(first.keys) in (200, 201)
     assert len(log.index([tmp_path / "2"])) == 201
     order = [key.number for key in second.keys]
@@ -100,7 +104,7 @@ def test_a_host_that_has_lost_its_disk_gets_its_log_back(hosts, tmp_path):
     (caller, own), (_, far), _ = hosts
     far.add(frames(range(200)))
     own.add([log.encode("run", Segment(SegmentKey(0, 900, 0)))])
-    with closing(Backup(caller, own, lambda: (1, 0))) as backup:
+    with closing(Backup(caller, own, [1, 2], lambda: (1, 0))) as backup:
         wait_for(backup.idle)
     assert len(log.index([tmp_path / "0"])) == len(far.keys) == 201
 
@@ -142,7 +146,7 @@ def test_a_host_takes_nothing_damaged_or_from_another_run_whoever_else_knocks(ho
         for bad in (frames([1], "another run"), [frames([1])[0][:-1]]):
             with pytest.raises(ConnectionError):
                 client.ask(Put(bad), Done)
-        caller.nonce = "another run"
+        caller.mark = Mark(run="another")
         with pytest.raises(Refusal, match="another run"):
             client.ask(List(), Listing)
     assert far.keys == [SegmentKey(0, 0, 0)]

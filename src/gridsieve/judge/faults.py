@@ -1,6 +1,7 @@
 """An island's events and measured faults, reduced to what they do to nodes and links."""
 
 import math
+import re
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, Array
 
 _SLOW_DISK_MS = 500.0
+_LOST_DISK = re.compile(r"\b(empty|old)\b")
 
 
 class Effect(NamedTuple):
@@ -120,7 +122,7 @@ class Faults:
             case "restart":
                 self._add("away", start, until, node)
                 self._add("unrecorded", start, until, node)
-                self.restarts.append(Restart(until, node, "empty" not in fault.detail))
+                self.restarts.append(Restart(until, node, not _LOST_DISK.search(fault.detail)))
             case "lost":
                 # Verdicts were lost with its rows, so what it holds is unknown until it restarts.
                 later = (one for one in self._case.faults if one.node == fault.node)

@@ -28,6 +28,7 @@ _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
+_UNWRITTEN_SEGMENTS = 4  # may be on a backup, and not yet on the host's own disk
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 
 
@@ -179,11 +180,13 @@ class _Host:
         Verdicts are logged only as they change, so the same goes from a life's first hole on.
         """
         logged, hole = 0, None
-        for life in self._lives:
+        for before, life in zip([None, *self._lives], self._lives, strict=False):
             if life.first_round > 0:
                 start = self._after_last_row(node, logged, life.first_round)
                 own = [seen for seen in life.observations if seen.node in (None, node)]
                 found = [f"disk={seen.detail}" for seen in own if seen.what == "disk"]
+                if before is not None and _missed_some_of(before, own):
+                    found = ["disk=old"]
                 found += [seen.detail for seen in own if seen.what == "found"]
                 turns = [_span(seen)[1] for seen in own if seen.what == "turn"]
                 until = self._within(max([life.first_round, *turns]))
@@ -361,6 +364,12 @@ class _Silence:
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
+
+
+def _missed_some_of(before: Incarnation, seen: list[Observation]) -> bool:
+    """Whether a host came back on a disk that had not been in use until its last life ended."""
+    logged = before.first_round, before.segments - _UNWRITTEN_SEGMENTS
+    return any((one.round, int(one.detail)) < logged for one in seen if one.what == "resumed")
 
 
 def _with_catching_up(span: Span) -> Span:

@@ -1,6 +1,7 @@
-"""Copies a host's log to its backup, newest segment first, without waiting for the local disk.
+"""Copies a host's log to its backup, newest segment first. No new segment waits for any disk.
 
-A host that has lost its disk gets its earlier log back, so that there are two copies again.
+A host that has lost its disk gets its earlier log back from every host that may have been its
+backup, so that there are two copies again.
 """
 
 import bisect
@@ -10,114 +11,148 @@ from threading import Thread
 
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client
 from gridsieve.engine.cluster.messages import Done, Frames, Get, List, Listing, Put
+from gridsieve.engine.cluster.saved import of_rounds
 from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.recorder import SEGMENT_S
 from gridsieve.runfolder.segment import SegmentKey
 
-CONNECTIONS = 8  # a lost packet holds up only the segment on its own connection
+CONNECTIONS = 8  # to each backup: a lost packet holds up only the segment on its own connection
 _BACKLOG_CONNECTIONS = 2  # so that a new backup's old segments leave room for the new ones
 _RECENT = 16  # segments
+_PATIENCE_S = 3 * SEGMENT_S  # so that a packet or two may be lost
+_OLD_AT_ONCE = 32
 _KEYS_AT_ONCE = 512
 
 Target = tuple[int, int]  # a host and its incarnation: after a restart it may have lost its disk
 
 
-class Backup:
-    """``target`` says who the backup is now."""
+class _Copy:
+    """What is known of one host's copy of the log."""
 
-    def __init__(self, caller: Caller, held: HostLog, target: Callable[[], Target]) -> None:
+    def __init__(self, host: int) -> None:
+        self.host = host
+        self.listed = False  # whether it is known what the host has
+        self.lacking: list[SegmentKey] = []  # in order, and not on their way
+        self.sending = 0
+        self.owed_since: float | None = None  # an answer that waits for no disk
+
+    def answers(self) -> bool:
+        return self.owed_since is None or time.monotonic() < self.owed_since + _PATIENCE_S
+
+
+class Backup:
+    """The backup is the first of the ``candidates`` that answers, from ``preferred`` on."""
+
+    def __init__(
+        self, caller: Caller, held: HostLog, candidates: list[int], preferred: Callable[[], Target]
+    ) -> None:
         self._caller = caller
         self._held = held
-        self._choose = target
-        self._target: Target | None = None
-        self._listed = False  # whether it is known what the target has
-        self._lacking: list[SegmentKey] = []  # in order, and not on their way
-        self._sending = 0
+        self._candidates = candidates
+        self._prefer = preferred
+        self._copies = [_Copy(host) for host in candidates]
+        self._preferred: Target | None = None
+        self._chosen = self._copies[0]
         self._seen = 0  # of the held keys
-        self._newest = SegmentKey(caller.hosts.here, 0, 0)
+        self._newest = max(self._own(), default=SegmentKey(caller.hosts.here, 0, 0))
         self._closed = False
-        for number in range(CONNECTIONS):
-            Thread(target=self._serve, args=(number,), name="backup", daemon=True).start()
+        for copy in self._copies:
+            for number in range(CONNECTIONS):
+                Thread(target=self._serve, args=(copy, number), name="backup", daemon=True).start()
 
     def idle(self) -> bool:
-        """Whether the backup has synced all of the log."""
+        """Whether the backup has all of the log."""
         with self._held.changed:
             self._update()
-            return self._listed and not self._lacking and not self._sending
+            copy = self._chosen
+            return copy.listed and not copy.lacking and not copy.sending
 
     def close(self) -> None:
         with self._held.changed:
             self._closed = True
 
-    def _serve(self, number: int) -> None:
-        client: Client | None = None
-        while (task := self._take(number)) is not None:
-            target, key = task
-            if client is None or client.host != target[0]:
-                if client is not None:
-                    client.close()
-                client = Client(self._caller, target[0])
-            try:
-                if key is None:
-                    there = client.ask(List(self._caller.hosts.here), Listing).keys()
-                    self._learn(target, there)
-                    for _ in fetch(client, self._held, there[::-1]):
-                        if self._closed or target != self._target:
-                            break
-                else:
-                    client.ask(Put(self._held.frames([key])), Done)
-                self._settle(target, key)
-            except (OSError, ValueError):
-                self._settle(target, key, failed=True)
-                time.sleep(RETRY_S)
-        if client is not None:
-            client.close()
+    def _own(self) -> list[SegmentKey]:
+        return of_rounds(self._held.of_host(self._caller.hosts.here))
 
-    def _take(self, number: int) -> tuple[Target, SegmentKey | None] | None:
-        """A segment to send; or none, to ask what the target has. None once it is closed."""
+    def _serve(self, copy: _Copy, number: int) -> None:
+        with Client(self._caller, copy.host) as client:
+            while (keys := self._take(copy, number)) is not None:
+                try:
+                    if keys:
+                        self._send(client, copy, keys)
+                    else:
+                        self._compare(client, copy)
+                except (OSError, ValueError):
+                    self._settle(copy, keys)
+                    time.sleep(RETRY_S)
+                else:
+                    self._settle(copy, None)
+
+    def _take(self, copy: _Copy, number: int) -> list[SegmentKey] | None:
+        """Segments to send; or none, to ask what the host has. None once it is closed."""
         with self._held.changed:
             while not self._closed:
-                target = self._update()
-                if self._lacking and (number < _BACKLOG_CONNECTIONS or self._is_recent()):
-                    self._sending += 1
-                    return target, self._lacking.pop()
-                if not self._listed and number == 0:
-                    self._sending += 1
-                    return target, None
-                self._held.changed.wait(RETRY_S if number < _BACKLOG_CONNECTIONS else 1.0)
+                self._update()
+                lacking = copy.lacking if copy is self._chosen else []
+                asking = number == 0 and not copy.listed
+                if asking or (lacking and self._is_recent(lacking[-1])):
+                    copy.owed_since = copy.owed_since or time.monotonic()
+                    copy.sending += 1
+                    return [] if asking else [lacking.pop()]
+                if lacking and number < _BACKLOG_CONNECTIONS:
+                    copy.sending += 1
+                    return [lacking.pop() for _ in lacking[:_OLD_AT_ONCE]]
+                self._held.changed.wait(RETRY_S if number == 1 else 1.0)
         return None
 
-    def _is_recent(self) -> bool:
-        key, newest = self._lacking[-1], self._newest
+    def _send(self, client: Client, copy: _Copy, keys: list[SegmentKey]) -> None:
+        """Old segments go no faster than the backup's disk takes them, lest its memory fill."""
+        while frames := self._held.frames(keys):
+            client.ask(Put(frames, synced=not self._is_recent(keys[0])), Done)
+            copy.owed_since, keys = None, keys[len(frames) :]
+
+    def _compare(self, client: Client, copy: _Copy) -> None:
+        held = self._held
+        there = client.ask(List(self._caller.hosts.here), Listing).keys()
+        with held.changed:
+            self._update()
+            copy.listed, copy.owed_since = True, None
+            copy.lacking = sorted({*self._own()} - {*there}) if copy is self._chosen else []
+            held.changed.notify_all()
+        for _ in fetch(client, held, there[::-1]):
+            if copy is not self._chosen:
+                self._chosen.listed = False  # it may lack these too
+            if self._closed:
+                break
+
+    def _settle(self, copy: _Copy, failed: list[SegmentKey] | None) -> None:
+        """After any trouble the host may have restarted, and lost what it had not synced."""
+        with self._held.changed:
+            copy.sending -= 1
+            if failed is not None:
+                copy.listed, copy.lacking = False, sorted({*copy.lacking, *failed})
+
+    def _is_recent(self, key: SegmentKey) -> bool:
+        newest = self._newest
         return key.incarnation == newest.incarnation and key.number > newest.number - _RECENT
 
-    def _update(self) -> Target:
-        """A new target gets the latest segments at once, and older ones after it has answered."""
-        held, host = self._held, self._caller.hosts.here
-        target = self._target if self._closed and self._target else self._choose()
-        if target != self._target:
-            self._target, self._listed, self._sending = target, False, 0
-            self._seen, self._lacking = held.count, held.of_host(host)[-_RECENT:]
+    def _update(self) -> None:
+        """A new backup gets the latest segments at once, and older ones after it has answered."""
+        if self._closed:
+            return
+        held, preferred = self._held, self._prefer()
+        first = self._candidates.index(preferred[0])
+        in_turn = self._copies[first:] + self._copies[:first]
+        chosen = next(filter(_Copy.answers, in_turn), self._chosen)
+        if (chosen, preferred) != (self._chosen, self._preferred):
+            self._chosen, self._preferred, self._seen = chosen, preferred, held.count
+            chosen.listed, chosen.lacking = False, self._own()[-_RECENT:]
+            held.changed.notify_all()
         for key in held.since(self._seen):
-            if key.host == host and key.incarnation >= self._newest.incarnation:  # not fetched
-                bisect.insort(self._lacking, key)
+            if (key.host, key.incarnation) == (self._newest.host, self._newest.incarnation):
+                bisect.insort(chosen.lacking, key)
         self._seen = held.count
-        self._newest = max([self._newest, *self._lacking[-1:]])
-        return target
-
-    def _learn(self, target: Target, there: list[SegmentKey]) -> None:
-        with self._held.changed:
-            if target == self._update():
-                self._lacking = sorted({*self._held.of_host(self._caller.hosts.here)} - {*there})
-                self._listed = True
-
-    def _settle(self, target: Target, key: SegmentKey | None, failed: bool = False) -> None:
-        with self._held.changed:
-            if target == self._target:
-                self._sending = max(0, self._sending - 1)
-                if failed and key is None:
-                    self._listed = False
-                elif failed and key is not None:
-                    bisect.insort(self._lacking, key)
+        self._newest = max([self._newest, *chosen.lacking[-1:]])
 
 
 def fetch(client: Client, held: HostLog, wanted: list[SegmentKey]) -> Iterator[None]:

@@ -11,6 +11,7 @@ from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.hosts import SECRET_VARIABLE, Hosts
 from gridsieve.engine.cluster.messages import Answer, Hello, Refused, Request, Welcome
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runfolder.mark import Mark
 
 RETRY_S = 0.1
 _CONNECT_S = 1.5
@@ -22,9 +23,10 @@ Result = TypeVar("Result")
 
 
 class Refusal(ConnectionError):
-    def __init__(self, text: str, usage: bool) -> None:
+    def __init__(self, text: str, usage: bool, started: bool = False) -> None:
         super().__init__(text)
         self.usage = usage
+        self.started = started
 
     def error(self) -> InputError | SimulatorError:
         return (InputError if self.usage else SimulatorError)(str(self))
@@ -32,16 +34,16 @@ class Refusal(ConnectionError):
 
 @dataclass
 class Caller:
-    """Who this host is to the others. The nonce is set as soon as it is known."""
+    """Who this host is to the others. The mark names a run as soon as that is known."""
 
     hosts: Hosts
     addresses: list[str]
     secret: bytes
     digest: str | None
-    nonce: str | None = None
+    mark: Mark
 
     def hello(self) -> Hello:
-        return Hello(self.hosts.here, self.digest, self.nonce)
+        return Hello(self.hosts.here, self.digest, self.mark)
 
 
 class Client:
@@ -67,7 +69,7 @@ class Client:
             self._channel.send(request)
             answer = self._channel.receive()
             if isinstance(answer, Refused):
-                raise Refusal(answer.text, answer.usage)
+                raise Refusal(answer.text, answer.usage, answer.started)
             if not isinstance(answer, expected):
                 raise ConnectionError("an answer did not fit its request")
         except OSError:

@@ -13,21 +13,24 @@ from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.orders import Orders
 
+SILENT_SHARE = 1 / 3  # of --wait, for a host that is silent
+
 
 class Collector:
     """Takes each host's log from that host, and then from the others what is still missing.
 
-    It waits for a host that is silent for ``wait_s``, and for one that still runs, thrice as long.
+    It waits thrice as long for a host that still runs as for one that is silent.
     """
 
-    def __init__(self, caller: Caller, held: HostLog, orders: Orders, wait_s: float) -> None:
+    def __init__(self, caller: Caller, held: HostLog, orders: Orders, ended: bool) -> None:
         hosts = caller.hosts
         self.trouble = {host: "no answer" for host in range(len(hosts.names)) if host != hosts.here}
         self.gatherers: set[int] = set()  # that want the logs too
         self._caller = caller
         self._held = held
         self._orders = orders
-        self._wait_s = wait_s
+        self._ended = ended  # this host has seen the run's end
+        self._wait_s = hosts.wait_s * SILENT_SHARE
         self._headway = self._began = time.monotonic()
         self._reached: set[int] = set()
         self._done = Event()
@@ -40,6 +43,11 @@ class Collector:
             self._collect(interrupts)
         finally:
             self._done.set()
+
+    @property
+    def over(self) -> bool:
+        """Whether the run is known to be, so that no host will rejoin it."""
+        return self._ended or not self.trouble
 
     def _keep(self, host: int) -> None:
         """A host that is not asked gives up, and it may hold the only copy of another's log."""
@@ -70,8 +78,8 @@ class Collector:
                     self._reached.add(host)
                     if welcome.gathering:
                         self.gatherers.add(host)
-                    if self._orders.merged(welcome.orders) != welcome.orders:
-                        client.ask(Obey(self._orders), Done)
+                    if welcome.terms and self._orders.merged(welcome.orders) != welcome.orders:
+                        client.ask(Obey(self._orders), Obey)
                     ended = welcome.position == math.inf
                     if not ended and time.monotonic() < self._began + 2 * self._wait_s:
                         heard = time.monotonic()
@@ -101,7 +109,7 @@ class Collector:
     def _release(self, host: int) -> None:
         if host not in self.trouble:
             client = Client(self._caller, host)
-            client.insist(lambda: client.ask(Release(), Done), _twice_more())
+            client.insist(lambda: client.ask(Release(self.over), Done), _twice_more())
 
 
 def _twice_more() -> Callable[[], bool]:

@@ -9,8 +9,9 @@ from gridsieve.engine.cluster import saved as parts
 from gridsieve.engine.cluster.client import Caller
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.messages import Answer, Done, Hello, Obey, Refused, Request, Welcome
-from gridsieve.engine.cluster.peer import SILENT_SHARE, Cluster
+from gridsieve.engine.cluster.messages import Answer, Hello, Refused, Request, Welcome
+from gridsieve.engine.cluster.peer import Cluster
+from gridsieve.engine.cluster.saved import Out, PartFile, run_in
 from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
 from gridsieve.engine.live.hostlog import HostLog
@@ -21,6 +22,7 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.scenario.model import Scenario
 
@@ -47,51 +49,79 @@ def run(
         peers = Peers()
         if not part.alone:
             part.secret = secret or hosts.secret()
-        exits.enter_context(_guest_folder(part.folder) if part.host else gathering(out, workers))
+            parts.check_folder(part, out)
+        exits.enter_context(_guest_folder(part, out) if part.host else gathering(out, workers))
         if not part.alone:
             config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
             remotes = exits.enter_context(closing(Remotes(config, addresses)))
-            peers = Cluster(part, hosts, remotes.tend, (progress or Silent()).note)
+            peers = Cluster(part, out, hosts, remotes.tend, (progress or Silent()).note)
         Launcher(part, peers, progress).run()
 
 
-def collect(out: Path, hosts: Hosts, secret: bytes | None = None, fetch: bool = True) -> list[str]:
-    """Copy the other hosts' logs to ``out``, and offer this one's. Says who gave none, and why."""
-    folder, addresses = hosts.folder(out).absolute(), hosts.addresses()
-    caller = Caller(hosts, addresses, secret or hosts.secret(), None)
-    interrupts, wait_s = Interrupts(), hosts.wait_s * SILENT_SHARE
+def collect(
+    out: Path, hosts: Hosts, secret: bytes | None = None, fetch: bool = True, run: str = ""
+) -> list[str]:
+    """Copy the other hosts' logs to ``out``, and offer this one's. Says who gave none, and why.
+
+    ``run`` is the run that is meant, if ``out`` does not say.
+    """
+    folder, addresses = part_of(out, hosts, run).absolute(), hosts.addresses()
+    mark = Mark(run=run or run_in(out) or run_in(folder))
+    if other := difference(mark, Mark(run=run_in(folder))):
+        raise InputError(f"{folder}: this is a part of {other}")
+    caller, interrupts = (
+        Caller(hosts, addresses, secret or hosts.secret(), None, mark),
+        Interrupts(),
+    )
     with interrupts.listening(), ExitStack() as exits:
         folders.make(folder)
         exits.enter_context(folders.running(folder))
         held = exits.enter_context(closing(HostLog(folder, hosts.here)))
-        saved = parts.load(folder, None)
-        if saved is not None:
-            caller.nonce = saved.terms.nonce
-            parts.close_log(held, folder, hosts.here, saved)
+        file = PartFile(folder)
+        orders, ended = (file.saved.orders, file.saved.ended) if file.saved else (Orders(), False)
+        if file.saved is not None:
+            parts.log_stores(held, folder, hosts.here, file.saved)
 
         def answer(host: int, request: Request) -> Answer:
             if isinstance(request, Hello):
-                return Welcome(caller.nonce, None, math.inf, gathering=fetch)
-            return Done() if isinstance(request, Obey) else Refused("it only offers its records")
+                return Welcome(position=math.inf, gathering=fetch)
+            return Refused("it only offers its records")
 
         server = exits.enter_context(closing(Server(caller, held, answer)))
-        config = RemoteConfig(out.absolute(), hosts, caller.secret)
+        config = RemoteConfig(out.absolute(), hosts, caller.secret, run=mark.run)
         exits.enter_context(closing(Remotes(config, addresses))).tend(True)
-        collector = Collector(caller, held, saved.orders if saved else Orders(), wait_s)
+        collector = Collector(caller, held, orders, ended)
         if fetch:
             collector.run(interrupts)
         server.await_release(collector.gatherers if fetch else {0}, interrupts)
+        release = server.released_by.get(0)
+        if collector.over or (release and release.over):
+            file.change(ended=True)
+            if release:
+                file.change(collected=True)
     if interrupts.interrupted:
         raise KeyboardInterrupt
     return [f"{hosts.label(host)}: {trouble}" for host, trouble in collector.trouble.items()]
 
 
+def part_of(out: Path, hosts: Hosts, run: str = "") -> Path:
+    """Where this machine has its part of the run in ``out``. A later run may have set it aside."""
+    usual = hosts.folder(out)
+    run, wanted, started = run or run_in(out), Out.of(out), {}
+    for folder in (usual, *usual.parent.glob(f"earlier-*-{usual.name}")) if hosts.is_guest else ():
+        saved = PartFile(folder).saved
+        if saved and (saved.run == run if run else saved.out.is_named_by(wanted)):
+            started[folder] = saved.terms.started_unix
+    return max(started, key=started.__getitem__, default=usual)
+
+
 @contextmanager
-def _guest_folder(folder: Path) -> Iterator[None]:
-    """Make and hold it. A part that host 0 has collected is set aside, and not removed."""
-    saved = parts.load(folder, None) if folder.is_dir() else None
-    if saved is not None and saved.collected:
-        folder.rename(folder.with_name(f"earlier-{saved.terms.nonce[:8]}-{folder.name}"))
+def _guest_folder(part: Part, out: Path) -> Iterator[None]:
+    """Make and hold it. A collected part of an earlier run is set aside, and not removed."""
+    folder = part.folder
+    saved = PartFile(folder).saved
+    if saved is not None and saved.collected and saved.run != run_in(out):
+        parts.set_aside(folder)
     try:
         folders.make(folder)
         foreign = {path.name for path in folder.iterdir()} - _OWN_FILES

@@ -3,14 +3,17 @@
 import os
 import re
 import secrets
+import shlex
 import socket
 import tempfile
+from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass
 from ipaddress import ip_address
 from pathlib import Path
 
 from gridsieve.errors import InputError
+from gridsieve.runfolder.folders import DRAFT
 from gridsieve.runfolder.raw import FOLDER
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
@@ -48,6 +51,10 @@ class Hosts:
             raise InputError(f"--port: {self.port} is not in 1 to 65535")
         if not 0 < self.wait_s <= 86400:
             raise InputError(f"--wait: {self.wait_s} is not between 0 and 86400 seconds")
+        try:
+            shlex.split(self.ssh or "")
+        except ValueError as error:
+            raise InputError(f"--ssh: {str(error).lower()} in {self.ssh!r}") from None
 
     @property
     def here(self) -> int:
@@ -65,13 +72,17 @@ class Hosts:
         """Where this machine keeps its stores and logs until they are gathered."""
         return (self.data or out) / f"host-{self.here}" if self.is_guest else out
 
-    def may_use(self, out: Path) -> bool:
-        """Whether ``out`` holds only other hosts' parts, or a run that host 0 can rejoin."""
-        if not out.is_dir():
-            return False
-        if (out / FOLDER).exists():
-            return not (out / "summary.json").exists()
-        return all(_GUEST_FOLDER.fullmatch(entry.name) for entry in out.iterdir())
+    def returns_to(self, out: Path) -> bool:
+        """Whether ``out`` is not for this command to claim: it can only join the run in there."""
+        begun = (out / FOLDER).exists() or (out / "run.json").exists()
+        return self.is_guest or (begun and len(self.names) > 1)
+
+    def may_use(self, out: Path, own: Container[str]) -> bool:
+        """Whether ``out`` holds only other hosts' parts, and what a start that failed has left."""
+        names = os.listdir(out) if out.is_dir() else []
+        return len(self.names) > 1 and all(
+            name in own or name.startswith(DRAFT) or _GUEST_FOLDER.fullmatch(name) for name in names
+        )
 
     def addresses(self) -> list[str]:
         """Each host's IPv4 address, with the one that this machine binds in its own place."""

@@ -7,8 +7,10 @@ from typing import Annotated
 
 import msgspec
 
+from gridsieve.engine.cluster.saved import Out
 from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Terms
+from gridsieve.runfolder.mark import Mark
 from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -24,11 +26,13 @@ class Hello(_Tagged):
 
     host: Count
     digest: str | None  # of the scenario and the options; None if it only gathers
-    nonce: str | None  # of its run, once it knows
+    mark: Mark  # it names a run as soon as the host knows which
 
 
 class Welcome(_Tagged):
-    nonce: str | None = None
+    calling: bool = False  # it holds the roll call of a new run
+    nonce: str | None = None  # of that run, once every host has come
+    origin: Out = Out()  # host 0's folder
     terms: Terms | None = None  # if the run has started
     position: float | None = None  # the round that it is, if it knows; infinite after the end
     orders: Orders = Orders()
@@ -94,9 +98,8 @@ class Frames(_Tagged):
 
 
 class Put(_Tagged):
-    """It is answered once the frames are synced."""
-
     frames: list[bytes]
+    synced: bool = True  # whether the answer waits until they are
 
 
 class Listen(_Tagged):
@@ -110,6 +113,8 @@ class News(_Tagged):
 
 
 class Obey(_Tagged):
+    """It is answered in kind, with all the orders that the other host then has."""
+
     orders: Orders
 
 
@@ -126,6 +131,8 @@ class Accepted(_Tagged):
 class Release(_Tagged):
     """The asker has synced its copy of the logs."""
 
+    over: bool  # it has seen the run's end, or has found that no host runs
+
 
 class Done(_Tagged):
     pass
@@ -134,7 +141,8 @@ class Done(_Tagged):
 class Refused(_Tagged):
     text: str
     usage: bool = False  # one of the two was started wrongly
+    started: bool = False  # the one that refuses is part of a run
 
 
 Request = Hello | Meet | Abandon | List | Get | Tail | Put | Listen | Obey | Propose | Release
-Answer = Welcome | Meeting | Listing | Frames | News | Accepted | Done | Refused
+Answer = Welcome | Meeting | Listing | Frames | News | Accepted | Obey | Done | Refused

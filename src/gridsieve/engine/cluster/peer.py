@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from hashlib import blake2b
+from pathlib import Path
 from threading import Condition, Lock, Thread
 
 import msgspec
@@ -14,8 +15,9 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import saved as parts
 from gridsieve.engine.cluster.backup import Backup
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Expected, Refusal
-from gridsieve.engine.cluster.collector import Collector
+from gridsieve.engine.cluster.collector import SILENT_SHARE, Collector
 from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.joining import ASKING_S, Joiner
 from gridsieve.engine.cluster.messages import (
     Abandon,
     Accepted,
@@ -37,8 +39,9 @@ from gridsieve.engine.cluster.messages import (
     Tail,
     Welcome,
 )
+from gridsieve.engine.cluster.relay import Relay
 from gridsieve.engine.cluster.rollcall import RollCall
-from gridsieve.engine.cluster.saved import Saved
+from gridsieve.engine.cluster.saved import Out, Saved
 from gridsieve.engine.cluster.server import LONG_POLL_S, Server
 from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.group import ProcessGroup
@@ -51,125 +54,78 @@ from gridsieve.engine.live.status import BACKUP, BACKUP_INCARNATION
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
-SILENT_SHARE = 1 / 3  # of --wait, for a host that is silent at the end
-_ASKING_S = 1.0  # for answers that a host which rejoins can do without
+_CONFIRMING_S = 3.0  # long enough for a connection to be made at the second try
 
 
 class Cluster(Peers):
     """``tend`` looks after the parts that this command has started. It hears if the run has."""
 
     def __init__(
-        self, part: Part, hosts: Hosts, tend: Callable[[bool], None], note: Callable[[str], None]
+        self,
+        part: Part,
+        out: Path,
+        hosts: Hosts,
+        tend: Callable[[bool], None],
+        note: Callable[[str], None],
     ) -> None:
         self._note = note
         self._part = part
+        self._out = out
         self._hosts = hosts
         self._tend = tend
-        self._caller = Caller(hosts, part.addresses, part.secret, digest(part))
+        self._digest = digest(part)
+        self._past = past = parts.recall(part, out, self._digest)
+        self._file = past.file
+        mark = msgspec.structs.replace(part.mark(None), run=past.run)
+        self._caller = Caller(hosts, part.addresses, part.secret, self._digest, mark)
         self._others = [host for host in range(len(part.names)) if host != part.host]
         self._exits = ExitStack()
         self._roll_call: RollCall | None = None
+        if part.host == 0 and not past.run:
+            self._roll_call = RollCall(hosts, part.addresses[0], Out.of(out))
+        self._joiner = Joiner(part, self._caller, out, past, self._roll_call)
         self._terms: Terms | None = None
-        self._saved: Saved | None = None
+        self._origin = Out()
         self._saving = Lock()
         self._error: OSError | None = None  # of saving
-        self._welcomes: dict[int, tuple[Welcome, float]] = {}  # by host, with when each was given
-        self._troubles: dict[int, OSError] = {}
         self._stage = 0
         self._backup: Backup | None = None
         self._collector: Collector | None = None
         self._news = Condition()
         self._told: list[Observation] = []  # what this host has shown
         self._heard: list[Observation] = []  # from the others, and not yet shown
-        self._joined = self._ended = self._closed = self._following = self._pushing = False
+        self._has_every_event = self._ended = self._closed = self._following = False
 
     def join(self, held: HostLog, dispatcher: Dispatcher, interrupts: Interrupts) -> Joined:
         self._held, self._dispatcher, self._interrupts = held, dispatcher, interrupts
-        caller, part = self._caller, self._part
-        saved = self._saved = parts.load(part.folder, caller.digest)
+        part, saved = self._part, self._file.saved
         if saved is not None:
-            caller.nonce, self._terms = saved.terms.nonce, saved.terms
+            self._terms, self._origin, self._ended = saved.terms, saved.origin, saved.ended
+            self._has_every_event = saved.has_every_event
             dispatcher.merge(saved.orders)
-            self._ended = saved.ended
-        elif part.host == 0:
-            self._roll_call = RollCall(self._hosts, part.addresses[0])
-        self._server = Server(caller, held, self._answer)
+        self._server = Server(self._caller, held, self._answer)
         self._exits.callback(self._server.close)
-        interrupts.checks.append(lambda: self._tend(self._terms is not None))
-        asked = sorted({0, *part.layout.peers(part.host)} - {part.host})
-        for host in asked:
-            self._spawn(host, self._greet, lambda: not self._joined)
-        try:
-            if saved is not None:
-                interrupts.until(
-                    lambda: len(self._welcomes | self._troubles) == len(asked), _ASKING_S
-                )
-            if not interrupts.until(self._decide, part.wait_s) and not (
-                self._is_called() and interrupts.until(self._decide, 2 * part.wait_s)
-            ):
-                raise SimulatorError(self._no_answer())
-            joined = self._decide()
-        finally:
-            self._joined = True
-        assert joined is not None
-        caller.nonce, self._terms = joined.nonce, joined.terms
-        if joined.terms is not None:
+        if not self._past.judged:  # parts that it started would pass for a run that goes on
+            interrupts.checks.append(lambda: self._tend(self._terms is not None))
+        found = self._joiner.find(interrupts, self._server.turned_away)
+        self._joined_at = time.monotonic()
+        dispatcher.merge(found.orders)
+        self._caller.mark = part.mark(found.nonce)
+        self._terms, self._origin = found.terms, found.origin
+        for folder in self._out.glob("host-*/"):  # this machine had another index in an earlier run
+            if parts.run_in(folder) not in ("", self._caller.mark.run):
+                parts.set_aside(folder)
+        if found.terms is None:
+            self._has_every_event = True
+        else:
             self._roll_call = None
-        dispatcher.listeners.append(self._on_orders)
-        return joined
-
-    def _is_called(self) -> bool:
-        """Whether host 0 has answered from a roll call. It then names any host that is missing."""
-        chair = self._welcomes.get(0)
-        return self._terms is None and chair is not None and chair[0].terms is None
-
-    def _greet(self, client: Client) -> None:
-        try:
-            self._welcomes[client.host] = client.timed(self._caller.hello(), Welcome)
-            self._troubles.pop(client.host, None)
-        except OSError as error:
-            self._troubles[client.host] = error
-        time.sleep(RETRY_S)
-
-    def _decide(self) -> Joined | None:
-        """Rejoin a run that has started, else join a new one. None: that is not known yet."""
-        part, saved, caller = self._part, self._saved, self._caller
-        epochs = []
-        if saved is not None and (saved.ended or saved.boot == parts.boot_id()):
-            epochs.append((-math.inf if saved.ended else saved.epoch, saved.terms))
-        for welcome, moment in list(self._welcomes.values()):
-            # A run that is over has no use for a new host, unless it collects or is waited for.
-            useful = welcome.position != math.inf or welcome.gathering
-            useful = useful or saved is not None or part.host == 0
-            if welcome.terms is not None and welcome.position is not None and useful:
-                period = part.period(welcome.terms.slowdown)
-                epochs.append((moment - welcome.position * period, welcome.terms))
-                self._dispatcher.merge(welcome.orders)
-        if epochs:
-            epoch, terms = min(epochs, key=lambda pair: pair[0])
-            return Joined(terms.nonce, terms, epoch)
-        if self._roll_call is not None:
-            return Joined(self._roll_call.nonce) if self._roll_call.all_came() else None
-        refusal = self._troubles.get(0)
-        if isinstance(refusal, Refusal):
-            raise refusal.error()
-        chair = self._welcomes.get(0)
-        if chair and chair[0].terms is None and chair[0].nonce and caller.nonce is None:
-            return Joined(chair[0].nonce)
-        return None
-
-    def _no_answer(self) -> str:
-        hosts = self._hosts
-        if self._roll_call is not None:
-            return self._roll_call.complaint(None, list(self._server.turned_away))
-        if self._saved is not None:
-            return (
-                f"this machine has been restarted, and no other host has told it the run's time "
-                f"in {hosts.wait_s:g} s. Its log is in {self._part.folder}, for `gridsieve gather`"
-            )
-        error = self._troubles.get(0)
-        trouble = (error.strerror or str(error)).lower() if error else "no new run"
-        return f"roll call: {hosts.label(0)}, port {hosts.port}: {trouble} for {hosts.wait_s:g} s"
+            began = time.strftime("%F %T", time.localtime(found.terms.started_unix))
+            self._note(f"rejoining the run that began at {began}")
+        common = None if found.terms else Orders()
+        self._relay = Relay(self._caller, dispatcher, part.layout.peers(part.host), common)
+        self._exits.callback(self._relay.close)
+        dispatcher.listeners.append(lambda _: self._save_soon())
+        return Joined(found.nonce, found.terms, found.epoch, saved.incarnation if saved else None)
 
     def meet(self, values: list[float]) -> Met:
         request, self._stage = Meet(self._stage, values), self._stage + 1
@@ -197,7 +153,7 @@ class Cluster(Peers):
         if self._roll_call is not None:
             self._roll_call.abandon(0, reason)
             self._roll_call.linger()
-        elif self._is_called():
+        elif self._terms is None and self._joiner.is_called():
             with suppress(OSError), Client(self._caller, 0) as client:
                 client.ask(Abandon(reason), Done)
 
@@ -213,7 +169,10 @@ class Cluster(Peers):
         for backup in backups:
             Thread(target=ask_for_keys, args=(backup,), daemon=True).start()
         self._interrupts.until(lambda: len(copies) == len(backups), math.inf)
-        for key in sorted({*held.of_host(host)}.union(*copies.values()), reverse=True):
+        keys = parts.of_rounds(sorted({*held.of_host(host)}.union(*copies.values())))
+        if not all(key in held for key in keys[-1:]):  # this disk has missed something
+            self._has_every_event = False
+        for key in reversed(keys):
             frames = held.frames([key])
             for backup in copies:
                 if not frames and key in copies[backup]:
@@ -227,27 +186,36 @@ class Cluster(Peers):
         client = Client(self._caller, host)
         return client.insist(
             lambda: client.ask(request, expected),
-            lambda: host in self._welcomes and time.monotonic() < deadline,
+            lambda: host in self._joiner.welcomes and time.monotonic() < deadline,
         )
 
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
         part, monitor = self._part, self._part.layout.monitors[self._part.host]
         self._terms = terms
-        self._saved = Saved(
-            digest(part), terms, parts.boot_id(), group.clock.epoch, part.own_nodes()
+        saved = Saved(
+            self._digest,
+            terms,
+            parts.boot_id(),
+            group.clock.epoch,
+            part.own_nodes(),
+            mark=self._caller.mark,
+            out=Out.of(self._out),
+            origin=self._origin,
+            incarnation=group.clock.first,
         )
-        self._on_orders(bool(group.clock.first))  # one that was away passes on what it had ordered
-        first = part.layout.backups(part.host)[0], 0
+        with self._saving:
+            self._file.saved = saved
+        self._save_soon()
+        backups = part.layout.backups(part.host)
 
         def target() -> tuple[int, int]:
             host, incarnation = (
                 group.pages.get(monitor, at) for at in (BACKUP, BACKUP_INCARNATION)
             )
-            return (
-                (int(host), int(incarnation)) if group.slowest()[0] > group.clock.first else first
-            )
+            heard = group.slowest()[0] > group.clock.first
+            return (int(host), int(incarnation)) if heard else (backups[0], 0)
 
-        self._backup = Backup(self._caller, self._held, target)
+        self._backup = Backup(self._caller, self._held, backups, target)
         if part.host == 0:  # its terminal shows the isolations of the whole fleet
             for host in self._others:
                 self._spawn(host, _Listener(self._heard).step, lambda: not self._ended)
@@ -270,6 +238,8 @@ class Cluster(Peers):
                 self._spawn(host, _Follower(self._held, host).step, lambda: not self._ended)
 
     def propose(self, table: str) -> Injected:
+        if self._part.host == 0:
+            return self._number(table)
         try:
             with Client(self._caller, 0) as client:
                 return client.ask(Propose(table), Accepted).injected
@@ -281,22 +251,45 @@ class Cluster(Peers):
                 "the event, its terminal shows that"
             ) from None
 
+    def _number(self, table: str) -> Injected:
+        """On host 0. Back on another disk, it must first learn which numbers have been given."""
+        if not self._has_every_event and self._dispatcher.position() is not None:
+            unheard = self._relay.unheard(ASKING_S)
+            left_s = self._joined_at + self._part.wait_s - time.monotonic()
+            if unheard and left_s > 0:
+                raise InputError(
+                    f"host 0 has rejoined, and {self._labels(unheard)} may know of events that it "
+                    f"does not. Try again when that host answers, or in {math.ceil(left_s)} s"
+                )
+            self._has_every_event = not unheard
+        return self._dispatcher.inject(table)
+
+    def confirm_stop(self) -> None:
+        if self._dispatcher.orders.stop and not self._relay.has_passed_on_stop(_CONFIRMING_S):
+            raise InputError(
+                "this host stops, but no other has answered. It tells them if they answer within "
+                "--wait. Else give `gridsieve stop` on one that still runs"
+            )
+
+    def _labels(self, hosts: list[int]) -> str:
+        return " or ".join(map(self._hosts.label, hosts))
+
     def finish(self, leaving: bool) -> None:
         """Host 0 collects every log. The others serve theirs until it has, and keep them."""
         part, server, interrupts = self._part, self._server, self._interrupts
         if leaving:
-            backup, deadline = self._backup, time.monotonic() + _ASKING_S
+            backup, deadline = self._backup, time.monotonic() + ASKING_S
             interrupts.linger(
                 lambda: not backup or backup.idle() or time.monotonic() > deadline, float
             )
             return
-        if self._saved is not None:
-            parts.close_log(self._held, part.folder, part.host, self._saved)
+        if self._file.saved is not None:
+            parts.log_stores(self._held, part.folder, part.host, self._file.saved)
         self._ended = True
         self._save(ended=True)
         if part.host == 0:
-            orders, wait_s = self._dispatcher.orders, part.wait_s * SILENT_SHARE
-            collector = self._collector = Collector(self._caller, self._held, orders, wait_s)
+            orders = self._dispatcher.orders
+            collector = self._collector = Collector(self._caller, self._held, orders, ended=True)
             collector.run(interrupts)
             for host, trouble in collector.trouble.items():
                 label = self._hosts.label(host)
@@ -312,7 +305,8 @@ class Cluster(Peers):
             )
 
     def close(self) -> None:
-        self._closed = True
+        with self._saving:
+            self._closed = True
         if self._backup is not None:
             self._backup.close()
         self._exits.close()
@@ -325,13 +319,19 @@ class Cluster(Peers):
             position = math.inf if self._ended else self._dispatcher.position()
             orders, collector = self._dispatcher.orders, self._collector
             awaited = collector is not None and host in collector.trouble
-            return Welcome(self._caller.nonce, self._terms, position, orders, awaited)
+            return Welcome(
+                origin=self._origin,
+                terms=self._terms,
+                position=position,
+                orders=orders,
+                gathering=awaited,
+            )
         if isinstance(request, Obey):
             self._dispatcher.merge(request.orders)
-            return Done()
+            return Obey(self._dispatcher.orders)
         if isinstance(request, Propose) and self._part.host == 0:
             try:
-                return Accepted(self._dispatcher.inject(request.table))
+                return Accepted(self._number(request.table))
             except InputError as error:
                 return Refused(str(error), True)
         if isinstance(request, Listen):
@@ -345,41 +345,22 @@ class Cluster(Peers):
             return Done()
         return Refused(f"{self._hosts.label(self._part.host)} holds no roll call")
 
-    def _on_orders(self, own: bool) -> None:
-        """Save them. Those that were given here are repeated until every host has them."""
+    def _save_soon(self) -> None:
         Thread(target=self._save, daemon=True).start()
-        if own and not self._pushing:
-            self._pushing = True
-            for host in self._others:
-                self._spawn(host, _Pusher(self._dispatcher).step, lambda: not self._ended)
 
     def _save(self, **changes: bool) -> None:
         with self._saving:
-            if self._saved is not None and not self._closed:
-                orders = self._dispatcher.orders
-                self._saved = msgspec.structs.replace(self._saved, orders=orders, **changes)
-                try:
-                    parts.save(self._part.folder, self._saved)
-                except OSError as error:
-                    self._error = error
+            try:
+                if not self._closed:
+                    orders, every = self._dispatcher.orders, self._has_every_event
+                    self._file.change(orders=orders, has_every_event=every, **changes)
+            except OSError as error:
+                self._error = error
 
     def _spawn(self, host: int, step: Callable[[Client], None], going: Callable[[], bool]) -> None:
         client = Client(self._caller, host)
         work = lambda: step(client), lambda: going() and not self._closed
         Thread(target=client.repeat, args=work, daemon=True).start()
-
-
-class _Pusher:
-    def __init__(self, dispatcher: Dispatcher) -> None:
-        self._dispatcher = dispatcher
-        self._acknowledged = Orders()
-
-    def step(self, client: Client) -> None:
-        orders = self._dispatcher.orders
-        if orders != self._acknowledged:
-            client.ask(Obey(orders), Done)
-            self._acknowledged = orders
-        time.sleep(RETRY_S / 2)
 
 
 class _Listener:
@@ -407,5 +388,5 @@ class _Follower:
 def digest(part: Part) -> str:
     """What every host must have been told alike. A plug-in may lie in another folder."""
     text = re.sub(r'"/[^"]*/([^"/]+\.py:)', r'"\1', scenarios.dumps(part.scenario))
-    options = (len(part.names), part.spread, part.slowdown)
+    options = (part.names, part.spread, part.slowdown)
     return blake2b(f"{options}{text}".encode(), digest_size=16).hexdigest()

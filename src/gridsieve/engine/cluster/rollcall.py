@@ -7,19 +7,22 @@ from threading import Condition
 
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.messages import Hello, Meet, Meeting, Refused, Welcome
+from gridsieve.engine.cluster.saved import Out
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.launcher import Met
 from gridsieve.errors import SimulatorError
+from gridsieve.runfolder.log import run_id
 
 _ANSWER_S = 0.25
 _LINGER_S = 1.0
 
 
 class RollCall:
-    def __init__(self, hosts: Hosts, address: str) -> None:
+    def __init__(self, hosts: Hosts, address: str, origin: Out) -> None:
         self.nonce = os.urandom(16).hex()
         self._hosts = hosts
         self._address = address
+        self._origin = origin
         self._changed = Condition()
         self._came = {0}
         self._brought: dict[int, dict[int, list[float]]] = {}  # by stage and host
@@ -35,9 +38,10 @@ class RollCall:
         if self._failure is not None:
             self._told.add(hello.host)
             return Refused(self._failure)
-        if hello.nonce in (None, self.nonce) and hello.digest is not None:
+        if hello.mark.run in ("", run_id(self.nonce).hex()) and hello.digest is not None:
             self._came.add(hello.host)
-        return Welcome(self.nonce if len(self._came) == len(self._hosts.names) else None)
+        everybody = len(self._came) == len(self._hosts.names)
+        return Welcome(calling=True, nonce=self.nonce if everybody else None, origin=self._origin)
 
     def all_came(self) -> bool:
         if self._failure is not None:

@@ -1,20 +1,41 @@
-"""``part.json``, beside a host's log: what it needs in order to rejoin. It holds no secret."""
+"""What a host's folder says of its run. ``part.json`` is for rejoining it, and holds no secret."""
 
+from contextlib import suppress
 from pathlib import Path
+from typing import Any, NamedTuple, Self
 
 import msgspec
 
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.orders import Orders
-from gridsieve.engine.live.part import Terms
-from gridsieve.engine.live.recorder import Recorder, read_stores, survey
+from gridsieve.engine.live.part import Part, Terms
+from gridsieve.engine.live.recorder import Recorder, read_stores
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log
+from gridsieve.runfolder import folders, log, sources
+from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import SegmentKey
 
 FILE = Path(FOLDER, "part.json")
-AFTER_THE_END = 1 << 31  # as an incarnation
+AFTER_THE_END = 1 << 31  # from this incarnation on, a segment holds only copies of stores
+OPTIONS = "another scenario, --hosts, --spread or --slowdown"  # what the digest stands for
+
+
+class Out(msgspec.Struct, frozen=True):
+    """A command's ``--out``. Only this tells two runs of one scenario apart before they start."""
+
+    given: str = ""
+    absolute: str = ""
+
+    @classmethod
+    def of(cls, out: Path) -> Self:
+        return cls(str(out), str(out.resolve()))
+
+    def is_named_by(self, later: Self) -> bool:
+        """On a replacement, the same command may be given in another working folder."""
+        return self.absolute == later.absolute or (
+            self.given == later.given and not Path(self.absolute).exists()
+        )
 
 
 class Saved(msgspec.Struct):
@@ -25,34 +46,114 @@ class Saved(msgspec.Struct):
     nodes: dict[str, tuple[int, int]]  # the island and place of each of its controllers
     orders: Orders = Orders()
     ended: bool = False
-    collected: bool = False  # host 0 has synced its copy of the log
+    collected: bool = False  # the run is over, and host 0 has synced its copy of the log
+    mark: Mark | None = None  # older releases have none, nor any of the following
+    out: Out = Out()
+    origin: Out = Out()  # host 0's
+    incarnation: int = 0  # the last that ran on this disk
+    has_every_event: bool = False  # of those that host 0 has numbered
+
+    @property
+    def run(self) -> str:
+        return log.run_id(self.terms.nonce).hex()
 
 
-def load(folder: Path, digest: str | None) -> Saved | None:
-    """The run that this host was part of before, if any. With a digest, it must be that one."""
-    try:
-        saved = msgspec.json.decode((folder / FILE).read_bytes(), type=Saved)
-    except FileNotFoundError:
-        return None
-    except msgspec.DecodeError as error:
-        raise InputError(f"{folder / FILE}: {error}") from None
-    if digest not in (None, saved.digest):
-        raise InputError(f"{folder}: this holds a part of another run. Name a new folder")
-    return saved
+class PartFile:
+    """``saved`` is None if the host has never run in this folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self.saved: Saved | None = None
+        self._path = folder / FILE
+        try:
+            self.saved = msgspec.json.decode(self._path.read_bytes(), type=Saved)
+        except (FileNotFoundError, NotADirectoryError):
+            pass
+        except msgspec.DecodeError as error:
+            raise InputError(f"{self._path}: {error}") from None
+
+    def change(self, **changes: Any) -> None:
+        if self.saved is not None:
+            self.saved = msgspec.structs.replace(self.saved, **changes)
+            folders.make(self._path.parent)
+            folders.replace(self._path, msgspec.json.encode(self.saved))
 
 
-def save(folder: Path, saved: Saved) -> None:
-    folders.make(folder / FOLDER)
-    folders.replace(folder / FILE, msgspec.json.encode(saved))
+class Past(NamedTuple):
+    """With records of a run in its folders, a host takes part in that run or in none."""
+
+    run: str  # empty if there are none
+    file: PartFile
+    judged: bool  # it is then refused, unless another host is still in that run
 
 
-def close_log(held: HostLog, folder: Path, host: int, saved: Saved) -> None:
-    """A host that is back too late to run still logs its stores, unless it has done so."""
-    own = held.of_host(host)
-    if not own or log.decode(held.frames(own[-1:])[0], range(0)).end is None:
-        recorder = Recorder(held, saved.terms.nonce, SegmentKey(host, AFTER_THE_END, 0), None)
-        recorder.add(*survey(folder, list(saved.nodes), 0, "keep"))
+def check_folder(part: Part, out: Path) -> None:
+    """If ``out`` holds a run, that must be an unfinished one of these hosts."""
+    saved, info = PartFile(part.folder).saved, sources.saved_info(out)
+    ours = info is not None and info.mark is not None and info.mark.hosts == part.names
+    done = saved is not None and (saved.collected if part.host else saved.ended)
+    finished = (info is not None and info.complete) or (done and _is_judged(out))
+    if (_is_judged(out) or (out / "run.json").exists()) and (finished or not ours):
+        raise folders.taken(out)
+
+
+def _is_judged(out: Path) -> bool:
+    return (out / "summary.json").exists()
+
+
+def recall(part: Part, out: Path, digest: str) -> Past:
+    """Refuses records that this command could not have made."""
+    file = PartFile(part.folder)
+    saved = file.saved
+    marks = [sources.mark_of(folder) for folder in dict.fromkeys([out.absolute(), part.folder])]
+    own = part.mark(saved.terms.nonce if saved else None)
+    other = next(filter(None, (difference(own, mark) for mark in marks if mark)), None)
+    if saved is not None:
+        other = _difference(saved, part, out, digest) or other
+    if other is not None:
+        raise InputError(
+            f"{part.folder}: the records here were made with {other}. To rejoin their run, give "
+            "what it was started with. `gridsieve gather` finishes it. Or name a new folder"
+        )
+    run = own.run or next((mark.run for mark in marks if mark), "")
+    return Past(run, file, _is_judged(out) and not (part.host and saved))
+
+
+def _difference(saved: Saved, part: Part, out: Path, digest: str) -> str | None:
+    if saved.mark is None:
+        return "another version of gridsieve"
+    if saved.digest != digest:
+        return OPTIONS
+    if saved.nodes != part.own_nodes():
+        return "another --host-index"
+    if not (part.folder.is_relative_to(out.absolute()) or saved.out.is_named_by(Out.of(out))):
+        return f"another --out ({saved.out.absolute})"
+    return difference(part.mark(saved.terms.nonce), saved.mark)
+
+
+def run_in(folder: Path) -> str:
+    """Empty if the folder holds nothing of any run."""
+    saved, mark = PartFile(folder).saved, sources.mark_of(folder)
+    return mark.run if mark else saved.run if saved else ""
+
+
+def set_aside(folder: Path) -> None:
+    """Make room for a new run's part. ``gather`` still finds this one."""
+    with suppress(FileNotFoundError):  # on a shared file system, another host was quicker
+        folder.rename(folder.with_name(f"earlier-{run_in(folder)[:8]}-{folder.name}"))
+
+
+def log_stores(held: HostLog, folder: Path, host: int, saved: Saved) -> None:
+    """Add the stores to the log of a host that no longer runs, unless its last segment has them."""
+    last = of_rounds(held.after(SegmentKey(host, saved.incarnation, -1)))[-1:]
+    if not last or log.decode(held.frames(last)[0], range(0)).end is None:
+        key = SegmentKey(host, AFTER_THE_END + saved.incarnation, 0)
+        recorder = Recorder(held, saved.terms.nonce, key, None)
         recorder.close(0, "finished", read_stores(folder, saved.nodes))
+
+
+def of_rounds(keys: list[SegmentKey]) -> list[SegmentKey]:
+    """Without those that ``log_stores`` made, which come last whenever they were made."""
+    return [key for key in keys if key.incarnation < AFTER_THE_END]
 
 
 def boot_id() -> str:

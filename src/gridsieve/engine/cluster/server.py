@@ -17,15 +17,18 @@ from gridsieve.engine.cluster.messages import (
     Hello,
     List,
     Listing,
+    Obey,
     Put,
     Refused,
     Release,
     Request,
     Tail,
 )
+from gridsieve.engine.cluster.saved import OPTIONS, of_rounds
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.errors import InputError
+from gridsieve.runfolder.mark import difference
 
 LONG_POLL_S = 1.0
 _HANDSHAKE_S = 5.0
@@ -40,7 +43,7 @@ class Server:
         self, caller: Caller, held: HostLog, answer: Callable[[int, Request], Answer]
     ) -> None:
         self.turned_away: dict[str, None] = {}
-        self._released_by: set[int] = set()
+        self.released_by: dict[int, Release] = {}
         self._collected = 0.0  # when somebody last asked for segments, on the monotonic clock
         self._caller = caller
         self._held = held
@@ -54,12 +57,12 @@ class Server:
         since, wait_s = time.monotonic(), self._caller.hosts.wait_s
         interrupts.linger(
             lambda: (
-                hosts <= self._released_by
+                hosts <= self.released_by.keys()
                 or time.monotonic() > max(since, self._collected) + wait_s
             ),
             lambda: self._collected,
         )
-        return hosts <= self._released_by
+        return hosts <= self.released_by.keys()
 
     def close(self) -> None:
         if not self._closed:
@@ -100,22 +103,21 @@ class Server:
         hello = request = channel.receive()
         while isinstance(hello, Hello) and isinstance(request, Request) and not self._closed:
             if refusal := self._refusal(request if isinstance(request, Hello) else hello):
-                channel.send(Refused(refusal, True))
+                channel.send(Refused(refusal, True, bool(self._caller.mark.run)))
                 return self._turn_away(f"{address} ({refusal})")
             channel.send(self._answer(hello.host, request))
             if isinstance(request, Release):  # only now, as it may end this process
-                self._released_by.add(hello.host)
+                self.released_by[hello.host] = request
             request = channel.receive()
         return None
 
     def _refusal(self, hello: Hello) -> str | None:
         own = self._caller
-        label = own.hosts.label(own.hosts.here)
-        if hello.host >= len(own.hosts.names) or _differ(hello.digest, own.digest):
-            return f"{label} has another scenario, --hosts, --spread or --slowdown"
-        if _differ(hello.nonce, own.nonce):
-            return f"{label} is part of another run. Name a new folder"
-        return None
+        other = difference(hello.mark, own.mark)
+        digests = {hello.digest, own.digest} - {None}
+        if hello.host >= len(own.hosts.names) or len(digests) > 1:
+            other = other or OPTIONS
+        return other and f"{own.hosts.label(own.hosts.here)} has {other}"
 
     def _turn_away(self, text: str) -> None:
         if len(self.turned_away) < _MOST_REASONS:
@@ -123,8 +125,11 @@ class Server:
 
     def _answer(self, host: int, request: Request) -> Answer:
         held = self._held
+        if isinstance(request, Put | Obey) and not self._caller.mark.run:
+            return Refused("it is part of no run yet")
         if isinstance(request, Put):
-            held.sync(held.add(request.frames))
+            keys = held.add(request.frames)
+            held.sync(keys if request.synced else [])  # either way, it tells of a failed disk
             return Done()
         if isinstance(request, Tail):
             return Frames(self._tail(request))
@@ -141,9 +146,5 @@ class Server:
     def _tail(self, request: Tail) -> list[bytes]:
         held = self._held
         with held.changed:
-            later = held.changed.wait_for(lambda: held.after(request.after), LONG_POLL_S)
+            later = held.changed.wait_for(lambda: of_rounds(held.after(request.after)), LONG_POLL_S)
         return held.frames(later)
-
-
-def _differ(one: str | None, other: str | None) -> bool:
-    return None not in (one, other) and one != other

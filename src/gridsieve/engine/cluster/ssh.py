@@ -5,6 +5,7 @@ round 0 a part ends when that pipe closes. From then on it needs host 0 no more 
 """
 
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -26,6 +27,7 @@ from gridsieve.scenario.model import Scenario
 
 RETRY_S = 2.0
 _ENDING_S = 2.0
+_HOME = re.compile(r"~[\w.-]*", re.ASCII)
 _SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
 _ALIVE_OPTIONS = ["-o", "ServerAliveInterval=2", "-o", "ServerAliveCountMax=3"]
 
@@ -36,6 +38,7 @@ class RemoteConfig(msgspec.Struct):
     secret: bytes
     scenario: Scenario | None = None  # None: only offer the log
     slowdown: float | None = None
+    run: str = ""  # whose log to offer, if host 0 knows
 
 
 class _Remote:
@@ -43,13 +46,13 @@ class _Remote:
         hosts = config.hosts
         self.label = hosts.label(host)
         self.started = time.monotonic()
-        command = group.python(__name__, hosts.remote_python or sys.executable)
+        python, *arguments = group.python(__name__, hosts.remote_python or sys.executable)
         environment = None
         if hosts.ssh is None and is_local(address):
-            environment = group.environment()
+            command, environment = [os.path.expanduser(python), *arguments], group.environment()
         else:
             ssh = [*shlex.split(hosts.ssh or "ssh"), *_SSH_OPTIONS, *_ALIVE_OPTIONS]
-            command = [*ssh, hosts.names[host], shlex.join(["exec", *command])]
+            command = [*ssh, hosts.names[host], f"exec {_quoted(python)} {shlex.join(arguments)}"]
         self._output = tempfile.TemporaryFile()  # noqa: SIM115
         try:
             self.process = subprocess.Popen(
@@ -90,6 +93,12 @@ class _Remote:
         self.process.kill()
         self.process.wait()
         self._output.close()
+
+
+def _quoted(path: str) -> str:
+    """For the far shell, which alone knows where ``~`` or ``~user`` is."""
+    home, slash, rest = path.partition("/")
+    return f"{home}/{shlex.quote(rest)}" if slash and _HOME.fullmatch(home) else shlex.quote(path)
 
 
 class Remotes:
@@ -151,7 +160,7 @@ def main() -> None:
     out, hosts, secret = config.out, config.hosts, config.secret
     try:
         if config.scenario is None:
-            commands.collect(out, hosts, secret, fetch=False)
+            commands.collect(out, hosts, secret, fetch=False, run=config.run)
         else:
             slowdown = config.slowdown
             commands.run(

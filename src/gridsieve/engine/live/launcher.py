@@ -25,7 +25,7 @@ from gridsieve.engine.live.status import CALM_COST, FORKED, LEAST_SLOWDOWN, MEAN
 from gridsieve.engine.live.worker import COLD_ROUNDS, WARM_UP_ROUNDS
 from gridsieve.engine.progress import Injections, Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.runfolder import folders, log
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import Pace, RunInfo
 from gridsieve.runfolder.segment import PLANT, End, Injected, Observation, SegmentKey, Start
@@ -43,6 +43,7 @@ class Joined(NamedTuple):
     nonce: str
     terms: Terms | None = None  # if the run has started
     epoch: float = 0.0  # then, of the shared clock; minus infinity if the run is over
+    last_start: int | None = None  # the incarnation that last ran on this disk
 
 
 class Met(NamedTuple):
@@ -80,6 +81,9 @@ class Peers:
     def propose(self, table: str) -> Injected:
         """Have host 0 inject an event."""
         raise NotImplementedError
+
+    def confirm_stop(self) -> None:
+        """Raises ``InputError`` if the order to stop might end no other host."""
 
     def finish(self, leaving: bool) -> None:
         """The last segment is cut. ``leaving``: the run goes on without this host."""
@@ -157,10 +161,7 @@ class Launcher:
                 joined = self._peers.join(held, self._dispatcher, self._interrupts)
                 running = self._start(exits, joined)
             except (InputError, SimulatorError, OSError, KeyboardInterrupt) as error:
-                if not held.count and (joined is None or joined.terms is None):
-                    self._give_up(error, joined)
-                elif not isinstance(error, InputError):
-                    raise NotRejoined(str(error) or "interrupted") from error
+                self._give_up(error, joined)
                 raise
             self._peers.finish(running is not None and self._record(running))
             held.sync()
@@ -176,18 +177,18 @@ class Launcher:
         if terms is not None and self._is_over(joined, terms):
             return None
         part.check_limits(rejoining=terms is not None)
-        disk = "keep" if held.of_host(part.host) else "empty"
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         logged, plant_rows = self._catch_up() if terms else (0, None)
         configs = Configs(part, joined.nonce, ports, plant_rows)
-        found = survey(part.folder, list(self._nodes), 0, disk) if terms else []
+        found = self._survey(joined.last_start) if terms else []
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
         start = self._start_record(joined.nonce)  # can take seconds, so before round 0 has a time
         start.keys = configs.public_keys()
-        if part.host == 0:
+        opening = part.host == 0 and not (part.folder / manifest.FILE_NAME).exists()
+        if opening:
             start.keys.save(part.folder)
             _opening(start).save(part.folder)
         if terms is None:
@@ -219,15 +220,29 @@ class Launcher:
         recorder.cut(min(first, group.clock.end))
         exits.callback(self._peers.close)  # before the group, whose pages it reads
         self._peers.begin(terms, group)
-        inject = self._peers.propose if part.host else self._dispatcher.inject
-        server = OperatorServer(inject, self._dispatcher, held, self._peers.follow)
+        inject = self._dispatcher.inject if part.alone else self._peers.propose
+        server = OperatorServer(inject, self._stop, held, self._peers.follow)
         exits.enter_context(server.open(part.folder))
-        if part.host == 0:
+        if opening:
             announcing = Thread(target=self._announce, args=(start,))
             announcing.start()
             exits.callback(announcing.join)
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
         return running
+
+    def _survey(self, last_start: int | None) -> list[Observation]:
+        """What the disk holds. Only all the logs together can tell whether it is an old one."""
+        part, nodes = self._part, list(self._nodes)
+        if last_start is None:
+            return survey(part.folder, nodes, 0, "empty")
+        own = [key for key in self._held.of_host(part.host) if key.incarnation == last_start]
+        resumed = Observation("resumed", last_start, detail=str(len(own)))
+        return [resumed, *survey(part.folder, nodes, 0, "keep")]
+
+    def _stop(self) -> int:
+        end = self._dispatcher.stop("asked")
+        self._peers.confirm_stop()
+        return end
 
     def _announce(self, start: Start) -> None:
         """Say in ``run.json`` when round 0 is due. The log meets any error of the disk too."""
@@ -306,11 +321,15 @@ class Launcher:
             raise SimulatorError(f"roll call: no answer from {names} in {wait_s:.0f} s")
 
     def _give_up(self, error: BaseException, joined: Joined | None) -> None:
-        """There will be no round 0. Tell the other hosts, and leave a log that says why."""
+        """Tell the other hosts. Only if the run is known to be a new one, log why it failed."""
         interrupted = isinstance(error, KeyboardInterrupt)
         self._peers.abandon("it was interrupted" if interrupted else str(error))
-        if self._part.host == 0 and not isinstance(error, InputError):
-            nonce = joined.nonce if joined else ""
+        if isinstance(error, InputError):
+            return
+        if joined is None or joined.terms is not None:
+            raise NotRejoined(str(error) or "interrupted") from error
+        if self._part.host == 0:
+            nonce = joined.nonce
             recorder = Recorder(self._held, nonce, SegmentKey(0, 0, 0), self._start_record(nonce))
             if not interrupted:
                 recorder.fail(str(error), 0)

@@ -23,7 +23,6 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import Injected, Segment
 
 if TYPE_CHECKING:
-    from gridsieve.engine.live.dispatcher import Dispatcher
     from gridsieve.engine.live.hostlog import HostLog
 
 _CREDENTIALS = struct.Struct("iII")  # process, user, group
@@ -144,12 +143,12 @@ class OperatorServer:
     def __init__(
         self,
         inject: Callable[[str], Injected],
-        dispatcher: Dispatcher,
+        stop: Callable[[], int],
         held: HostLog,
         follow: Callable[[], None],
     ) -> None:
         self._inject = inject
-        self._dispatcher = dispatcher
+        self._stop = stop
         self._held = held
         self._follow = follow
         self._closed = False
@@ -191,7 +190,7 @@ class OperatorServer:
     def _answer(self, request: _Inject | _Stop) -> _Answer:
         try:
             if isinstance(request, _Stop):
-                return _Answer(end=self._dispatcher.stop("asked"))
+                return _Answer(end=self._stop())
             return _Answer(injected=self._inject(request.table))
         except InputError as error:
             return _Answer(str(error))
