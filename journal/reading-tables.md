@@ -31,13 +31,13 @@ the same result, a refusal with its cause, or the intended change. None was misr
 
 ## Not solved
 
-- Times without a zone that cross the start of daylight saving look like a missing hour, and the value holds through it.
-- `0, 100, 200` under the heading `time` are seconds, though they may be clock times without a colon.
-- pandapower's switch table is not read, so a line that only a switch opens stays closed.
+- Times without a zone, at uneven steps, hide the start of daylight saving: only a missing hour among even steps gives it away.
+- Rows of the repeated autumn hour that are sorted by local time are refused. Nothing says which of two equal times is the earlier.
+- A row of totals without a label, under `step_s`, gets a note but is read: a reading can equal the sum of those before it.
 
 ## The same files, saved in other ways
 
 Nine samples (buses, lines, links, three layouts of profile, prices, GraphML and a scenario) were each written again with one change at a time, as a
 spreadsheet, an editor or a typist would: 430 files. None was misread, and none gave a traceback. Two refusals pointed the wrong way, and were reworded: an empty
-end of a line was an "unknown bus ''", and a table with a row for each bus was told to give the `bus_column` that it had. A row of units under the header, a
-row of totals, and negatives in brackets are refused with their line.
+end of a line was an "unknown bus ''", and a table with a row for each bus was told to give the `bus_column` that it had. A
+row of totals and negatives in brackets are refused with their line.

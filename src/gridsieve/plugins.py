@@ -5,22 +5,19 @@ import runpy
 import signal
 import traceback
 from contextlib import suppress
-from difflib import get_close_matches
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
 from gridsieve import workers
-from gridsieve.control.baselines import OPTIONS, Average, Threshold, Trim
+from gridsieve.control.baselines import Average, Threshold, Trim
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.scenario.model import Scenario
-from gridsieve.scenario.place import Place
 
 T = TypeVar("T")
 
-_MISSPELLED = 0.8  # how alike two names are, at least
 _MODULE = "gridsieve_plugin"
 
 POLICIES: dict[str, type[Policy]] = {
@@ -34,18 +31,6 @@ POLICIES: dict[str, type[Policy]] = {
 def policy(scenario: Scenario) -> type[Policy]:
     spec = scenario.control.policy
     return POLICIES.get(spec) or load(spec, Policy)
-
-
-def check_options(scenario: Scenario) -> None:
-    """Refuse an option of a built-in policy that is misspelled, or is no number. Any other may be
-    meant for a plug-in that the same file is also run with."""
-    for control in [scenario.control_of(island) for island in scenario.islands]:
-        for name, value in control.options.items() if control.policy in POLICIES else ():
-            place = Place("", "control.options") / name
-            if name in OPTIONS:
-                place.convert(value, float)
-            elif near := get_close_matches(name, OPTIONS, 1, _MISSPELLED):
-                raise place.error(f"no such option; did you mean {near[0]}?")
 
 
 def specs(scenario: Scenario) -> list[str]:

@@ -1,12 +1,14 @@
 """What a valid scenario must still pass before anything starts."""
 
 from gridsieve.errors import InputError
+from gridsieve.scenario import policies
 from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place
 
 
 def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
     """Refuse a load that an island cannot carry, wrong options and, if asked, wrong plug-ins."""
-    from gridsieve import attacks, plant, plugins
+    from gridsieve import attacks, plant
 
     try:
         plant.precheck(scenario)
@@ -14,7 +16,9 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
             from gridsieve.judge import gate
 
             gate.check(scenario.expect)
-        plugins.check_options(scenario)
+        for number, island in enumerate(scenario.islands):
+            table = "control" if island.policy is None else f"island[{number}]"
+            policies.check_options(scenario.control_of(island), Place("", table) / "options")
         if plug_ins:
             load_plug_ins(scenario)
         else:

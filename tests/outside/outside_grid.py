@@ -55,6 +55,7 @@ class Grid:
             "scale": Setting(rounds, np.ones(len(buses))),
             "load_kw": Setting(rounds, np.full(len(buses), np.nan)),  # NaN while a scale holds
             "factor": Setting(rounds, np.ones(len(buses))),
+            "generation_kw": Setting(rounds, stated("generation_kw", 0)),
             "min_kw": Setting(rounds, stated("min_kw", -np.inf)),
             "max_kw": Setting(rounds, stated("max_kw", np.inf)),
         }
@@ -84,12 +85,13 @@ class Grid:
                 since, values = self._follow(folder.path, series)
                 for bus in driven:
                     change(series["drives"], bus, since, value=values)
-        scale, kw, factor, low, high = (setting.value for setting in set_to.values())
+        scale, kw, factor, generation, low, high = (setting.value for setting in set_to.values())
         self.load = np.where(np.isnan(kw), scale * start, kw) * factor
         ratio = np.where(np.isnan(kw), scale, kw / np.where(start, start, np.nan))
         alike = np.isnan(kw) | (ratio >= 0)  # else it has become constant power
         self.parts = np.where(alike, ratio * factor, 0) * parts[:, None, :]
-        self.parts[0] += np.where(alike, 0, self.load)
+        self.parts[0] += np.where(alike, 0, self.load) - generation
+        self.load = self.load - generation
         limits = [low[:, :n], high[:, :n]] / np.where(self.converts, self.rating, 1)
         floor, self.ceiling = np.clip(limits, -1.5, 1.5) * (self.converts & ~self.tripped)
         self.floor = np.minimum(floor, self.ceiling)

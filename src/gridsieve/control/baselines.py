@@ -15,11 +15,6 @@ from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
 from gridsieve.control.site import Site
 
-OPTIONS: Final = (
-    *("voltage_weight", "share_weight", "voltage_gain", "share_gain"),
-    *("smoothing", "pull", "voltage_limit", "share_limit"),
-)
-
 _WARM_UP: Final = 60  # rounds after either end of a link has joined, in which nothing is judged
 _FAR: Final = Finding(HIJACKED, "far from its prediction")
 

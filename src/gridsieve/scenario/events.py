@@ -43,12 +43,14 @@ class Draw(Struct, kw_only=True):
     count: Annotated[int, Meta(ge=1)] | None = None  # left out, for a load: every bus
 
 
+KEYS = (*Event.__struct_fields__, *Draw.__struct_fields__)
+
+
 def read(table: Mapping[str, Any], base: Path | None, place: Place) -> tuple[Event, Draw | None]:
     """Check one table by itself. A plug-in's path is looked up from `base`, if there is one."""
-    known = (*Event.__struct_fields__, *Draw.__struct_fields__)
     for key in table:
-        if key not in known:
-            raise (place / key).unknown("key", key, _keys_of(table.get("do")) or known)
+        if key not in KEYS:
+            raise (place / key).unknown("key", key, _keys_of(table.get("do")) or KEYS)
     (place / "do").choose("event", table.get("do"), KINDS)
     asked = {key: table[key] for key in Draw.__struct_fields__ if key in table}
     event = place.convert({key: table[key] for key in table if key not in asked}, Event)

@@ -1,11 +1,15 @@
 """Links from a GraphML file. Of all its attributes, only labels, names and weights are read."""
 
+import re
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from pathlib import Path
 from xml.etree import ElementTree
 
 from gridsieve.scenario.place import Place, read_bytes, shown
 from gridsieve.scenario.table import speller
+
+_ZERO = re.compile(r"[+-]?[0.,]+(e[+-]?\d+)?|false", re.IGNORECASE)
 
 
 def links(
@@ -21,13 +25,20 @@ def links(
         raise place.error("not valid GraphML: expected one <graph>")
     if root.find(".//{*}hyperedge") is not None:
         raise place.error("a hyperedge is no link; draw an edge for each pair")
-    meanings = {key.get("id"): key.get("attr.name", "") for key in root.iterfind("{*}key")}
+    meanings = {key.get("id"): key.get("attr.name") for key in root.iterfind("{*}key")}
+    defaults: dict[str, dict[str, str]] = defaultdict(dict)  # by the kind of element
+    for declared in root.iterfind("{*}key"):
+        if default := declared.findtext("{*}default", "").strip():
+            name = declared.get("attr.name") or declared.get("id", "")
+            defaults[declared.get("for", "all")][name.casefold()] = default
 
     def attributes(element: ElementTree.Element) -> dict[str, str]:
-        found = {}
+        kind = element.tag.rpartition("}")[2]
+        found = defaults["all"] | defaults[kind]
         for data in element.iterfind("{*}data"):
             key = data.get("key", "")
-            found[meanings.get(key, key).casefold()] = (data.text or "").strip()
+            if text := (data.text or "").strip():
+                found[(meanings.get(key) or key).casefold()] = text
             if label := data.findtext(".//{*}NodeLabel", "").strip():  # as yEd draws it
                 found["label"] = label
         return found
@@ -37,7 +48,7 @@ def links(
         directed = "true" if graph.get("edgedefault") == "directed" else "false"
         for edge in graph.iterfind("{*}edge"):
             ends = edge.get("source", ""), edge.get("target", "")
-            if attributes(edge).get("weight", "1").strip("0.") == "":
+            if _ZERO.fullmatch(attributes(edge).get("weight", "1")):
                 weightless += 1
                 continue
             edges.append(ends)

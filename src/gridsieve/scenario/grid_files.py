@@ -6,18 +6,20 @@ scenario may give the heading for a key; otherwise the key, or a usual word for 
 
 import difflib
 import math
+import os
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 from msgspec import Struct
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import graphml
+from gridsieve.scenario import graphml, limits
 from gridsieve.scenario.model import Bus, Line, Positive
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller, tidy
+from gridsieve.scenario.table import KW_IN, Table, TooManyRows, find, listed, plain, speller, tidy
 
 T = TypeVar("T")
 
@@ -49,17 +51,29 @@ _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
         "ohm_per_km": ("r_ohm_per_km", "ohm/km", "r (ohm/km)"),
         "length_km": (),
         "length_m": (),
-        "parallel": ("cables", "circuits"),
+        "parallel": (),
         **_STATE,
     },
     "links": {**_ENDS, "weight": (), **_STATE},
+    "switches": {"bus": (), "element": (), "et": (), "closed": ()},  # as pandapower has them
 }
 _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
 _RATINGS = ("rating_kw", "rating_w", "rating_mw")
+_ALTERNATIVES = (  # keys that give the same quantity
+    _RESISTANCES,
+    ("length_km", "length_m"),
+    *(tuple(f"{what}_{unit}" for unit in KW_IN) for what in _POWERS),
+)
+_WORDS = ("name", "from", "to", *_STATE, *_KEYS["switches"])  # every other key is a quantity
+_UNITS = {"ohm": "ohms", "milliohm": "mohm", "per_unit": "pu", "ohm_per_km": "ohm/km"}
+_CONDUCTORS = ("cables", "circuits")  # may be in parallel, or may be one circuit's conductors
+_ROUNDING = 0.05  # by which two columns for one quantity may differ
+_COUPLER_OHM = 1e-6
 _NEEDED: dict[str, list[tuple[str, ...]]] = {  # one key of each group
     "buses": [("name",), _RATINGS],
     "lines": [("from",), ("to",), _RESISTANCES],
     "links": [("from",), ("to",)],
+    "switches": [(key,) for key in _KEYS["switches"]],
 }
 _YES = ("1", "1.0", "true", "yes", "y", "x")
 _NO = ("0", "0.0", "false", "no", "n")
@@ -76,6 +90,7 @@ class Source(Struct, kw_only=True, forbid_unknown_fields=True):
     ignore: list[str] = []  # headings
     base_ohm: Positive | None = None  # for `per_unit`
     both_ways: bool | None = None  # each line has a row for each direction
+    switches: str | None = None  # the file of pandapower's switches, or "" for none
 
 
 class _Sheet:
@@ -89,6 +104,7 @@ class _Sheet:
         base: Path,
         place: Place,
         notify: Callable[[str], None],
+        names: Collection[str],
     ) -> None:
         self._kind, self._needed = kind, needed
         keys = {"file": given} if isinstance(given, str) else place.convert(given, dict[str, Any])
@@ -97,15 +113,26 @@ class _Sheet:
         named = {key: keys[key] for key in keys if key in _KEYS[kind]}
         self._named = {key: (place / key).convert(named[key], str) for key in named}
         self.source = place.convert({key: keys[key] for key in keys if key not in named}, Source)
-        self.table = Table(base / self.source.file, self._fit, notify, decimal=self.source.decimal)
+        with _bounded(base / self.source.file) as path:
+            self.table = Table(
+                path,
+                self._fit,
+                notify,
+                decimal=self.source.decimal,
+                names=names,
+                most_rows=limits.GRID_FILE_ROWS,
+            )
         self._cells: dict[str, list[str | None]] = {}
 
     def _candidates(self, headings: list[str]) -> dict[str, list[int]]:
-        taken = [*self._named.values(), *self.source.ignore]
-        free = {at: plain(heading) for at, heading in enumerate(headings) if heading not in taken}
+        """The columns that each key may have. A key that is named puts its alternatives out."""
+        given = [*self._named.values(), *self.source.ignore]
+        taken = {at for heading in given for at in find(heading, headings)}
+        free = {at: plain(heading) for at, heading in enumerate(headings) if at not in taken}
+        beaten = {key for keys in _ALTERNATIVES if self._named.keys() & keys for key in keys}
         found = {}
         for key, others in _KEYS[self._kind].items():
-            words = {plain(word) for word in (key, *others)}
+            words = set() if key in beaten else {plain(word) for word in (key, *others)}
             usual = [at for at in free if free[at] in words]
             usual = usual or [at for at in free if free[at] == _LAST_RESORT.get(key)]
             found[key] = find(self._named[key], headings)[:1] if key in self._named else usual
@@ -136,17 +163,32 @@ class _Sheet:
                 raise table.place.error(cause)
         self.columns = {key: columns[0] for key, columns in found.items()}
         table.require_rows()
+        quantities = {key: at for key, at in self.columns.items() if key not in _WORDS}
+        self._quantities = tuple(quantities.values())
+        table.take_units(self._quantities)
+        for key, at in quantities.items():
+            stated = "%" if "%" in table.headings[at] else table.units.get(at)
+            own = (key.rpartition("_")[2], key, _UNITS.get(key, ""))
+            settled = key in self._named and key != "scaling"
+            if stated and not settled and stated.replace(".", "") not in own:
+                raise table.place.error(
+                    f"the column {shown(table.headings[at])} is in {stated}, and {key} is not; "
+                    f"convert it, or give its heading for the right key, as in {example}"
+                )
         self._cells = {key: table.cells(column) for key, column in self.columns.items()}
 
     def ignore_rest(self, expected: Collection[str] = ()) -> None:
         """Refuse a heading that is nearly one of the `expected` keys, and mention the others."""
         table = self.table
         absent = {plain(key): key for key in expected if key not in self.columns}
-        rest = [
-            at
-            for at, heading in enumerate(table.headings)
-            if at not in self.columns.values() and heading not in self.source.ignore
-        ]
+        listed_out = {at for heading in self.source.ignore for at in find(heading, table.headings)}
+        rest = sorted(set(range(len(table.headings))) - listed_out - {*self.columns.values()})
+        for at in rest if self._kind == "lines" and "parallel" not in self.columns else ():
+            if plain(heading := table.headings[at]) in _CONDUCTORS and {*table.texts(at)} - {"1"}:
+                raise table.place.error(
+                    f"beside the file's name, give parallel = {shown(heading)} if that column "
+                    "counts cables that each have the line's resistance, or list it under ignore"
+                )
         for heading in (table.headings[at] for at in rest if not self._named):
             if near := difflib.get_close_matches(plain(heading), absent, n=1, cutoff=0.7):
                 error = table.place.unknown("column", heading, [absent[near[0]]])
@@ -156,26 +198,24 @@ class _Sheet:
     def text(self, row: int, key: str) -> str:
         return self.table.whole(self._cells[key][row], row, self.columns[key])
 
-    def number(self, row: int, key: str, *, needed: bool = False) -> float | None:
+    def number(self, row: int, key: str) -> float | None:
         if key not in self.columns:
             return None
         text, column = self.text(row, key), self.columns[key]
-        value = self.table.number(text, row, column, unit=key.rpartition("_")[2])
+        value = self.table.number(text, row, column, key.rpartition("_")[2], self._quantities)
         if value is not None and math.isnan(value):
             if key.startswith(("rating", "min", "max")) and tidy(text) in ("n/a", "na", "null"):
                 return None
             cause = f"expected a number, got {shown(text)}; what is unknown cannot be taken for 0"
             raise self.table.at(row, column).error(cause)
-        if value is None and needed:
-            raise self.table.at(row, column).error("missing")
         return value
 
-    def each(self, read: Callable[[int], T]) -> list[tuple[Place, T]]:
+    def each(self, read: Callable[[int], T], opened: Collection[int] = ()) -> list[tuple[Place, T]]:
         """What `read` makes of each row that is in service. The first few errors come together."""
         found, errors, skipped = [], [], []
         for row in range(self.table.rows):
             try:
-                if self._in_service(row):
+                if row not in opened and self._in_service(row):
                     found.append((self.table.at(row), read(row)))
                 else:
                     skipped.append(self.table.at(row).key)
@@ -187,18 +227,32 @@ class _Sheet:
             self.table.note(f"left out what is not in service: {listed(skipped)}")
         return found
 
+    def is_on(self, row: int, key: str) -> bool:
+        """Whether a column of states says that the row is in service."""
+        word = tidy(self.text(row, key))
+        yes, no = ((*_NO, ""), _YES) if key == "out_of_service" else (_YES, _NO)
+        if word not in (*yes, *no, *_IN_SERVICE, *_OUT_OF_SERVICE):
+            raise self.table.at(row, self.columns[key]).error(
+                f"expected 1 or 0, true or false, got {shown(word)}; if this column does not "
+                "say what is in service, list it under ignore, beside the file's name"
+            )
+        return word in yes or word in _IN_SERVICE
+
     def _in_service(self, row: int) -> bool:
-        for key in _STATE.keys() & self.columns.keys():
-            word = tidy(self.text(row, key))
-            yes, no = (_YES, _NO) if key == "in_service" else ((*_NO, ""), _YES)
-            if word in no or word in _OUT_OF_SERVICE:
-                return False
-            if word not in yes and word not in _IN_SERVICE:
-                raise self.table.at(row, self.columns[key]).error(
-                    f"expected 1 or 0, true or false, got {shown(word)}; if this column does not "
-                    "say what is in service, list it under ignore, beside the file's name"
-                )
-        return self.number(row, "weight") != 0
+        states = (key for key in _STATE if key in self.columns)
+        return all(self.is_on(row, key) for key in states) and self.number(row, "weight") != 0
+
+
+@contextmanager
+def _bounded(path: Path) -> Iterator[Path]:
+    """Refuse a file that is far too large for one island, before it fills the memory."""
+    limit = f"the limit is {limits.BUSES_PER_ISLAND:,} buses in an island"
+    if os.path.isfile(path) and os.path.getsize(path) > limits.GRID_FILE_BYTES:
+        raise Place(str(path)).error(f"larger than {limits.GRID_FILE_BYTES >> 20} MiB; {limit}")
+    try:
+        yield path
+    except TooManyRows as error:
+        raise InputError(f"{error}; {limit}") from None
 
 
 class GridFiles:
@@ -208,22 +262,25 @@ class GridFiles:
         self._base, self._place, self._notify = base, place, notify
         self.places: dict[str, list[Place]] = {}  # where each bus, line and link was written
 
-    def _sheet(self, kind: str, given: object, needed: list[tuple[str, ...]]) -> _Sheet:
-        return _Sheet(kind, given, needed, self._base, self._place / kind, self._notify)
+    def _sheet(
+        self, kind: str, given: object, names: Collection[str], groups: int | None = None
+    ) -> _Sheet:
+        needed, place = _NEEDED[kind][:groups], self._place / kind
+        return _Sheet(kind, given, needed, self._base, place, self._notify, names)
 
     def buses(self, given: object) -> list[Bus]:
         """Of several tables, the first lists the buses, and each row of another adds to one."""
         sources = given if isinstance(given, list) else [given]
         rows: list[tuple[Place, dict[str, Any]]] = []
         for number, source in enumerate(sources):
-            sheet = self._sheet("buses", source, _NEEDED["buses"][: 1 if sources[1:] else 2])
+            by_name = {bus["name"]: bus for _, bus in rows}
+            sheet = self._sheet("buses", source, by_name, groups=1 if sources[1:] else 2)
             sheet.find_columns()
             sheet.ignore_rest(("load_kw", "load_ohm", "load_a", "min_kw", "max_kw"))
             found = sheet.each(lambda row, sheet=sheet: _bus(sheet, row))  # type: ignore[misc]
             if not number:
                 rows = found
                 continue
-            by_name = {bus["name"]: bus for _, bus in rows}
             spelled = speller(by_name)
             for place, part in found:
                 _add(by_name[place.choose("bus", spelled(part.pop("name")), by_name)], part, place)
@@ -235,10 +292,11 @@ class GridFiles:
         return [place.convert(bus, Bus) for place, bus in rows]
 
     def lines(self, given: object, names: Collection[str]) -> list[Line]:
-        sheet, spelled = self._sheet("lines", given, _NEEDED["lines"]), speller(names)
+        sheet, spelled = self._sheet("lines", given, names), speller(names)
         sheet.find_columns()
         sheet.ignore_rest()
-        rows = sheet.each(lambda row: _line(sheet, row, spelled))
+        opened, couplers = self._switches(sheet, names)
+        rows = sheet.each(lambda row: _line(sheet, row, spelled), opened)
         counts = Counter((line.start, line.end, line.ohm) for _, line in rows)
         mirrored = [key for key in counts if counts[key] == counts[key[1], key[0], key[2]]]
         all_mirrored, both_ways = len(mirrored) == len(counts), sheet.source.both_ways
@@ -254,16 +312,53 @@ class GridFiles:
         elif both_ways is None and mirrored:
             a, b, _ = mirrored[0]
             sheet.table.note(f"{a!r} to {b!r} is there in each direction: two lines in parallel")
+        rows += couplers
         self.places["lines"] = [place for place, _ in rows]
         return [line for _, line in rows]
 
+    def _switches(
+        self, lines: _Sheet, names: Collection[str]
+    ) -> tuple[set[int], list[tuple[Place, Line]]]:
+        """The rows of the lines that a switch opens, and the closed switches between buses.
+
+        pandapower keeps them in a table of their own, beside that of the lines.
+        """
+        own, file = Path(lines.source.file), lines.source.switches
+        indexed = "" in lines.table.headings
+        if file is None:
+            file = str(own.with_name(own.name.replace("line", "switch")))
+            if not indexed or Path(file) == own or not os.path.isfile(self._base / file):
+                return set(), []
+        if not file:
+            return set(), []
+        sheet = self._sheet("switches", file, names)
+        if not sheet.table.rows:
+            return set(), []
+        sheet.find_columns()
+        index = lines.table.texts(lines.table.column("")) if indexed else range(lines.table.rows)
+        rows = {str(name): row for row, name in enumerate(index)}
+        opened, couplers = set(), []
+        for row in range(sheet.table.rows):
+            bus, element, kind = (sheet.text(row, key) for key in ("bus", "element", "et"))
+            place, closed = sheet.table.at(row), sheet.is_on(row, "closed")
+            if kind == "l" and not closed:
+                opened.add(rows[place.choose("line", element, rows)])
+            elif kind == "b" and closed and bus in names and element in names:
+                couplers.append((place, Line(start=bus, end=element, ohm=_COUPLER_OHM)))
+        if (opened or couplers) and lines.source.switches is None:
+            raise lines.table.place.error(
+                f"{file} opens lines or joins buses; beside the file's name, give "
+                f'switches = "{file}" to follow it, or switches = "" to leave it out'
+            )
+        return opened, couplers
+
     def links(self, given: object, names: Collection[str]) -> list[tuple[str, str]]:
         if isinstance(given, str) and given.lower().endswith((".graphml", ".xml")):
-            path = self._base / given
-            links = graphml.links(path, names, self._notify)
+            with _bounded(self._base / given) as path:
+                links = graphml.links(path, names, self._notify)
             self.places["links"] = [Place(str(path), f"edge {shown(link)}") for link in links]
             return links
-        sheet, spelled = self._sheet("links", given, _NEEDED["links"]), speller(names)
+        sheet, spelled = self._sheet("links", given, names), speller(names)
         headings = sheet.table.headings
         buses = sum(spelled(heading) in names for heading in headings)
         if isinstance(given, str) and buses >= 2:
@@ -291,13 +386,14 @@ def _bus(sheet: _Sheet, row: int) -> dict[str, Any]:
         if value is None or not (value or (what in ("min", "max") and may_have_converter)):
             continue
         if unit in KW_IN:
-            kw = value * KW_IN[unit] * (-1 if what == "generation" else 1)
-            key, value = "load_kw" if what == "generation" else f"{what}_kw", float(f"{kw:.15g}")
-        if key in ("load_kw", "load_a") and scaling is not None:
-            value *= scaling
-        if key in bus and what != "generation":
+            key, value = f"{what}_kw", float(f"{value * KW_IN[unit]:.15g}")
+        if what in ("load", "generation") and scaling is not None:
+            if not scaling:
+                continue
+            value = value / scaling if key == "load_ohm" else value * scaling
+        if key in bus:
             raise sheet.table.at(row).error(f"two columns give {key}; list one under ignore")
-        bus[key] = bus.get(key, 0.0) + value
+        bus[key] = value
     return bus
 
 
@@ -314,23 +410,39 @@ def _add(bus: dict[str, Any], part: dict[str, Any], place: Place) -> None:
             bus[key] = bus.get(key, 0.0) + value
 
 
+def _agreed(sheet: _Sheet, row: int, factors: dict[str, Callable[[], float]]) -> float:
+    """The quantity that one or more of these keys give in a row, each times its factor."""
+    keys = [key for key in factors if key in sheet.columns]
+    values = {key: sheet.number(row, key) for key in keys}
+    found = {key: value * factors[key]() for key, value in values.items() if value is not None}
+    if not found:
+        raise sheet.table.at(row, sheet.columns[keys[0]]).error("missing")
+    first, *others = found
+    for other in others:
+        if not math.isclose(found[first], found[other], rel_tol=_ROUNDING):
+            heading = sheet.table.headings[sheet.columns[first]]
+            raise sheet.table.at(row).error(
+                f"{first} and {other} disagree; beside the file's name, give the heading of the "
+                f"one that counts, as in {first} = {shown(heading)}"
+            )
+    return found[first]
+
+
 def _line(sheet: _Sheet, row: int, spelled: Callable[[str], str]) -> Line:
-    place = sheet.table.at(row)
-    key = next(key for key in _RESISTANCES if key in sheet.columns)
-    ohm = sheet.number(row, key, needed=True) or 0.0
-    if key == "milliohm":
-        ohm /= 1000
-    elif key == "per_unit":
-        if sheet.source.base_ohm is None:
-            raise sheet.table.place.error("per_unit needs base_ohm, beside the file's name")
-        ohm *= sheet.source.base_ohm
-    elif key == "ohm_per_km":
-        km = sheet.number(row, "length_km", needed=True)
-        if km is None and (metres := sheet.number(row, "length_m", needed=True)) is not None:
-            km = metres / 1000
-        if km is None:
-            raise sheet.table.place.error("ohm_per_km needs a column length_km or length_m")
-        ohm *= km
+    place, base_ohm = sheet.table.at(row), sheet.source.base_ohm
+    factors: dict[str, Callable[[], float]] = {"ohm": lambda: 1.0, "milliohm": lambda: 0.001}
+    if base_ohm:
+        factors["per_unit"] = lambda: base_ohm
+    if sheet.columns.keys() & {"length_km", "length_m"}:
+        lengths = {"length_km": lambda: 1.0, "length_m": lambda: 0.001}
+        factors["ohm_per_km"] = lambda: _agreed(sheet, row, lengths)
+    if not sheet.columns.keys() & factors:
+        raise sheet.table.place.error(
+            "per_unit needs base_ohm, beside the file's name"
+            if "per_unit" in sheet.columns
+            else "ohm_per_km needs a column length_km or length_m"
+        )
+    ohm = _agreed(sheet, row, factors)
     if (cables := sheet.number(row, "parallel")) is not None:
         if cables < 1:
             raise (place / "parallel").error(f"expected 1 or more cables, got {cables:g}")

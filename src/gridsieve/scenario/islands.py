@@ -15,6 +15,7 @@ from gridsieve.scenario.model import Bus, Island, Line, Meter
 from gridsieve.scenario.place import Place, shown
 
 _WRITTEN_KEYS = ("buses", "lines", "meters", "links")
+KEYS = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
 _SHARED_KEYS = ("name", "count", "volts", "droop", "policy", "options")
 
 
@@ -64,9 +65,8 @@ def plan(
 def _read(
     table: dict[str, Any], base: Path, place: Place, notify: Callable[[str], None]
 ) -> tuple[Recipe, Island | None]:
-    known = (*Recipe.__struct_fields__, *_WRITTEN_KEYS)
     for key in table:
-        (place / key).choose("key", key, known)
+        (place / key).choose("key", key, KEYS)
     lists = {key: table[key] for key in _WRITTEN_KEYS if key in table}
     recipe = place.convert({key: table[key] for key in table if key not in lists}, Recipe)
     _check_name(recipe.name, place / "name")

@@ -2,6 +2,8 @@
 
 FILE_BYTES = 2 * 2**30
 STREAM_BYTES = 64 * 2**20  # of a pipe or a device, whose size is not known
+GRID_FILE_BYTES = 64 * 2**20  # of a table of buses, lines or links
+GRID_FILE_ROWS = 100_000  # more than an island holds, as rows may add up or be out of service
 CONTROLLERS = 100_000
 CONTROLLERS_PER_ISLAND = 256
 BUSES_PER_ISLAND = 1024

@@ -80,6 +80,7 @@ class Bus(Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     load_kw: Number = 0.0
     load_ohm: Positive | None = None
     load_a: Number = 0.0
+    generation_kw: Number = 0.0  # constant power beside the loads; what scales them leaves it
 
 
 class Line(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -252,7 +253,7 @@ class Profile(Struct, kw_only=True, forbid_unknown_fields=True):
     start: str | None = None  # a time in the table; left out, its first row's
     drives: str | None = None
     unit: str | None = None
-    multiply: Size = 1.0
+    multiply: Size | None = None  # left out, 1
     columns: dict[str, str | list[str]] = {}  # by bus: the heading, or several to add up
     bus_column: str | None = None  # for a table with a row for each time and bus
     value_column: str | None = None
@@ -268,7 +269,8 @@ class Profile(Struct, kw_only=True, forbid_unknown_fields=True):
 class Series(Struct, kw_only=True, forbid_unknown_fields=True):
     """One column of a profile, with its times turned into rounds. A value holds until the next."""
 
-    drives: str  # scale (of the starting loads), load_kw, factor (on any load), min_kw or max_kw
+    # scale (of the starting loads), load_kw, factor (on any load), generation_kw, min_kw or max_kw
+    drives: str
     nodes: list[str]  # full names
     rounds: bytes  # little-endian int32, rising
     values: bytes  # little-endian float64

@@ -1,6 +1,7 @@
 """Profiles: tables of loads or limits over time, sped up and turned into series."""
 
 import fnmatch
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,11 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import draw, limits, times
+from gridsieve.scenario import draw, limits, steps, times
 from gridsieve.scenario.generate import nominal_kw
+from gridsieve.scenario.generation import has_load
 from gridsieve.scenario.model import Island, Profile, Series, Settings
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller
+from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller, tidy
 
 Numbers = NDArray[np.float64]
 _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and decimal mark
@@ -23,6 +25,9 @@ _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
 _THREADS = 8
+_STATED_UNIT = re.compile(r"%|(?<![^\W_])[km]?wh?(?=[)\]]?$)")  # in a heading
+_FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
+_DAY_S = 86400
 _PICK = (
     'To pick columns, give the profile columns = { BUS = "HEADING" }; '
     "for a table with a row for each bus, bus_column and value_column"
@@ -36,8 +41,16 @@ _GAP_MARKS_ABOVE = (999, 999.9, 9999, 9999.9, 99999, 999999, 32767, 65535)
 class _Column(NamedTuple):
     heading: str
     nodes: list[str]
+    seconds: Numbers
+    values: Numbers  # at those times; NaN only before the first value
+
+
+class _Part(NamedTuple):
+    """The cells of one column, or of one name's rows, before those of a list are summed."""
+
+    name: str
     rows: Sequence[int]
-    values: Numbers  # for those rows; NaN is a gap
+    column: int
 
 
 def read(
@@ -80,40 +93,58 @@ class _Reader:
         self._unit = (place / "unit").choose("unit", unit, units or ["scale", *KW_IN])
         self._islands = draw.matching(profile.island, islands, place / "island")
         self._base_kw: dict[str, float] = {}  # what a scale of 1 is, by bus
+        self._generating: set[str] = set()  # the buses that have a `generation_kw`
+        self._loadless: set[str] = set()  # and those of them that have no load
         self._by_name: dict[str, list[str]] = {}
         for island in map(islands.__getitem__, self._islands):
             for bus in island.converters if self._limit else island.buses:
                 node = f"{island.name}/{bus.name}"
                 rated = bus.rating_kw if self._limit else None
                 self._base_kw[node] = rated or nominal_kw(bus, island.volts)
+                if bus.generation_kw and not self._limit:
+                    self._generating.add(node)
+                    if not has_load(bus):
+                        self._loadless.add(node)
+                        self._base_kw[node] -= bus.generation_kw
                 for name in (bus.name, node):
                     self._by_name.setdefault(name, []).append(node)
         self._spelled = speller(self._by_name)
 
         key = profile.file, profile.decimal
         if key not in tables or self._fit(tables[key].headings) < 1:
-            tables[key] = Table(
-                base / profile.file, self._fit, notify, decimal=profile.decimal, footer=True
-            )
+            names = {
+                *self._by_name,
+                *(n for one in profile.columns.values() for n in _several(one)),
+            }
+            path, decimal = base / profile.file, profile.decimal
+            tables[key] = Table(path, self._fit, notify, decimal=decimal, footer=True, names=names)
         table = self._table = tables[key]
-        own = self._time_columns()
+        self._own = self._time_columns()
         table.require_rows()
-        self._times = None if profile.step_s else times.Times(table, own, self._reading())
-        self.series = list(self._series(self._columns(own)))
+        self._times: times.Times | None = None
+        self.series = list(self._series(self._columns()))
 
     def compare(self, earlier: "_Reader") -> None:
         """Refuse two tables that would be shifted against each other unasked."""
         ours, theirs = self._times, earlier._times
         placed = any(p.at is not None or p.start for p in (self._profile, earlier._profile))
         together = not placed and set(self._islands) & set(earlier._islands)
-        comparable = ours and theirs and ours.kind == theirs.kind != "count"
-        if ours and theirs and together and comparable and self._first != earlier._first:
-            first = (ours if self._first < earlier._first else theirs).texts[0]
-            raise self._place.error(
-                f"{self._profile.file} begins at {ours.texts[0]}, and {earlier._profile.file} at "
-                f'{theirs.texts[0]}; give both start = "{first}" to line them up, or at = 0 to '
-                "begin each in round 0"
-            )
+        if ours and theirs and together and (apart := self._first - earlier._first):
+            files = self._profile.file, earlier._profile.file
+            begins = f"{files[0]} begins at {ours.texts[0]}, and {files[1]} at {theirs.texts[0]}"
+            if ours.kind == theirs.kind:
+                starts = [(ours if apart < 0 else theirs).texts[0]] * 2
+                if ours.kind == "count":
+                    starts = [
+                        one.written(min(self._first, earlier._first)) for one in (ours, theirs)
+                    ]
+                give = " and ".join(f'start = "{start}"' for start in dict.fromkeys(starts))
+                raise self._place.error(
+                    f"{begins}; give {'both' if starts[0] == starts[1] else 'them'} {give} to "
+                    "line them up, or at = 0 to begin each in round 0"
+                )
+            if apart % _DAY_S or min(self._first, earlier._first) > 365 * _DAY_S:
+                self._table.note(f"{begins}; each begins in round 0 unless it is given a start")
         if both := self._driven() & earlier._driven():
             self._table.note(
                 f"{earlier._profile.file} drives {min(both)[1]} too; "
@@ -121,22 +152,25 @@ class _Reader:
             )
 
     def _driven(self) -> set[tuple[str, str]]:
-        drives = "load" if self._drives == "generation" else self._drives
-        return {(drives, node) for series in self.series for node in series.nodes}
+        return {(self._drives, node) for series in self.series for node in series.nodes}
 
     def _named(self) -> list[str]:
         """The headings that the scenario gives."""
         profile = self._profile
-        named = [profile.time, profile.bus_column, profile.value_column, *profile.columns.values()]
+        named = [profile.time, profile.bus_column, profile.value_column]
+        named += [] if profile.bus_column else profile.columns.values()
         return [heading for given in named for heading in _several(given)]
 
     def _fit(self, cells: list[str]) -> float:
         found = [bool(find(heading, cells)) for heading in self._named()]
         if self._profile.time is None and not self._profile.step_s:
             found.append(bool(times.columns(cells)))
-        if not found:
-            return any(self._spelled(c) in self._by_name or plain(c) == _EVERY_BUS for c in cells)
+        if not self._profile.columns and self._profile.bus_column is None:
+            found.append(any(map(self._is_bus, cells)))
         return sum(found) / len(found)
+
+    def _is_bus(self, heading: str) -> bool:
+        return self._spelled(heading) in self._by_name or plain(heading) == _EVERY_BUS
 
     def _time_columns(self) -> list[int]:
         table, profile = self._table, self._profile
@@ -161,56 +195,105 @@ class _Reader:
         except (KeyError, ValueError, OSError):
             cause = f'unknown time zone {shown(profile.timezone)}; write one such as "Europe/Oslo"'
             raise (self._place / "timezone").error(cause) from None
-        return times.TimeFormat(profile.time_format, profile.time_unit, zone)
+        return times.TimeFormat(
+            profile.time_format, profile.time_unit, zone, profile.time is not None
+        )
 
-    def _columns(self, own: list[int]) -> list[_Column]:
-        """Each column of values, or each bus's rows in a table that has a row for each bus."""
+    def _sources(self) -> dict[str, list[_Part]]:
+        """By the name of what they drive: the columns, or the rows of a name in `bus_column`."""
         table, profile = self._table, self._profile
-        every = range(table.rows)
-        sources: dict[str, tuple[Sequence[int], list[int]]] = {}  # by heading: rows and columns
+        for bus, given in profile.columns.items():
+            if given == []:
+                raise (self._place / "columns" / bus).error("the list has no heading")
+        lists = {bus: _several(given) for bus, given in profile.columns.items()}
         if profile.bus_column is not None or profile.value_column is not None:
             if profile.bus_column is None or profile.value_column is None:
                 raise self._place.error("give both bus_column and value_column, or neither")
             names, values = table.column(profile.bus_column), table.column(profile.value_column)
+            table.take_units([values])
             rows: dict[str, list[int]] = {}
             for row, cell in enumerate(table.cells(names)):
                 rows.setdefault(table.whole(cell, row, names), []).append(row)
-            sources = {name: (found, [values]) for name, found in rows.items()}
-            if profile.columns:
-                for name in map(str, profile.columns.values()):
-                    (self._place / "columns").choose("name in bus_column", name, sources)
-                if rest := [shown(n) for n in sources if n not in profile.columns.values()]:
-                    table.note(f"ignored the rows of {listed(rest)}")
-                sources = {bus: sources[str(name)] for bus, name in profile.columns.items()}
-            own = [*own, names]
-        elif profile.columns:
-            for bus, given in profile.columns.items():
-                if given == []:
-                    raise (self._place / "columns" / bus).error("the list has no heading")
-                sources[bus] = every, [table.column(heading) for heading in _several(given)]
-        else:
-            for at, heading in enumerate(table.headings):
-                known = self._spelled(heading) in self._by_name or plain(heading) == _EVERY_BUS
-                if at not in own and heading and (known or table.has_numbers(at)):
-                    if heading in sources:
-                        raise table.place.error(f"the header has the column {shown(heading)} twice")
-                    sources[heading] = every, [at]
+            lists = lists or {name: [name] for name in rows}
+            wanted = {name: None for each in lists.values() for name in each}
+            for name in wanted:
+                (self._place / "columns").choose("name in bus_column", name, rows)
+            if rest := [shown(name) for name in rows if name not in wanted]:
+                table.note(f"ignored the rows of {listed(rest)}")
+            return {bus: [_Part(n, rows[n], values) for n in each] for bus, each in lists.items()}
+        columns = {bus: [table.column(heading) for heading in each] for bus, each in lists.items()}
+        for at, heading in enumerate(() if lists else table.headings):
+            if at not in self._own and heading and (self._is_bus(heading) or table.has_numbers(at)):
+                if heading in columns:
+                    raise table.place.error(f"the header has the column {shown(heading)} twice")
+                columns[heading] = [at]
+        table.take_units([at for each in columns.values() for at in each])
+        every = range(table.rows)
+        return {
+            bus: [_Part(table.headings[at], every, at) for at in each]
+            for bus, each in columns.items()
+        }
+
+    def _columns(self) -> list[_Column]:
+        table, profile, sources = self._table, self._profile, self._sources()
         if not sources:
             raise table.place.error("a profile needs a column for at least one bus")
-        used = sorted({at for _, columns in sources.values() for at in columns})
-        table.ignore(sorted(set(range(len(table.headings))).difference(used, own)))
+        parts = [part for each in sources.values() for part in each]
+        used = tuple(sorted({part.column for part in parts}))
+        names = [] if profile.bus_column is None else [table.column(profile.bus_column)]
+        rest = sorted(set(range(len(table.headings))).difference(used, self._own, names))
+        table.ignore(rest)
         nodes = self._share_out(sources)
+        if not profile.step_s:
+            self._times = times.Times(table, self._own, self._reading(), used)
         with ThreadPoolExecutor(_THREADS) as pool:
-            numbers = dict(zip(used, pool.map(self._numbers, used), strict=True))
+            numbers = dict(
+                zip(used, pool.map(lambda at: self._numbers(at, used), used), strict=True)
+            )
         if gaps := [shown(table.headings[at]) for at in used if np.isnan(numbers[at]).any()]:
             table.note(f"the value before holds through the gaps in {listed(gaps)}")
+        if profile.step_s:
+            steps.check_last_row(table, self._own, rest, list(numbers.values()))
+        groups = {id(part.rows): part.rows for part in parts}
+        seconds = {key: self._seconds(rows) for key, rows in groups.items()}
         found = []
-        for name, (own_rows, columns) in sources.items():
-            total = sum((numbers[at] for at in columns[1:]), numbers[columns[0]])
+        for name, each in sources.items():
             if nodes[name]:
-                taken = total if own_rows is every else total[own_rows]
-                found.append(_Column(name, nodes[name], own_rows, taken))
+                held = [(seconds[id(p.rows)], self._held(p, numbers[p.column])) for p in each]
+                found.append(_Column(name, nodes[name], *self._summed(name, held)))
         return found
+
+    def _seconds(self, rows: Sequence[int]) -> Numbers:
+        if self._times:
+            return self._times.seconds(rows)
+        step_s = self._profile.step_s or 0.0
+        if self._profile.bus_column is None:
+            return step_s * steps.counted(self._table, timed=bool(self._own))
+        return step_s * np.arange(len(rows), dtype=np.float64)
+
+    def _held(self, part: _Part, numbers: Numbers) -> Numbers:
+        """A part's values, each held through the gaps that follow it."""
+        values = numbers if len(part.rows) == len(numbers) else numbers[part.rows]
+        if (gaps := np.isnan(values)).all():
+            raise (self._table.place / part.name).error("the column has no values")
+        if gaps.any():
+            values = values[np.maximum.accumulate(np.where(gaps, 0, np.arange(len(gaps))))]
+        return values
+
+    def _summed(self, name: str, parts: list[tuple[Numbers, Numbers]]) -> tuple[Numbers, Numbers]:
+        """The times at which any part has a row, and the sum of all that have begun by then."""
+        seconds = parts[0][0]
+        if not parts[1:]:
+            return parts[0]
+        if any(own is not seconds for own, _ in parts):
+            seconds = np.unique(np.concatenate([own for own, _ in parts]))
+        values = np.array(
+            [np.r_[np.nan, v][own.searchsorted(seconds, "right")] for own, v in parts]
+        )
+        unknown = np.isnan(values)
+        if (unknown.any(axis=0) != unknown.all(axis=0)).any():
+            self._table.note(f"in the sum for {shown(name)}, a part is 0 until its first value")
+        return seconds, np.where(unknown.all(axis=0), np.nan, np.nansum(values, axis=0))
 
     def _share_out(self, names: Iterable[str]) -> dict[str, list[str]]:
         """The buses that each name drives. A full name beats a bus's, a glob, and then all."""
@@ -219,8 +302,9 @@ class _Reader:
             if (spelled := self._spelled(name)) in self._by_name:
                 claims.append((3 if "/" in spelled else 2, name, self._by_name[spelled]))
             elif plain(name) == _EVERY_BUS:
-                claims.append((0, name, list(self._base_kw)))
-            elif self._profile.columns and (matches := fnmatch.filter(self._base_kw, name)):
+                spared = self._loadless if self._unit == "scale" else ()
+                claims.append((0, name, [node for node in self._base_kw if node not in spared]))
+            elif self._profile.columns and (matches := self._matching(name)):
                 claims.append((1, name, matches))
             else:
                 what = "converter" if self._limit else "bus"
@@ -239,9 +323,32 @@ class _Reader:
             shares[name].append(node)
         return shares
 
-    def _numbers(self, column: int) -> Numbers:
+    def _matching(self, glob: str) -> list[str]:
+        """A glob is for the buses' own names, or for their full names if it has a ``/``."""
+        names = (name for name in self._by_name if ("/" in name) == ("/" in glob))
+        return [node for name in fnmatch.filter(names, glob) for node in self._by_name[name]]
+
+    def _check_unit(self, column: int) -> None:
+        """Do not take for the usual unit what the heading, or a row under it, gives in another."""
+        table, profile, heading = self._table, self._profile, self._table.headings[column]
+        own = "" if self._spelled(heading) in self._by_name else tidy(heading)
+        stated = _STATED_UNIT.search(table.units.get(column, own))
+        if not stated or stated[0] == self._unit or profile.multiply is not None:
+            return
+        cause = f"the column {shown(heading)} is in {stated[0]}"
+        if stated[0] == "%" and self._unit == "scale":
+            if not any("%" in cell for cell in table.texts(column)):
+                raise table.place.error(f"{cause}; give multiply = 0.01, or 1 if 1 is the whole")
+        elif profile.unit is not None:
+            table.note(f"{cause}, but is read as unit = {shown(profile.unit)} says")
+        else:
+            give = f'unit = "{stated[0]}"' if stated[0] in KW_IN else "a unit, and multiply,"
+            raise table.place.error(f"{cause}; give the profile {give} to read it so")
+
+    def _numbers(self, column: int, quantities: tuple[int, ...]) -> Numbers:
         table, missing = self._table, self._profile.missing
-        values = table.numbers(column, "%" if self._unit == "scale" else self._unit)
+        self._check_unit(column)
+        values = table.numbers(column, "%" if self._unit == "scale" else self._unit, quantities)
         if missing:
             values = np.where(np.isin(values, missing), np.nan, values)
         for worst in (np.fmin.reduce(values), np.fmax.reduce(values)):
@@ -264,13 +371,7 @@ class _Reader:
 
     def _series(self, columns: list[_Column]) -> Iterator[Series]:
         profile, settings = self._profile, self._settings
-        groups = {id(column.rows): column.rows for column in columns}
-        seconds = {
-            key: self._times.seconds(rows)
-            if self._times
-            else np.arange(len(rows)) * (profile.step_s or 0.0)
-            for key, rows in groups.items()
-        }
+        seconds = {id(column.seconds): column.seconds for column in columns}
         self._first = zero = min((found[0] for found in seconds.values()), default=0.0)
         if profile.start is not None:
             if self._times is None:
@@ -278,7 +379,7 @@ class _Reader:
             zero = self._times.of(profile.start, self._place / "start")
             if all(found[-1] < zero for found in seconds.values()):
                 raise (self._place / "start").error("after the table's last row")
-        kept, late, last = {}, 0, 0
+        kept, late, passed_over, last = {}, 0, 0, 0
         for key, found in seconds.items():
             with np.errstate(over="ignore"):
                 passed = 1000 * (found - zero) / profile.compress / settings.round_ms
@@ -286,6 +387,19 @@ class _Reader:
             rows = np.flatnonzero((np.diff(rounds, append=-1) != 0) & (rounds < settings.rounds))
             kept[key] = rows, rounds[rows].astype(np.int32).tobytes()
             late, last = late + int((rounds >= settings.rounds).sum()), max(last, rounds[-1])
+            shared = (np.diff(rounds) == 0) & (found[:-1] >= zero) & (rounds[1:] < settings.rounds)
+            passed_over += int(shared.sum())
+        span = last - (profile.at or 0)
+        if passed_over and self._times and self._times.assumed and span < _FEWEST_ROUNDS:
+            raise self._times.doubt(
+                f"hours or days, for as seconds they fill only {span + 1} of the rounds; "
+                'give a time_unit such as "h" or "days", or "s" if they are seconds'
+            )
+        if passed_over:
+            self._table.note(
+                f"passed over {passed_over} of {self._table.rows} rows, as only the last in each "
+                "round counts; a smaller compress keeps more"
+            )
         if late and not settings.open_ended:
             self._table.note(
                 f"dropped {late} of {self._table.rows} rows, which fall after the end; "
@@ -293,10 +407,9 @@ class _Reader:
             )
         for column in columns:
             self._check_sense(column)
-            rows, when = kept[id(column.rows)]
+            rows, when = kept[id(column.seconds)]
             values = column.values
-            if (gaps := np.isnan(values)).any():
-                values = values[np.maximum.accumulate(np.where(gaps, 0, np.arange(len(gaps))))]
+            if np.isnan(values[0]):
                 rows = rows[~np.isnan(values[rows])]
                 when = when[len(when) - 4 * len(rows) :]
             if len(rows):
@@ -307,8 +420,6 @@ class _Reader:
         starts = [self._base_kw[node] for node in column.nodes]
         least, most = np.fmin.reduce(column.values), np.fmax.reduce(column.values)
         place = self._table.place / column.heading
-        if np.isnan(least):
-            raise place.error("the column has no values")
         if self._drives == "load_factor" and least < 0:
             raise place.error(f"a factor cannot be negative, got {least:g}")
         if self._drives == "load" and self._unit == "scale" and not any(starts):
@@ -318,6 +429,11 @@ class _Reader:
             )
         if self._profile.drives is not None:
             return
+        if self._unit != "scale" and least < 0 < most and self._generating & {*column.nodes}:
+            raise place.error(
+                "it changes sign, so it may be net of the bus's generation_kw; if so, take that "
+                'out of the bus table, and if not, give drives = "load"'
+            )
         if self._unit == "scale" and least < 0:
             if most <= 0:
                 raise place.error(
@@ -333,11 +449,14 @@ class _Reader:
             )
 
     def _converted(self, column: _Column, when: bytes, values: Numbers) -> Iterator[Series]:
-        factor = self._profile.multiply * KW_IN.get(self._unit, 1.0)
-        by_factor = {-factor if self._drives == "generation" else factor: column.nodes}
+        multiply = 1.0 if self._profile.multiply is None else self._profile.multiply
+        factor = multiply * KW_IN.get(self._unit, 1.0)
+        by_factor = {factor: column.nodes}
         drives = "scale" if self._unit == "scale" else "load_kw"
         if self._drives == "load_factor":
             drives = "factor"
+        elif self._drives == "generation":
+            drives = "generation_kw"
         elif self._limit:
             drives = self._drives
             if self._unit == "scale":

@@ -11,9 +11,11 @@ from gridsieve.scenario import (
     draw,
     events,
     expect,
+    generation,
     islands,
     limits,
     overrides,
+    policies,
     programs,
     rigs,
     series,
@@ -21,7 +23,7 @@ from gridsieve.scenario import (
 from gridsieve.scenario.model import Event, Island, Profile, Scenario, Settings, Span
 from gridsieve.scenario.place import Place
 
-POLICIES = ("screened", "average", "trim", "threshold")
+POLICIES = tuple(policies.OPTIONS)
 
 
 class Document(Settings, kw_only=True):
@@ -48,6 +50,8 @@ def resolve(
     for key in ("island", "event", "profile", "series", "program"):
         if isinstance(data.get(key), dict):
             raise (place / key).error(f"write [[{key}]], with two brackets; in Python, a list")
+    if "control.policy" in changes:
+        data = policies.replaced(data, changes["control.policy"] or POLICIES[0], notify)
     tables = overrides.apply(data, changes, place)
     _check_placement(tables, place)
     document = place.convert(tables, Document)
@@ -59,7 +63,9 @@ def resolve(
         place / "control" / "policy",
     )
     for number, table in enumerate(document.island):
-        if "control.policy" in changes and f"island.{number}.policy" not in changes:
+        if table.get("policy") is policies.REPLACED:
+            if table.get("options"):
+                notify(f"dropped the options of island[{number}], as its policy is replaced")
             table = {key: table[key] for key in table if key not in ("policy", "options")}
         elif isinstance(policy := table.get("policy"), str):
             here = place / "island" / number / "policy"
@@ -104,9 +110,11 @@ def resolve(
 
         # Like events, rows are checked against the file's own length, and then cut to the run's.
         whole = structs.replace(document, rounds=max(written_rounds, document.rounds))
-        read = profiles.read(document.profile, built, whole, base, place / "profile", notify)
-        driven += series.read(read, built, document.rounds, base, place / "profile")
-    scenario = Scenario(**settings, islands=list(built.values()), events=fitting, series=driven)
+        driven += profiles.read(document.profile, built, whole, base, place / "profile", notify)
+    settled, driven = generation.settle(list(built.values()), driven)
+    if document.profile:
+        driven = series.read(driven, built, document.rounds, base, place / "profile")
+    scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
     rigs.check(scenario, place)
     _check_writable(scenario, place)
     return scenario

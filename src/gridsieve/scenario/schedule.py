@@ -19,10 +19,11 @@ if TYPE_CHECKING:
 CURRENT_LIMIT: Final = 1.5  # the share that no converter passes, either way
 _NEVER: Final = 1 << 62
 
-DRIVES: Final = ("scale", "load_kw", "factor", "min_kw", "max_kw")
+DRIVES: Final = ("scale", "load_kw", "factor", "generation_kw", "min_kw", "max_kw")
 _SCALE: Final = 0
 _FACTOR: Final = 2
-_MIN_KW: Final = 3
+_GENERATION: Final = 3
+_MIN_KW: Final = 4
 
 
 @final
@@ -115,11 +116,12 @@ class Schedule:
         self._other_kw = vec[float]([0.0] * len(buses))  # a load that is no multiple of them
         self._since = vec[i64]([-1] * len(buses))
         self._factor = vec[float]([1.0] * len(buses))
+        self._generation = vec[float]([bus.generation_kw for bus in buses])
         self._rating = vec[float]([bus.rating_kw or 0.0 for bus in converters])
         self._floors = [_Limit(-1e300 if b.min_kw is None else b.min_kw) for b in converters]
         self._ceilings = [_Limit(1e300 if b.max_kw is None else b.max_kw) for b in converters]
 
-        self.power_kw = self._power[:]
+        self.power_kw = vec[float]([bus.load_kw - bus.generation_kw for bus in buses])
         self.current_kw = self._current[:]
         self.resistance_kw = self._resistance[:]
         self.min_share = self._rating[:]
@@ -199,6 +201,9 @@ class Schedule:
             if drives == _FACTOR:
                 self._factor[bus] = value
                 self._write_load(bus)
+            elif drives == _GENERATION:
+                self._generation[bus] = value
+                self._write_load(bus)
             elif drives >= _MIN_KW:
                 limit = self._floors[bus] if drives == _MIN_KW else self._ceilings[bus]
                 limit.set(since, value)
@@ -225,7 +230,8 @@ class Schedule:
     def _write_load(self, bus: i64) -> None:
         factor = self._factor[bus]
         scale = factor * self._scale[bus]
-        self.power_kw[bus] = scale * self._power[bus] + factor * self._other_kw[bus]
+        drawn = scale * self._power[bus] + factor * self._other_kw[bus]
+        self.power_kw[bus] = drawn - self._generation[bus]
         self.current_kw[bus] = scale * self._current[bus]
         self.resistance_kw[bus] = scale * self._resistance[bus]
 

@@ -12,11 +12,11 @@ import math
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
-from functools import cache, cached_property
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from functools import cache
 from itertools import islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +25,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from gridsieve.errors import InputError
 from gridsieve.scenario.place import Place, decoded, read_bytes, shown
 
 if TYPE_CHECKING:
@@ -44,7 +45,23 @@ _NUMBERS = {
     ".": re.compile(r"[+-]?(?:(?:[1-9]\d{0,2}(?:[, ']\d{3})+|\d+)(?:\.\d*)?|\.\d+)(?:e[+-]?\d+)?"),
     ",": re.compile(r"[+-]?(?:(?:[1-9]\d{0,2}(?:[. ']\d{3})+|\d+)(?:,\d*)?|,\d+)(?:e[+-]?\d+)?"),
 }
+_SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
+_UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
+_UNIT_OF_ROW = re.compile(r"[km]?w|%|p\.?u\.?|m?ohms?(/km)?")
+_PER_SECOND = {"s": 1e0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
+
+
+class TooManyRows(InputError):
+    """A table has more rows than its reader takes."""
+
+
+class Hole(NamedTuple):
+    """A line between rows that is empty or commented out."""
+
+    row: int  # the one that follows it
+    line: int
+    kind: Literal["empty line", "empty cells", "comment"]
 
 
 class Table:
@@ -52,6 +69,7 @@ class Table:
 
     `fit` says how well a row would do as the header: 1 if it will, and less the more it lacks.
     With `footer`, text without numbers that follows an empty line at the end is skipped.
+    A row that begins with one of the `names` is no comment, even if that begins with ``#``.
     """
 
     def __init__(
@@ -62,8 +80,15 @@ class Table:
         *,
         decimal: str | None = None,
         footer: bool = False,
+        names: Collection[str] = (),
+        most_rows: int | None = None,
     ) -> None:
         self.place, self._notify, self._decimal = Place(str(path)), notify, decimal
+        self._names, self._most_rows = names, most_rows
+        self._learned: dict[tuple[int, ...], set[str]] = {}
+        self.holes: list[Hole] = []
+        self.units: dict[int, str] = {}  # by column, from a row under the header
+        self.durations: set[int] = set()  # columns whose type says that they are seconds
         self._separator, self._row_word = ",", "line"
         self._columns: Sequence[Any]
         self._lines: Sequence[int]
@@ -76,11 +101,14 @@ class Table:
             except csv.Error as error:
                 cause = f"not a CSV table: {error}; check its double quotes"
                 raise self.place.error(cause) from None
-        self.rows = len(self._lines)
+
+    @property
+    def rows(self) -> int:
+        return len(self._lines)
 
     def at(self, row: int, column: int | None = None) -> Place:
         place = Place(self.place.file, f"{self._row_word} {self._lines[row]}")
-        return place if column is None else place / self.headings[column]
+        return place if column is None else place / (self.headings[column] or "the index")
 
     def note(self, text: str) -> None:
         self._notify(f"{self.place.file}: {text}")
@@ -98,19 +126,45 @@ class Table:
         if not self.rows:
             raise self.place.error("the table has a header but no rows")
 
+    def take_units(self, quantities: Collection[int]) -> None:
+        """Set aside a first row that gives the units of these columns."""
+        if self._row_word == "row" or not self.rows:
+            return
+        words = [tidy(cells[0].as_py() or "").strip("()[]") for cells in self._columns]
+        stated = any(_UNIT_OF_ROW.fullmatch(words[at]) for at in quantities)
+        if stated and not any(map(_is_number, words)):
+            self.note(f"took {self.at(0).key} for the columns' units")
+            self.units = {at: word for at, word in enumerate(words) if word not in BLANK}
+            self._columns, self._lines = [cells[1:] for cells in self._columns], self._lines[1:]
+            self.holes = [hole._replace(row=hole.row - 1) for hole in self.holes if hole.row]
+            self.require_rows()
+
     def ignore(self, columns: Iterable[int]) -> None:
-        names = [shown(self.headings[at]) for at in columns if self.headings[at]]
+        names = [
+            shown(self.headings[at]) if self.headings[at] else f"number {at + 1}"
+            for at in columns
+            if self.headings[at] or (at and self._row_word == "line" and any(self.cells(at)))
+        ]
         if names:
             self.note(f"ignored the columns {listed(names)}")
 
     def cells(self, column: int) -> list[str | None]:
         """A column as text. None is where a row ended early."""
-        values = self._columns[column]
-        if not pa.types.is_string(values.type):
-            values = values.cast(pa.string())
+        try:
+            values = self._columns[column].cast(pa.string())
+        except pa.ArrowException:
+            cause = f"the column {shown(self.headings[column])} holds neither text nor numbers"
+            raise self.place.error(cause) from None
         if self._row_word == "row":
             values = values.fill_null("")
         return [cell and cell.strip() for cell in values.to_pylist()]
+
+    def texts(self, column: int) -> list[str]:
+        """A column that may hold anything. Bytes, lists and records have no text."""
+        try:
+            return [cell or "" for cell in self.cells(column)]
+        except InputError:
+            return []
 
     def whole(self, cell: str | None, row: int, column: int) -> str:
         if cell is None:
@@ -118,8 +172,13 @@ class Table:
             raise self.at(row, column).error(cause)
         return cell
 
-    def number(self, cell: str, row: int, column: int, unit: str = "") -> float | None:
-        """A cell's number: None if it is blank, NaN if unknown. The unit may follow the number."""
+    def number(
+        self, cell: str, row: int, column: int, unit: str = "", quantities: tuple[int, ...] = ()
+    ) -> float | None:
+        """A cell's number: None if it is blank, NaN if unknown. The unit may follow the number.
+
+        Only the columns of `quantities`, or else the cell's own, can settle its decimal mark.
+        """
         text = tidy(cell)
         if text in BLANK or text in UNKNOWN:
             return None if text in BLANK else math.nan
@@ -131,7 +190,7 @@ class Table:
         mark = marks[0]
         if marks[1:] and (either := _EITHER_WAY.fullmatch(text)):
             mark = either[1]
-            if self._marks != {mark}:
+            if self._known_marks(quantities or (column,)) != {mark}:
                 whole, decimal = text.replace(mark, ""), text.replace(mark, ".") + "0"
                 raise self.at(row, column).error(
                     f"{shown(cell)} can be read in two ways; write {whole} or {decimal}, or "
@@ -140,14 +199,16 @@ class Table:
         grouping = "., '".replace(mark, "")
         return float(text.translate(str.maketrans(mark, ".", grouping))) / (100 if percent else 1)
 
-    def numbers(self, column: int, unit: str = "") -> NDArray[np.float64]:
+    def numbers(
+        self, column: int, unit: str = "", quantities: tuple[int, ...] = ()
+    ) -> NDArray[np.float64]:
         """A whole column, with NaN where it is blank or unknown."""
-        values = self._columns[column]
+        values, marks = self._columns[column], self._known_marks(quantities or (column,))
         if self._row_word == "row" and not pa.types.is_temporal(values.type):
             plain_numbers = values
-        elif values.null_count or len(self._marks) != 1:
+        elif values.null_count or len(marks) != 1:
             plain_numbers = None
-        elif self._marks == {"."}:
+        elif marks == {"."}:
             plain_numbers = values
         else:  # a point there would be no decimal mark, so spoil it
             plain_numbers = pc.replace_substring(pc.replace_substring(values, ".", "!"), ",", ".")
@@ -160,59 +221,80 @@ class Table:
         cells = self.cells(column)
         for row, cell in enumerate(cells):
             if cell not in known:
-                known[cell] = self.number(self.whole(cell, row, column), row, column, unit)
+                text = self.whole(cell, row, column)
+                known[cell] = self.number(text, row, column, unit, quantities)
         return np.array([known[cell] for cell in cells], np.float64)
 
     def has_numbers(self, column: int) -> bool:
-        return any(_is_number(cell or "") for cell in self.cells(column))
+        return any(map(_is_number, self.texts(column)))
 
-    @cached_property
-    def _marks(self) -> set[str]:
-        """The decimal marks that the file is known to use."""
+    def _known_marks(self, columns: tuple[int, ...]) -> set[str]:
+        """The decimal marks that these columns are known to use."""
         if self._decimal or self._row_word == "row":
             return {self._decimal or "."}
-        rows = max(3, _SAMPLE_CELLS // len(self._columns))
-        cells = {tidy(cell or "") for cells in self._columns for cell in cells[:rows].to_pylist()}
-        found = {marks[0] for cell in cells if len(marks := _marks(cell)) == 1}
-        return found or (set() if self._separator == ";" else {"."})
+        if columns not in self._learned:
+            own = [self._columns[at] for at in columns]
+            rows = max(3, _SAMPLE_CELLS // len(own))
+            found = _telling_marks(cells[:rows] for cells in own)
+            if not found:  # among commas, a decimal comma would have shown
+                found = {"."} if self._separator == "," else _telling_marks(map(pc.unique, own))
+            self._learned[columns] = found
+        return self._learned[columns]
+
+    def _check_length(self, rows: int) -> None:
+        if self._most_rows is not None and rows > self._most_rows:
+            raise TooManyRows(f"{self.place.file}: more than {self._most_rows:,} rows")
 
     def _read_parquet(self, content: bytes) -> None:
         try:
-            table = pq.ParquetFile(pa.BufferReader(content)).read()
+            file = pq.ParquetFile(pa.BufferReader(content))
+            self._check_length(file.metadata.num_rows)
+            table = file.read()
         except (pa.ArrowException, OSError) as error:
             raise self.place.error(f"not a Parquet table: {error}") from None
-        if nested := [field.name for field in table.schema if pa.types.is_nested(field.type)]:
-            raise self.place.error(f"the column {shown(nested[0])} holds lists or records")
-        # pandas calls an index that has no name this; in a CSV file its heading is empty.
-        self.headings = [name.replace("__index_level_0__", "") for name in table.column_names]
-        self._columns, self._lines = table.columns, range(1, table.num_rows + 1)
+        headings = _without_index_name(table.column_names)
+        order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
+        self.headings, columns = [headings[at] for at in order], table.select(order).columns
+        for at, values in enumerate(columns):
+            if pa.types.is_duration(values.type):
+                counts = values.cast(pa.int64()).cast(pa.float64(), safe=False)
+                columns[at] = pc.divide(counts, _PER_SECOND[values.type.unit])
+                self.durations.add(at)
+        self._columns, self._lines = columns, range(1, table.num_rows + 1)
         self._row_word = "row"
 
     def _read_csv(self, content: bytes, fit: Callable[[list[str]], float], footer: bool) -> None:
-        text = decoded(content, self.place)
-        head = text[:_HEAD_CHARACTERS]
-        self._separator, above, header_line, self.headings = self._header(head, fit)
-        if len(content) < _BULK_BYTES or not self._read_in_bulk(content, header_line):
-            reader = _reader(text, self._separator, strict=True)
-            self._read_rows(reader, islice(reader, above, None), footer)
+        head = decoded(content, self.place)[:_HEAD_CHARACTERS]
+        self._separator, above, header_line, written = self._header(head, fit)
+        self.headings = _without_index_name(written)
+        large = len(content) >= _BULK_BYTES and self._most_rows is None
+        if not large or not self._read_in_bulk(content, header_line):
+            self._read_rows(islice(_records(content, self._separator), above, None), footer)
 
     def _header(
         self, text: str, fit: Callable[[list[str]], float]
     ) -> tuple[str, int, int, list[str]]:
         """The separator, the rows and the lines up to the header's end, and the headings."""
-        readers = {separator: _reader(text, separator) for separator in _SEPARATORS}
+        readers = {each: _reader(io.StringIO(text, newline=""), each) for each in _SEPARATORS}
+        widest = dict.fromkeys(readers, 0)
         best, found = (-1.0, False, 0), None
         for count in range(1, _HEADER_WITHIN + 1):
+            fitted = best[0] >= 1
             for separator, reader in readers.items():
-                if any(cells := [cell.strip() for cell in next(reader, [])]):
-                    score = (fit(cells), not cells[0].startswith("#"), len(set(cells) - {""}))
+                if not any(cells := [cell.strip() for cell in next(reader, [])]):
+                    continue
+                comment, width = cells[0].startswith("#"), _width(cells)
+                cells[0] = cells[0].removeprefix("# ")  # as NumPy writes a header
+                # Buses may be numbered, but numbers under a row that could head them are data.
+                if not (_is_values(cells) and (fitted or width <= widest[separator])):
+                    score = (fit(_without_index_name(cells)), not comment, width)
                     if score > best:
                         best, found = score, (separator, count, reader.line_num, cells)
+                widest[separator] = max(widest[separator], 0 if comment else width)
             if best >= (1, True, 2):
                 break
         if found is None:
             raise self.place.error("the table is empty")
-        found[3][0] = found[3][0].removeprefix("# ")  # as NumPy writes a header
         return found
 
     def _read_in_bulk(self, content: bytes, header_line: int) -> bool:
@@ -238,25 +320,42 @@ class Table:
         self._lines = range(header_line + 1, header_line + 1 + len(first))
         return True
 
-    def _read_rows(self, reader: Reader, rest: Iterable[list[str]], footer: bool) -> None:
+    def _read_rows(self, records: Iterable[tuple[int, str, list[str]]], footer: bool) -> None:
+        width = _width(self.headings)
+        repeated = None if _is_values(self.headings) else self.headings
         rows: list[list[str]] = []
         lines: list[int] = []
+        hashed: list[tuple[int, list[str]]] = []  # comments such as #east,hill
         breaks: set[int] = set()  # the rows that follow an empty line
-        for raw in rest:
-            cells = [cell.strip() for cell in raw]
+        for line, text, cells in records:
             if not any(cells):
                 breaks.add(len(rows))
-            elif cells != self.headings and not _is_comment(cells):
+                bare = not text.strip(" \r\n")
+                self.holes.append(Hole(len(rows), line, "empty line" if bare else "empty cells"))
+            elif self._is_comment(text, cells):
+                if len(cells) >= width and any(_is_number(cell.lstrip("# ")) for cell in cells):
+                    self.holes.append(Hole(len(rows), line, "comment"))
+                if any(cells[1:]) and cells[0][1:2] not in " #":
+                    hashed.append((line, cells))
+            elif cells != repeated:
                 rows.append(cells)
-                lines.append(reader.line_num)
+                lines.append(line)
+            self._check_length(len(rows) + len(hashed))
+        if hashed and not rows:  # they are names, such as #1
+            lines, rows = [line for line, _ in hashed], [cells for _, cells in hashed]
+            self.holes, breaks = [], set()
+        elif hashed:
+            self.note(
+                f"skipped as comments: {listed([f'line {line}' for line, _ in hashed])}; "
+                "a name that begins with # needs double quotes"
+            )
         end = len(rows)
         while footer and end and not any(map(_is_number, rows[end - 1])):
             end -= 1
         if end and (starts := breaks.intersection(range(end, len(rows)))):
             self.note(f"skipped the footer, from line {lines[min(starts)]} on")
             del rows[min(starts) :], lines[min(starts) :]
-        width = max(number for number, text in enumerate(self.headings, start=1) if text)
-        self._lines = lines
+        self._lines, self.holes = lines, [hole for hole in self.holes if hole.row < len(rows)]
         for row, cells in enumerate(rows):
             if any(cells[width:]):
                 raise self.at(row).error(
@@ -267,6 +366,13 @@ class Table:
             pa.chunked_array([[row[at] if at < len(row) else None for row in rows]], pa.string())
             for at in range(len(self.headings))
         ]
+
+    def _is_comment(self, text: str, cells: list[str]) -> bool:
+        """A spreadsheet puts a comment in quotes if it has a separator; ``"#1"`` is a name."""
+        first = cells[0]
+        if not first.startswith("#") or first in self._names or _SPREADSHEET_ERROR.fullmatch(first):
+            return False
+        return first[1:2] in " #" or not any(cells[1:]) or not text.lstrip().startswith('"')
 
 
 @cache
@@ -302,18 +408,51 @@ def tidy(cell: str) -> str:
     return text.replace("\N{GREEK SMALL LETTER OMEGA}", "ohm")
 
 
-def _reader(text: str, separator: str, strict: bool = False) -> Reader:
-    lines = io.StringIO(text, newline="")
+def _reader(lines: Iterable[str], separator: str, strict: bool = False) -> Reader:
     return csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=strict)
 
 
-def _is_comment(cells: list[str]) -> bool:
-    """``#1,50`` may be a bus, so it stays."""
-    return cells[0].startswith("#") and (not any(cells[1:]) or cells[0][1:2] in " #")
+def _records(content: bytes, separator: str) -> Iterator[tuple[int, str, list[str]]]:
+    """Each row's line number, its first line as it was written, and its cells."""
+    written: list[str] = []
+
+    def lines() -> Iterator[str]:
+        for line in io.TextIOWrapper(io.BytesIO(content), "utf-8-sig", newline=""):
+            written.append(line)
+            yield line
+
+    reader = _reader(lines(), separator, strict=True)
+    for cells in reader:
+        yield reader.line_num, written[0], [cell.strip() for cell in cells]
+        written.clear()
+
+
+def _without_index_name(headings: list[str]) -> list[str]:
+    return ["" if _UNNAMED.fullmatch(heading) else heading for heading in headings]
+
+
+def _width(cells: list[str]) -> int:
+    return max((number for number, text in enumerate(cells, start=1) if text), default=0)
+
+
+def _is_values(cells: list[str]) -> bool:
+    """Whether a row has numbers, and nothing else but gaps."""
+    filled = [cell for cell in cells if tidy(cell) not in (*BLANK, *UNKNOWN)]
+    return bool(filled) and all(map(_is_number, filled))
 
 
 def _is_number(cell: str) -> bool:
-    return bool(_marks(tidy(cell).rstrip("%kmw ")))
+    return bool(_marks(_bare(cell)))
+
+
+def _bare(cell: str) -> str:
+    return tidy(cell).rstrip("%kmw ")
+
+
+def _telling_marks(columns: Iterable[Any]) -> set[str]:
+    """The decimal marks of the cells that can be read in only one way."""
+    cells = {cell or "" for cells in columns for cell in cells.to_pylist()}
+    return {marks[0] for cell in cells if len(marks := _marks(_bare(cell))) == 1}
 
 
 def _marks(text: str) -> list[str]:

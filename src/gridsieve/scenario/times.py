@@ -11,23 +11,35 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from gridsieve.errors import InputError
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import Table, plain
+from gridsieve.scenario.table import Table, plain, tidy
 
 SECONDS_IN = {"ms": 0.001, "s": 1, "min": 60, "h": 3600, "days": 86400}
-_UNIT_OF = {  # by heading
-    "timems": "ms",
-    **dict.fromkeys(("times", "timesec", "seconds"), "s"),
-    **dict.fromkeys(("timemin", "minute", "minutes"), "min"),
-    **dict.fromkeys(("timeh", "hour", "hours"), "h"),
+_UNIT_WORDS = {
+    "ms": "ms|msec|milliseconds?",
+    "s": "s|secs?|seconds?",
+    "min": "mins?|minutes?",
+    "h": "h|hrs?|hours?",
+    "days": "d|days?",
 }
-_HEADING = re.compile(r"(utc|local)?(time|timestamp|datetime|snapshot)(utc|gmt|local)?")
+_ANY_UNIT = "|".join(_UNIT_WORDS.values())
+_HEADING = re.compile(
+    rf"(utc|local)?(time|timestamp|datetime|snapshot)(utc|gmt|local|{_ANY_UNIT})?"
+    r"|seconds|minutes?|hours?"
+)
 _NUMBER = re.compile(r"[+-]?[\d ]*[.,]?\d+(?:[eE][+-]?\d+)?")
-_CLOCK = re.compile(r"(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?")
-_MIDNIGHT = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![:\d]))")  # the end of a day
+_CLOCK = re.compile(r"(?:(\d{1,6}) days?,? )?(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?")
+_MIDNIGHT = re.compile(r"(?<![^ T])24(?=:00(?::?00)?(?![:\d]))")  # the end of a day
+_FRACTION = re.compile(r"^[\d-]{8,10}\D\d\d(:?\d\d)?[.,]")  # 08.15, which ISO takes for 08:09
+_ZONE_NAME = re.compile(r"(?<![A-Z])[A-Z]{3,5}(?![A-Z])")
 _DATE_DIGITS = re.compile(r"((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(\d\d){0,3})")
-_USUAL_DATES = ("%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%d-%m-%Y", "%Y/%m/%d", "%d %b %Y")
-_USUAL_CLOCKS = ("", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p")
+_USUAL_DATES = ("%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%d-%m-%Y", "%Y/%m/%d", "%Y-%m-%d", "%d %b %Y")
+_USUAL_CLOCKS = ("", " %H:%M", " %H.%M", " %H:%M:%S", " %H:%M:%S %Z", " %I:%M %p", " %I:%M:%S %p")
+_DAYLIGHT_SAVING = (  # a zone for each of the widely used rules
+    *("Europe/Oslo", "Europe/London", "Europe/Helsinki"),
+    *("America/New_York", "Australia/Sydney", "Pacific/Auckland"),
+)
 _SAMPLE_TIMES = 1000  # that a suggested format is tried on
 _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
 _EPOCH_MS = 1e11  # as seconds, this would be the year 5138
@@ -39,20 +51,29 @@ class TimeFormat(NamedTuple):
     format: str | None
     unit: str | None
     zone: ZoneInfo | None
+    named: bool  # it says which column holds them
 
 
 def columns(headings: Sequence[str]) -> list[int]:
-    """The columns that hold the time, by their headings: a date, a time, or both."""
+    """The columns that hold the time, by their headings: a date, a time, or both.
+
+    Failing those it is the index, which pandas leaves without a heading.
+    """
     words = [plain(heading) for heading in headings]
     dates = [at for at, word in enumerate(words) if word == "date"]
-    times = [at for at, word in enumerate(words) if word in _UNIT_OF or _HEADING.fullmatch(word)]
-    return dates + times
+    times = [at for at, word in enumerate(words) if _HEADING.fullmatch(word)]
+    return dates + times or ([0] if headings and not headings[0] else [])
 
 
 class Times:
-    """Each row's time in seconds. `kind` is "count", "clock" or "date"."""
+    """Each row's time in seconds. `kind` is "count", "clock" or "date".
 
-    def __init__(self, table: Table, own: list[int], reading: TimeFormat) -> None:
+    `assumed` is true of counts that are seconds only because nothing says what they are.
+    """
+
+    def __init__(
+        self, table: Table, own: list[int], reading: TimeFormat, quantities: tuple[int, ...]
+    ) -> None:
         self._table, self._column, self._reading = table, own[0], reading
         parts = [
             [table.whole(cell, row, column) for row, cell in enumerate(table.cells(column))]
@@ -63,12 +84,28 @@ class Times:
         counted = _NUMBER.fullmatch(first) and not own[1:]
         self.kind = "count" if counted else "clock" if _CLOCK.fullmatch(first) else "date"
         self._moment = cache(partial(_parse, reading.format))
-        self._counts = np.zeros(0)
+        self._counts, self._unit, self.assumed = np.zeros(0), 1.0, False
+        heading = tidy(f"{table.headings[self._column]} ({table.units.get(self._column, '')})")
         if self.kind == "count":
-            self._counts = table.numbers(self._column)
+            self._counts = table.numbers(self._column, "", (self._column, *quantities))
             for row in np.flatnonzero(~np.isfinite(self._counts))[:1]:
                 raise table.at(row, self._column).error("missing")
-            self._unit = SECONDS_IN[self._unit_name()]
+            if self._column not in table.durations:
+                self._unit = SECONDS_IN[reading.unit or self._unit_name(heading)]
+        elif self.kind == "clock" and first.count(":") == 1 and re.search(r"\bmm?:ss", heading):
+            raise self.doubt('minutes and seconds; give time_format = "%M:%S", or "%H:%M"')
+        elif self.kind == "date" and not reading.format:
+            moments = filter(None, map(self._moment, self.texts[:_SAMPLE_TIMES]))
+            if len({moment.utcoffset() for moment in moments} - {None, timedelta(0)}) > 2:
+                raise self.doubt("spans of time, as their offsets from UTC vary; keep their starts")
+
+    def doubt(self, other: str) -> InputError:
+        cause = f"{shown(self.texts[0])} and the rest may be {other}"
+        return self._table.at(0, self._column).error(cause)
+
+    def written(self, seconds: float) -> str:
+        """A count that `of` reads as this time."""
+        return f"{seconds / self._unit:.15g}"
 
     def seconds(self, rows: Sequence[int]) -> NDArray[np.float64]:
         """The times of these rows, which must rise."""
@@ -84,11 +121,34 @@ class Times:
             hint = {
                 "count": "",
                 "clock": "; past midnight, give dates or count on as in 25:00",
-                "date": '; if daylight saving ends here, give a timezone such as "Europe/Oslo"',
+                "date": "; if daylight saving ends here, "
+                + (
+                    "keep each pass of the hour together, or write each time's offset from UTC"
+                    if self._reading.zone
+                    else 'give a timezone such as "Europe/Oslo"'
+                ),
             }[self.kind]
             cause = f"{shown(self.texts[rows[at + 1]])} is not later than the row before"
             raise self._table.at(rows[at + 1], self._column).error(f"{cause}; sort by time{hint}")
+        if self.kind == "date" and not self._reading.zone:
+            self._check_daylight_saving(rows, found)
         return found
+
+    def _check_daylight_saving(self, rows: Sequence[int], seconds: NDArray[np.float64]) -> None:
+        """Refuse times without a zone that lack just the hour in which clocks are put forward."""
+        steps = np.r_[np.nan, np.diff(seconds), np.nan]
+        less_an_hour = steps[1:-1] - 3600
+        usual = [np.isclose(less_an_hour, beside, rtol=0.25) for beside in (steps[:-2], steps[2:])]
+        for at in np.flatnonzero(usual[0] | usual[1]).tolist():
+            before, after = (self._moment(self.texts[row]) for row in rows[at : at + 2])
+            if not before or not after or before.tzinfo:
+                return
+            for zone in map(ZoneInfo, _DAYLIGHT_SAVING):
+                if not before.replace(tzinfo=zone).dst() and after.replace(tzinfo=zone).dst():
+                    raise self._table.at(rows[at + 1], self._column).error(
+                        f"an hour is missing before {shown(self.texts[rows[at + 1]])}; if daylight "
+                        f'saving begins here, give a timezone such as "{zone}", and if not, "UTC"'
+                    )
 
     def of(self, text: str, place: Place) -> float:
         """A time that is written as the table's are."""
@@ -99,15 +159,24 @@ class Times:
                 return float(text) * self._unit
         raise place.error(f"expected a number, as in the table, got {shown(text)}")
 
-    def _unit_name(self) -> str:
-        if unit := self._reading.unit or _UNIT_OF.get(plain(self._table.headings[self._column])):
-            return unit
+    def _unit_name(self, heading: str) -> str:
+        """The unit that the heading states, or else seconds."""
+        words = re.findall(r"[^\W\d_]+", re.sub(r"\btime|\bof (the )?day", " ", heading))
+        stated = [
+            unit
+            for unit, spellings in _UNIT_WORDS.items()
+            if any(re.fullmatch(spellings, word) for word in words)
+        ]
         counts, steps = self._counts, np.abs(np.diff(self._counts))
+        if stated in ([], ["h"]) and self._like_dotted_clocks():
+            raise self.doubt('clock times; give a time_format such as "%H.%M", or else time_unit')
+        if len(stated) == 1 and not (stated == ["h"] and self._like_bare_clocks()):
+            return stated[0]
         low, high = _SPREADSHEET_DAYS
         minutes = 1440 * steps[:1]  # if they are days
         if all(_DATE_DIGITS.fullmatch(text) for text in self.texts):
             other = 'dates; give a time_format such as "%Y%m%d%H"'
-        elif any(re.fullmatch(r"0\d+", text) for text in self.texts):
+        elif self._like_bare_clocks() or any(re.fullmatch(r"0\d+", text) for text in self.texts):
             other = 'clock times; give a time_format such as "%H%M"'
         elif counts.min() > _EPOCH_MS:
             other = 'milliseconds; give time_unit = "ms"'
@@ -115,17 +184,35 @@ class Times:
             (abs(minutes - minutes.round()) < 0.01) & (minutes.round() % 9 != 0) & (minutes < 61)
         ).any():
             other = 'spreadsheet day numbers; give time_unit = "days"'
+        elif not self._table.headings[self._column] and not self._reading.named:
+            other = "row numbers; give step_s, the seconds between rows"
+        elif stated or re.search(r"[(\[](?!utc|gmt|local|unix|epoch)\w", heading):
+            other = 'in the unit of their heading; give a time_unit such as "h"'
         else:
+            self.assumed = True
             return "s"
-        raise self._table.at(0, self._column).error(
-            f"{shown(self.texts[0])} and the rest may be {other}, or "
-            'time_unit = "s" if they are seconds'
-        )
+        unit = stated[0] if len(stated) == 1 else "s"
+        raise self.doubt(f'{other}, or time_unit = "{unit}" if that is what they count')
+
+    def _like_bare_clocks(self) -> bool:
+        """Such as 0, 100, 200 or 830, 845, 900. Whole minutes, as 0, 600, 1200, are not."""
+        counts = self._counts
+        if counts.min() < 0 or not 100 <= counts.max() <= 2400 or not (counts % 60).any():
+            return False
+        return bool((counts % 100 < 60).all() and (counts % 5 == 0).all() and _clocklike(counts))
+
+    def _like_dotted_clocks(self) -> bool:
+        """Such as 8.30, 8.45, 9.00: steps that are even on a clock, and uneven as numbers."""
+        if not all(re.fullmatch(r"\d\d?[.,][0-5]\d", text) for text in self.texts):
+            return False
+        counts = np.rint(100 * self._counts)
+        return bool(np.unique(np.diff(np.unique(counts))).size > 1 and _clocklike(counts))
 
     def _read(self, text: str, before: float, where: Callable[[], Place]) -> float:
         if self.kind == "clock":
             if clock := _CLOCK.fullmatch(text):
-                return 3600 * int(clock[1]) + 60 * int(clock[2]) + float(clock[3] or 0)
+                days, hours, minutes, seconds = (float(part or 0) for part in clock.groups())
+                return 86400 * days + 3600 * hours + 60 * minutes + seconds
             raise where().error(f"got {shown(text)}, expected a time such as 13:45")
         moment, first = self._moment(text), self._moment(self.texts[0])
         if moment is None:
@@ -137,6 +224,12 @@ class Times:
             )
             raise where().error(f"got {shown(text)}, expected {wanted}")
         zone = self._reading.zone
+        if name := _zone_name(self._reading.format, text):
+            zone = ZoneInfo("UTC") if name in ("UTC", "GMT") else zone
+            for meant in (moment.replace(tzinfo=zone, fold=fold) for fold in (0, 1)):
+                if name in ("UTC", "GMT", meant.tzname()):
+                    return meant.timestamp()
+            raise where().error(f'give the timezone that has {name} then, such as "Europe/Oslo"')
         if first and not zone and (moment.tzinfo is None) != (first.tzinfo is None):
             cause = "some times have an offset from UTC and some have none; give their timezone"
             raise where().error(cause)
@@ -154,7 +247,28 @@ class Times:
         return " or ".join(f'"{format}"' for format in fitting or ["%d/%m/%Y %H:%M"])
 
 
+def _clocklike(counts: NDArray[np.float64]) -> bool:
+    """Whether numbers, taken for HHMM, are evenly spaced or are all quarters of an hour."""
+    minutes = np.unique(60 * (counts // 100) + counts % 100)
+    return bool(np.unique(np.diff(minutes)).size == 1 or not (minutes % 15).any())
+
+
+def _zone_name(format: str | None, text: str) -> str:
+    """What stands for ``%Z``. `strptime` knows only this machine's names, and drops them."""
+    names = _ZONE_NAME.findall(text) if format and "%Z" in format and "%z" not in format else []
+    return str(names[-1]) if names else ""
+
+
 def _parse(format: str | None, text: str) -> datetime | None:
+    if not format and _FRACTION.match(text):
+        return None
+    if name := _zone_name(format, text):
+        text = "UTC".join(text.rsplit(name, 1))
+    if format and (bare := re.search(r"(^| )%H%M(%S)?$", format)):  # or 100 would be 10:00
+        date, space, clock = text.rpartition(" ")
+        clock = clock.zfill(6 if bare[2] else 4)
+        text = f"{date}{space}{clock[:2]}:{clock[2:]}"
+        format = f"{format[: bare.start()]}{bare[1]}%H:%M{bare[2] or ''}"
     text, days = _MIDNIGHT.subn("00", text)
     if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
         text, format = f"{text} 1900", f"{format} %Y"

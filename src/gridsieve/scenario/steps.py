@@ -1,0 +1,52 @@
+"""A profile with ``step_s``: a row's time is its place, so no row may be lost or added."""
+
+import re
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridsieve.scenario.place import shown
+from gridsieve.scenario.table import Table, listed, tidy
+
+_SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
+_FEWEST_SUMMED = 3  # rows
+
+
+def counted(table: Table, timed: bool) -> NDArray[np.float64]:
+    """Each row's step. A row that is commented out keeps its own, and so does one of empty cells.
+
+    In a table that is `timed`, a gap still has its time, so a row of empty cells is no step.
+    """
+    for hole in table.holes:
+        if hole.kind == "empty line" and hole.row and len(table.headings) == 1:
+            raise table.place.error(
+                f"line {hole.line} is empty, and with step_s each row is a step; "
+                "write NaN there if it is a gap, and if not, delete it"
+            )
+    kinds = ("comment",) if timed else ("comment", "empty cells")
+    holes = [hole for hole in table.holes if hole.kind in kinds]
+    if holes:
+        lines = listed([f"line {hole.line}" for hole in holes])
+        table.note(f"a row without values is a step, through which the value before holds: {lines}")
+    rows = np.arange(table.rows, dtype=np.float64)
+    return rows + np.searchsorted([hole.row for hole in holes], rows, "right")
+
+
+def check_last_row(
+    table: Table, times: list[int], others: list[int], values: list[NDArray[np.float64]]
+) -> None:
+    """Refuse a row of totals at the end. There is no time to read that would give it away."""
+    last = table.rows - 1
+    for column in (*times, *others) if last else ():
+        *above, label = table.texts(column) or [""]
+        timeless = column in times and all(map(_has_digit, above)) and not _has_digit(label)
+        if (above and timeless) or (label not in above and _SUMMARY.fullmatch(tidy(label))):
+            cause = f"{shown(label)} is no step in time; delete a row of totals"
+            raise table.at(last, column).error(cause)
+    sums = [(column[-1], np.nansum(column[:-1])) for column in values]
+    if last >= _FEWEST_SUMMED and all(a and np.isclose(a, b, rtol=1e-3) for a, b in sums):
+        table.note(f"{table.at(last).key} is the sum of the rows above, but is read as a step")
+
+
+def _has_digit(cell: str) -> bool:
+    return any(map(str.isdigit, cell))

@@ -1,0 +1,61 @@
+"""Keys that are set or removed from outside the file, and the options of built-in policies."""
+
+import pytest
+
+from gridsieve import scenario
+from gridsieve.errors import InputError
+from gridsieve.precheck import precheck
+
+FILE = {
+    "island": [{"name": "isle", "controllers": 6}],
+    "event": [
+        {"at": at, "until": 900, "do": "pause", "nodes": ["isle/0"]} for at in (10, 20, 30, 40)
+    ],
+}
+
+
+def built(file=FILE, **options):
+    found = scenario.from_dict(file, **options)
+    precheck(found, "file", plug_ins=False)
+    return found
+
+
+def test_every_number_means_the_file_s_own_entry():
+    removed = dict.fromkeys(["event.0", "event[1]", "event.2.until"])
+    events = built(overrides=removed).events
+    assert [(event.at, event.until) for event in events] == [(30, None), (40, 900)]
+
+
+@pytest.mark.parametrize(
+    "key", ["event.2.untill", "netwrok", "network.los", "event.hijack", "island.ilse"]
+)
+def test_a_misspelled_key_cannot_be_removed(key):
+    with pytest.raises(InputError, match="unknown key"):
+        built(overrides={key: None})
+
+
+def test_a_known_key_that_the_file_leaves_out_can_be_removed():
+    assert built(overrides=dict.fromkeys(["network.loss", "island.droop", "rig"])) == built()
+
+
+@pytest.mark.parametrize("own", [{}, {"policy": "threshold"}])
+@pytest.mark.parametrize("key", ["island.isle.policy", "island[0].policy", "island.policy"])
+def test_an_island_s_policy_that_is_set_beside_the_general_one_stands(key, own):
+    file = FILE | {"island": [FILE["island"][0] | own]}
+    assert built(file, policy="average", overrides={key: "trim"}).islands[0].policy == "trim"
+
+
+@pytest.mark.parametrize(
+    "policy, option",
+    [("average", "gain"), ("average", "pull"), ("trim", "smoothing"), ("screened", "share_gain")],
+)
+def test_a_built_in_policy_refuses_an_option_that_it_lacks(policy, option):
+    with pytest.raises(InputError, match=f"{option}: no such option"):
+        built(policy=policy, overrides={f"control.options.{option}": 2})
+
+
+def test_options_for_a_policy_that_is_replaced_are_dropped_aloud():
+    file = FILE | {"control": {"policy": "threshold", "options": {"pull": 1, "share_gain": 2}}}
+    notes = []
+    assert built(file, policy="trim", notify=notes.append).control.options == {"share_gain": 2}
+    assert notes == ["dropped the file's options that trim does not take: pull"]
