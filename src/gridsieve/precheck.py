@@ -5,8 +5,10 @@ from gridsieve.scenario import policies
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
 
+SIMULATE = "To simulate the plant instead, give --set rig=unset"
 
-def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
+
+def precheck(scenario: Scenario, source: str, *, plug_ins: bool, may_drive: bool = False) -> None:
     """Refuse a load that an island cannot carry, wrong options and, if asked, wrong plug-ins."""
     from gridsieve import attacks, plant
 
@@ -20,6 +22,8 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool) -> None:
             table = "control" if island.policy is None else f"island[{number}]"
             policies.check_options(scenario.control_of(island), Place("", table) / "options")
         if plug_ins:
+            if scenario.rig and not may_drive:
+                raise InputError(f"a [rig] needs a live run on one machine. {SIMULATE}")
             load_plug_ins(scenario)
         else:
             attacks.check(scenario, plug_ins=False)

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
-from gridsieve.precheck import precheck
+from gridsieve.precheck import SIMULATE, precheck
 from gridsieve.runfolder import folders
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
@@ -49,8 +49,9 @@ def record(
         raise InputError("--slowdown and --hosts are for live runs: a virtual one has no clock")
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
-    precheck(scenario, source or scenario.name, plug_ins=True)
-    _check_rig(scenario, drive_rig, engine == "live" and hosts is None)
+    live_here = engine == "live" and hosts is None
+    precheck(scenario, source or scenario.name, plug_ins=True, may_drive=live_here)
+    _check_rig(scenario, drive_rig)
     with _claim(scenario, out, engine, hosts, sync):
         if engine == "virtual":
             from gridsieve.engine import virtual
@@ -69,19 +70,16 @@ def record(
             )
 
 
-def _check_rig(scenario: Scenario, allowed: bool, live_here: bool) -> None:
+def _check_rig(scenario: Scenario, allowed: bool) -> None:
     """No scenario reaches a device by itself."""
     if (rig := scenario.rig) is None:
         if allowed:
             raise InputError("--drive-rig: the scenario has no [rig]")
         return
-    simulate = "To simulate the plant instead, give --set rig=unset"
-    if not live_here:
-        raise InputError(f"a [rig] needs a live run on one machine. {simulate}")
     if not allowed:
         raise InputError(
             f"this scenario writes setpoints to the device at {rig.host}:{rig.port}. "
-            f"To allow that, give --drive-rig. {simulate}"
+            f"To allow that, give --drive-rig. {SIMULATE}"
         )
     if find_spec("pymodbus") is None:
         raise InputError("a rig needs pymodbus. Install gridsieve[rig]")

@@ -57,6 +57,7 @@ class Gateway:
 
     def __init__(self, bench):
         self.hold = lambda request: None
+        self.alter = lambda request: request
         self.silent = False
         self.offline = set()  # units
         self.restoring = threading.Event()  # set by the first request that puts a setpoint back
@@ -85,7 +86,7 @@ class Gateway:
                     self.restoring.set()
                 if not self.silent:
                     self.hold(request)
-                    client.sendall(self._answer(request))
+                    client.sendall(self._answer(self.alter(request)))
 
     def _answer(self, request):
         unit, function = request[6:8]
@@ -98,6 +99,20 @@ class Gateway:
     @staticmethod
     def _puts_back(request):
         return request[7] == WRITE and request[13:15] == (50 * FOUND[0]).to_bytes(2)
+
+
+def storing(change):
+    """For ``Gateway.alter``: the rig keeps what ``change`` makes of each count and its place."""
+
+    def alter(request):
+        if request[7] != WRITE:
+            return request
+        first, count = struct.unpack(">HH", request[8:12])
+        counts = struct.unpack(f">{count}H", request[13:])
+        changed = (change(value, place) for place, value in enumerate(counts, first))
+        return request[:13] + struct.pack(f">{count}H", *changed)
+
+    return alter
 
 
 def slowly(seconds):

@@ -7,7 +7,7 @@ import tomllib
 import numpy as np
 import pytest
 from firmware_rigs import EXAMPLE, eventually, working_in
-from rig_bench import FOUND
+from rig_bench import FOUND, storing
 
 import gridsieve
 from gridsieve.errors import InputError
@@ -84,6 +84,26 @@ def test_a_rig_that_stays_away_is_told_with_its_setpoints(shell, bench):
     assert "(no_plant) from round" in summary["lapses"][0]
     assert summary["inconclusive"] == []
     assert summary["slowdown"] < 6  # which a crowded machine may start at; the wait gave over 7
+
+
+@pytest.mark.serial
+def test_a_rig_that_rounds_its_setpoints_is_steered(shell, bench, gateway):
+    gateway.alter = storing(lambda counts, _: 5 * round(counts / 5))
+    shell(*gateway.drive, "--rounds", 190, "--set", "sensors.resolution_v=0.3")
+    plant = gridsieve.open_run(shell.folder / "out").frame("plant")
+    assert plant.query("round > 180").voltage.mean() == pytest.approx(1, abs=0.005)
+
+
+@pytest.mark.serial
+def test_a_rig_that_ignores_its_setpoints_is_named(shell, gateway):
+    gateway.alter = storing(lambda _, place: 50 * FOUND[place])
+    assert "does not keep its setpoints" in shell(*gateway.drive, expect=3).stderr
+
+
+@pytest.mark.parametrize("command", ["sweep --seeds 1", "attack --trials 1"])
+def test_a_command_that_simulates_refuses_a_rig(shell, command):
+    said = shell(*command.split(), EXAMPLE / "rig.toml", "--out", "out", expect=2).stderr
+    assert "--set rig=unset" in said
 
 
 @pytest.mark.parametrize(

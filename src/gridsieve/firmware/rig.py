@@ -5,12 +5,13 @@ import time
 from collections.abc import Callable
 
 from gridsieve.control.params import TIMELY_ROUNDS, clip
+from gridsieve.errors import SimulatorError
 from gridsieve.firmware.loan import Borrower
 from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.segment import Observation
 from gridsieve.scenario import rigs
-from gridsieve.scenario.model import Rig, Scenario
+from gridsieve.scenario.model import Rig, Scenario, WordAddress
 from gridsieve.scenario.rigs import Signal
 
 _RETRY_S = 0.1
@@ -40,7 +41,10 @@ class RigPlant:
         ]
         self._setpoints = [self._codecs[Signal(bus.name, "setpoint")] for bus in island.converters]
         self._limits = scenario.setpoint_limits
-        self._asked: dict[int, tuple[float, Words]] = {}  # by converter: what it was last given
+        self._resolution_v, self._timeout_s = scenario.sensors.resolution_v, rig.timeout_s
+        self._asked: dict[int, float] = {}  # by converter: what it was last given
+        self._apart_since: dict[int, float] = {}  # if it has been answering with another
+        self._written: Words = {}  # that the rig has accepted
         self._round_s = scenario.round_ms / 1000
         self._ready_at = 0.0  # for the next request
         self._trouble: str | None = None
@@ -67,6 +71,7 @@ class RigPlant:
         except Lost as error:
             if self._trouble is None:
                 self._tell(Observation("note", round, detail=f"round {round}: lost {error}"))
+            self._apart_since.clear()
             self._trouble, self._ready_at = str(error), time.monotonic() + _RETRY_S
         else:
             # The controllers count on this much time for a converter to follow its setpoint.
@@ -84,10 +89,7 @@ class RigPlant:
                 plant.share[index] = plant.sensed_share[index] = share
                 flags = (bool(values.get(Signal(bus, name))) for name in ("at_floor", "at_ceiling"))
                 plant.report_limits(index, *flags)
-                # A controller steers only once it sees its own setpoint, digit for digit.
-                followed, written = self._asked.get(index, (math.nan, {}))
-                if not written or not written.items() <= words.items():
-                    followed = values[Signal(bus, "setpoint")] / volts
+                followed = self._followed(index, values[Signal(bus, "setpoint")])
             else:  # a meter, whose setpoint goes nowhere
                 followed = 1.0 if math.isnan(plant.setpoints[index]) else plant.setpoints[index]
             plant.followed[index] = plant.reference[index] = followed
@@ -96,14 +98,36 @@ class RigPlant:
         for index, plain in enumerate(self._island.plain_buses):
             plant.bus_voltage[index] = values[Signal(plain.name, "voltage")] / volts
 
+    def _followed(self, index: int, found_v: float) -> float:
+        """A controller steers only once it sees its own setpoint, digit for digit."""
+        volts, now = self._island.volts, time.monotonic()
+        if (asked := self._asked.get(index)) is None:
+            return found_v / volts
+        if abs(found_v - asked * volts) <= self._resolution_v:
+            self._apart_since.pop(index, None)
+            return asked
+        if now - self._apart_since.setdefault(index, now) > self._timeout_s:
+            raise SimulatorError(
+                f"{self._device.name} does not keep its setpoints: that of bus "
+                f"{self._buses[index]!r} reads back {found_v:g} V, not {asked * volts:g} V. Is it "
+                "in local mode, or does something else write to it? If it rounds them, state that "
+                "in sensors.resolution_v; if it shows them late, raise rig.timeout_s"
+            )
+        return found_v / volts
+
     def _drive(self, words: Words) -> None:
+        """Write each setpoint that is new, or that the rig does not show."""
         (low, high), volts = self._limits, self._island.volts
-        wanted = dict(words)
+        wanted, due = dict(words), set[WordAddress]()
         for index, codec in enumerate(self._setpoints):
             if not math.isnan(setpoint := self._plant.setpoints[index]):
                 encoded = codec.encode(setpoint * volts, low * volts, high * volts)
-                self._asked[index] = clip(setpoint, low, high), encoded
+                self._asked[index] = clip(setpoint, low, high)
                 wanted |= encoded
-        if changed := [run for run in self._writes if any(wanted[at] != words[at] for at in run)]:
+                if index in self._apart_since or not encoded.items() <= self._written.items():
+                    due.update(encoded)
+        if changed := [run for run in self._writes if not due.isdisjoint(run)]:
+            self._written = {}
             with self._borrower.writing():
                 self._device.write(changed, wanted)
+        self._written = wanted
