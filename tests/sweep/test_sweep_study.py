@@ -144,3 +144,36 @@ def test_the_example_notebook_runs(tmp_path):
     assert "Bus voltage, V" in grid
     assert "Ohm: ohm, AUC 0." in roc and "screened: verdicts" in roc
     assert ">screened<" in confusion and ">Ohm<" in confusion
+
+
+def curve_of(policy, seeds):
+    result = sweep.run(RING, seeds=seeds, vary={"control.policy": [policy]}, workers=1)
+    return result.roc.to_pandas().query("score == 'alarm'")
+
+
+def test_an_infinite_score_is_the_surest_alarm():
+    class Sure(Average):
+        def judge(self, own, neighbor):
+            lying = neighbor.index == 0 and own.round > 110
+            own.record("alarm", np.inf if lying else -np.inf, neighbor)
+
+    sure = curve_of(Sure, 1).query("0 < threshold").iloc[-1]
+    assert (sure.detected, sure.false_positive_rate) == (1, 0)
+    assert sure.true_positive_rate > 0.8 and sure.auc > 0.9
+
+
+def test_the_liars_of_a_run_without_scores_count_as_missed():
+    def first_rating(seed):
+        return gridsieve.build(RING, seed=seed).islands[0].base_kw
+
+    chosen = first_rating(1)
+    assert chosen != first_rating(2)
+
+    class Picky(Average):
+        def judge(self, own, neighbor):
+            if list(self.site.grid.ratings) == list(chosen):
+                own.record("alarm", 1, neighbor)
+
+    curve = curve_of(Picky, 2)
+    assert curve.detected.max() == 0.5
+    assert set(curve.runs) == {2}

@@ -26,7 +26,7 @@ def roc(runs: list[Detection]) -> Iterator[Row]:
         delays,
     )
     for name in sorted({name for run in runs for name in run.scores}):
-        yield from _curve(name, [run.scores[name] for run in runs if name in run.scores])
+        yield from _curve(name, [run.score(name) for run in runs])
 
 
 def _curve(name: str, runs: list[Score]) -> Iterator[Row]:

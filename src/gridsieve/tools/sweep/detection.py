@@ -66,3 +66,9 @@ class Detection(Struct):
     false_positives: int = 0
     delays: list[int | None] = []  # for each liar, until a first healthy neighbor left it out
     scores: dict[str, Score] = {}
+
+    def score(self, name: str) -> Score:
+        """With every liar of the run. One that was never scored is missed at any threshold."""
+        own = self.scores.get(name) or Score(ScoreTail([], []), ScoreTail([], []), [])
+        missed = [Climb([], [])] * (len(self.delays) - len(own.liars))
+        return Score(own.positive, own.negative, own.liars + missed)

@@ -17,6 +17,8 @@ from gridsieve.judge.terms import LEFT_OUT, QUIET, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Archive, DossierHit
 from gridsieve.tools.sweep.detection import CAUSES, Climb, Detection, Score, ScoreTail
 
+_INFINITE = 1e300  # which JSON can hold, and a threshold can lie above
+
 
 class _Samples:
     """The samples of one named score."""
@@ -26,7 +28,7 @@ class _Samples:
         self.negative: list[Array] = [np.zeros(0)]
         self.liars: dict[tuple[str, int], list[tuple[Array, Array]]] = defaultdict(list)
 
-    def score(self, liars: int) -> Score:
+    def score(self) -> Score:
         climbs = [
             Climb.of(*map(np.concatenate, zip(*parts, strict=True)))
             for parts in self.liars.values()
@@ -34,7 +36,7 @@ class _Samples:
         return Score(
             ScoreTail.of(np.concatenate(self.positive)),
             ScoreTail.of(np.concatenate(self.negative)),
-            climbs + [Climb([], [])] * (liars - len(climbs)),
+            climbs,
         )
 
 
@@ -45,19 +47,20 @@ def measure(run: Run) -> Detection:
         setting = Setting(case)
         scores = _scores(run, case.island.name, setting.graph.names)
         _add_island(found, samples, setting, archive.dossier(case.island.name).hits, scores)
-    found.scores = {name: own.score(len(found.delays)) for name, own in samples.items()}
+    found.scores = {name: own.score() for name, own in samples.items()}
     return found
 
 
 def _scores(run: Run, island: str, nodes: list[str]) -> dict[str, list[Array]]:
     """By name: the rounds, observers, subjects and values, in the order of time."""
     table = run.table("scores", island=island).sort_by("round")
-    table = table.filter(pc.is_finite(table["value"]))
+    table = table.filter(pc.invert(pc.is_nan(table["value"])))
     found = {}
     for name in table["name"].unique().to_pylist():
         rows = table.filter(pc.field("name") == name)
         ends = (pc.index_in(rows[end], pa.array(nodes)) for end in ("observer", "subject"))
-        found[str(name)] = [column.to_numpy() for column in (rows["round"], *ends, rows["value"])]
+        values = rows["value"].to_numpy().clip(-_INFINITE, _INFINITE)
+        found[str(name)] = [*(column.to_numpy() for column in (rows["round"], *ends)), values]
     return found
 
 

@@ -105,9 +105,9 @@ def _pooled(
     rows = []
     for variant in range(len(plan.variants)):
         found = [own for seed in plan.seeds if (own := outcomes[Cell(variant, seed)].detection)]
-        rows += [(variant, row) for row in pool(found)] if found else []
+        rows += [(variant, row | {"runs": len(found)}) for row in pool(found)] if found else []
     columns = _keys(plan, [variant for variant, _ in rows])
-    for name, kind in schema.items():
+    for name, kind in (schema | {"runs": pa.int64()}).items():
         columns[name] = pa.array([row.get(name) for _, row in rows], kind)
     return pa.table(columns)
 
