@@ -32,7 +32,7 @@ REFUSED = {
     "run heavy.toml --out a/b": "heavy.toml",
     "run small.toml --out used": "never overwritten",
     "run small.toml --out small.toml": "small.toml",
-    "run small.toml --out a/b --junit used/notes.txt": "is no XML",
+    "run small.toml --out a/b --junit used/notes.txt": "is no JUnit",
     "run small.toml --out a/b --watch-port 8000": "port of --watch",
     "check small.toml --set island.ilse.degree=3": "unknown name 'ilse'; did you mean 'isle'?",
     "run small.toml --out a/b --open-ended --engine virtual": "for live runs",

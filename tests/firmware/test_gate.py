@@ -2,9 +2,12 @@
 
 import json
 import time
+from contextlib import suppress
+from subprocess import TimeoutExpired
 from xml.etree import ElementTree
 
 import pytest
+from firmware_rigs import eventually
 
 RUN = "run", "small.toml", "--out", "out", "--no-report", "--junit", "ci/junit.xml"
 VIRTUAL = *RUN, "--engine", "virtual"
@@ -96,6 +99,69 @@ def test_a_wrong_expectation_is_refused_before_the_run(shell, text, words):
     expecting(shell, text)
     assert words in shell(*VIRTUAL, expect=2).stderr
     assert cases(shell, "error") and not (shell.folder / "out").exists()
+
+
+@pytest.mark.serial
+def test_a_run_that_is_stopped_before_its_event_passes_no_gate(shell):
+    expecting(shell, 'held = ["range"]')
+    late = "--rounds", 100_000, "--set", "event.0.at=90000", "--open-ended"
+    with shell.start(*RUN, *late) as process:
+        eventually(lambda: any(shell.folder.glob("out/records/*.log")))
+        time.sleep(1)
+        process.terminate()
+        process.communicate()
+    assert process.returncode == 4
+    assert "every event is run" in cases(shell, "failure")
+
+
+@pytest.mark.parametrize(
+    "text", ["<!doctype html><html></html>", "<!-- draft -->\n# Notes", "<svg/>", "<\xff"]
+)
+def test_no_file_but_a_junit_file_is_replaced(shell, text):
+    (shell.folder / "mine").write_text(text)
+    assert "no JUnit file" in shell(*VIRTUAL, "--junit", "mine", expect=2).stderr
+    assert (shell.folder / "mine").read_text() == text
+
+
+def test_a_refusal_leaves_the_run_folder_free_for_the_corrected_command(shell):
+    inside = *VIRTUAL, "--junit", "out/ci/junit.xml"
+    shell(*inside, "--set", "network.los=0.1", expect=2)
+    shell(*inside, "--set", "network.loss=0.1")
+    assert (shell.folder / "out/ci/junit.xml").exists()
+
+
+@pytest.mark.parametrize("wrong", ["--set=loss", "--engine=real", "--no-such-option"])
+def test_no_green_file_outlives_a_refused_command(shell, wrong):
+    path = shell.folder / "ci/junit.xml"
+    path.parent.mkdir()
+    path.write_text('<testsuites><testsuite errors="0"/></testsuites>')
+    shell(*VIRTUAL, wrong, expect=2)
+    assert not path.exists() or cases(shell, "error")
+
+
+SLOW_POLICY = """
+import time
+from gridsieve.control.screened import Screened
+
+class Slow(Screened):
+    def judge(self, own, neighbor):
+        time.sleep(0.2)
+"""
+SLOW_PROGRAM = "read _; echo ready; while read round _; do sleep {}; echo $round 1; done"
+
+
+@pytest.mark.parametrize("seconds", [None, 3, 1000], ids=["plug-in", "program", "hung program"])
+def test_a_timeout_holds_against_slow_code_on_the_virtual_engine(shell, seconds):
+    (shell.folder / "slow.py").write_text(SLOW_POLICY)
+    command = json.dumps(["sh", "-c", SLOW_PROGRAM.format(seconds)])
+    program = f'--set=program=[{{nodes=["isle/0"], command={command}, timeout_s=2000}}]'
+    slow = program if seconds else "--policy=slow.py:Slow"
+    with shell.start(*VIRTUAL, slow, "--timeout", 4) as process:
+        with suppress(TimeoutExpired):
+            process.communicate(timeout=60)
+        process.kill()
+    assert process.returncode == 3
+    assert cases(shell, "error") == ["the run gives a verdict"]
 
 
 def test_a_sweep_holds_each_run_against_the_gate(shell):

@@ -7,10 +7,23 @@ import sys
 import click
 
 from gridsieve import __version__
-from gridsieve.cli import operator, records, runs, scenarios, searches, sweeps, terminal
+from gridsieve.cli import junit, operator, records, runs, scenarios, searches, sweeps, terminal
 
 
-@click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
+class _Commands(click.Group):
+    def invoke(self, ctx: click.Context) -> object:
+        words = list(ctx.args)
+        try:
+            return super().invoke(ctx)
+        except click.UsageError:
+            junit.clear_after_bad_usage(words)
+            raise
+
+
+@click.group(
+    cls=_Commands,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+)
 @click.version_option(__version__, prog_name="gridsieve")
 def gridsieve() -> None:
     """Simulate DC microgrids whose controllers find hijacked neighbors and cut them out.

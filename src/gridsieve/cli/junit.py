@@ -4,6 +4,7 @@ import functools
 import re
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from xml.etree import ElementTree
@@ -41,13 +42,15 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     def reporting(junit: Path | None, **options: Any) -> Answer:
         if junit is None:
             return body(**options)
-        _check_replaceable(junit)
+        if not _clear(junit):
+            raise InputError(f"--junit {junit}: this file exists, and is no JUnit file to replace")
         began = time.monotonic()
         try:
             answer = body(**options)
         except BaseException as error:
             try:
-                _write(junit, "gridsieve", [_error(shell.diagnose(error)[0])], began)
+                if not (isinstance(error, InputError) and _would_take(junit, options.get("out"))):
+                    _write(junit, "gridsieve", [_error(shell.diagnose(error)[0])], began)
             except OSError as second:
                 terminal.complain(shell.diagnose(second)[0])
             raise
@@ -57,12 +60,35 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     return reporting
 
 
-def _check_replaceable(path: Path) -> None:
-    """A CI job writes the same file again and again, but no other file may be lost to it."""
-    if path.is_file():
-        with path.open("rb") as file:
-            if file.read(1) not in (b"", b"<"):
-                raise InputError(f"--junit {path}: this file exists, and is no XML to replace")
+def clear_after_bad_usage(words: list[str]) -> None:
+    """A command that cannot even be parsed must not leave an earlier job's result either."""
+    lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
+    parsed = lenient.make_context(None, words, resilient_parsing=True, ignore_unknown_options=True)
+    if isinstance(path := parsed.params.get("junit"), Path):
+        with suppress(OSError):
+            _clear(path)
+
+
+def _clear(path: Path) -> bool:
+    """Remove an earlier job's result, so that it cannot pass for this one's, however that ends.
+
+    False: the file is something else, and must not be lost.
+    """
+    if path.is_file() and path.stat().st_size:
+        try:
+            with path.open("rb") as file:
+                _, root = next(ElementTree.iterparse(file, ["start"]))
+        except (ElementTree.ParseError, LookupError, ValueError):  # or an unknown encoding
+            return False
+        if root.tag not in ("testsuites", "testsuite"):
+            return False
+        path.resolve().unlink()
+    return True
+
+
+def _would_take(path: Path, out: Path | None) -> bool:
+    """Whether the file would be the first in the run's folder, and so bar the corrected command."""
+    return bool(out and path.resolve().is_relative_to(out.resolve()) and not any(out.glob("*")))
 
 
 def _error(message: str) -> JunitCase:

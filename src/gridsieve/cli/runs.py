@@ -33,6 +33,7 @@ report_option = click.option(
     show_default=True,
     help="live: a process per controller. virtual: a simulated clock, the same bits every time.",
 )
+@junit.option
 @shell.overrides
 @click.option(
     "--slowdown",
@@ -57,7 +58,6 @@ report_option = click.option(
     help="Allow writing setpoints to the device in the scenario's [rig].",
 )
 @timeout_option
-@junit.option
 @hosts.options
 def run(
     source: str,

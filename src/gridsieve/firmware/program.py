@@ -7,6 +7,7 @@ import re
 import select
 import signal
 import subprocess
+import time
 import weakref
 from contextlib import suppress
 from typing import Final
@@ -87,7 +88,7 @@ class ProgramProcess:
         os.set_blocking(self._input, False)
         self._poll = select.poll()
         self._poll.register(self._output, select.POLLIN)
-        self._slice_ms = 1000 * program.timeout_s / _SLICES
+        self._slice_s = program.timeout_s / _SLICES
         answer = self._ask(_greeting(site))
         if answer.split() != [b"ready"]:
             raise self._garbage(answer, "the word ready")
@@ -130,17 +131,19 @@ class ProgramProcess:
             raise self._death("closed its input") from None
         except BlockingIOError:
             raise self._failure("does not read its input") from None
-        answer, waited = b"", 0
+        answer, waited_s = b"", 0.0
         while b"\n" not in answer and len(answer) < _LONGEST_ANSWER_BYTES:
-            if self._poll.poll(self._slice_ms):
-                if not (more := os.read(self._output, _LONGEST_ANSWER_BYTES)):
-                    raise self._death("closed its output")
-                answer += more
-            elif (waited := waited + 1) == _SLICES:
+            if waited_s >= self._program.timeout_s:
                 raise self._failure(
                     f"gave no answer in {self._program.timeout_s:g} s. "
                     "It hangs, or has not flushed a whole line"
                 )
+            began = time.monotonic()
+            if self._poll.poll(1000 * self._slice_s):
+                if not (more := os.read(self._output, _LONGEST_ANSWER_BYTES)):
+                    raise self._death("closed its output")
+                answer += more
+            waited_s += min(time.monotonic() - began, self._slice_s)
         return answer
 
     def _death(self, otherwise: str) -> SimulatorError:

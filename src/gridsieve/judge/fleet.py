@@ -153,7 +153,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         islands=islands,
     )
     if scenario.expect:
-        verdict.gate = gate.judge(scenario.expect, verdict)
+        verdict.gate = gate.judge(scenario.expect, scenario, verdict)
     return verdict
 
 

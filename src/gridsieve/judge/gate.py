@@ -1,5 +1,6 @@
 """A verdict held against its scenario's ``[expect]``."""
 
+from array import array
 from collections.abc import Iterator
 from typing import Any
 
@@ -7,7 +8,7 @@ import msgspec
 from msgspec import inspect
 
 from gridsieve.judge.verdict import PROMISES, Expectation, GateResult, Verdict
-from gridsieve.scenario.model import Expect
+from gridsieve.scenario.model import Expect, Scenario
 from gridsieve.scenario.place import Place
 
 _FIGURES = inspect.IntType | inspect.FloatType | inspect.BoolType | inspect.ListType
@@ -42,17 +43,26 @@ def _check_figure(name: str, place: Place) -> None:
         raise (place / name).error("in summary.json this is neither a number nor a list")
 
 
-def judge(expect: Expect, verdict: Verdict) -> GateResult:
+def judge(expect: Expect, scenario: Scenario, verdict: Verdict) -> GateResult:
     """A run that the records cannot settle fails only by a promise that surely broke."""
     promises = list(_promises(expect, verdict))
     expectations = [*promises, *_bounds(expect, verdict)]
     if expect.dropped_events:
         found = f"{expect.dropped_events} dropped, as the run was made shorter"
         expectations.append(Expectation("every event is run", found, False))
+    elif (last := _last_change(scenario)) >= verdict.rounds_run:
+        found = f"the run ended after {verdict.rounds_run} rounds, and one is due in round {last}"
+        expectations.append(Expectation("every event is run", found, False))
     if verdict.inconclusive:
         failed = any(one.found == "broken" and not one.met for one in promises)
         return GateResult("failed" if failed else "inconclusive", expectations)
     return GateResult("passed" if all(one.met for one in expectations) else "failed", expectations)
+
+
+def _last_change(scenario: Scenario) -> int:
+    """The round in which the last event begins, or the last row of a profile."""
+    rows = (array("i", series.rounds)[-1] for series in scenario.series)
+    return max([*(event.at for event in scenario.events), *rows], default=-1)
 
 
 def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:

@@ -40,7 +40,7 @@ def run(
 ) -> None:
     """Fill ``out``, which holds the scenario, with the records of a run.
 
-    One worker, or one island, means this process, unless the scenario has a plug-in.
+    One worker, or one island, means this process, unless a plug-in or a program runs.
     Ctrl-C and a ``SimulatorError`` stop every island, and are raised once the folder is readable.
     A run whose folder is thrown away need not ``sync``.
 
@@ -52,7 +52,7 @@ def run(
     # Named by all that its records follow from, so that a seed gives the same run.json too.
     name = hashlib.sha256(msgspec.msgpack.encode([files, mark])).hexdigest()
     mark = msgspec.structs.replace(mark, run=log.run_id(name).hex())
-    foreign = bool(plugins.specs(scenario)) and build is tap is None
+    foreign = bool(plugins.specs(scenario) or scenario.programs) and build is tap is None
     job = Job(outfit.split(scenario), out, files, name, mark, sync, foreign, build, tap)
     tally = _Tally(job, progress or Silent())
     count = min(workers or pools.cores(), len(job.parts))

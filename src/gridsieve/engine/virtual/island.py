@@ -19,7 +19,7 @@ from gridsieve.runfolder.segment import Segment, SegmentKey, Start
 from gridsieve.runfolder.series import block_rounds
 from gridsieve.scenario.model import Scenario
 
-_STRIDE = 4096  # controller-rounds between two reports, and so between two chances to stop
+_STRIDE = 4096  # controller-rounds between two reports
 _MOST_STRIDE_ROUNDS = 100
 _SEGMENT_S = 0.5
 _LOGGING_SHARE = 0.1  # of the time, at most: every segment holds all stores, which can be large
@@ -45,7 +45,7 @@ class Job:
     run: str  # its name in the log
     mark: Mark
     sync: bool
-    foreign: bool  # a plug-in runs, and may take its process down at any time
+    foreign: bool  # a plug-in or a program runs, and may hang or take its process down
     build: Callable[..., Any] | None
     tap: Callable[[int, str, str, bytes], object] | None
 
@@ -115,7 +115,9 @@ def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> 
     stride = min(_STRIDE // len(world.stations), _MOST_STRIDE_ROUNDS)
     deadline = time.monotonic() + seconds
     while world.round < world.window_end and not watcher.stopping():
-        world.run_until(min(world.window_end, world.round + stride))
+        end = min(world.window_end, world.round + stride)
+        while world.round < end and not watcher.stopping():
+            world.run_until(world.round + 1)
         world.leave_nodes()
         watcher.advanced(number, world.round)
         if time.monotonic() >= deadline:

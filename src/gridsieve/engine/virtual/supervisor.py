@@ -22,7 +22,7 @@ from gridsieve.engine.virtual.world import NODES
 from gridsieve.errors import SimulatorError
 
 HANG_S = 30.0  # in one node's round, unless somebody at a terminal may be debugging it
-_GRACE_S = 1.0  # the same, once the run is to stop
+_GRACE_S = 1.0  # for the rest of a round, once the run is to stop
 _TICK_S = 0.05
 
 
@@ -81,7 +81,8 @@ class Supervisor:
             range(len(job.parts)), key=lambda at: (job.parts[at].islands[0].size, -at)
         )
         self._busy: dict[Any, _Worker] = {}  # by pipe
-        self._patience_s = float("inf") if os.isatty(0) else HANG_S
+        timeouts = [one.timeout_s for part in job.parts for one in part.programs]
+        self._spare_s = float("inf") if os.isatty(0) else max(timeouts, default=0.0)
 
     def run(self) -> None:
         workers: list[_Worker] = []
@@ -130,13 +131,14 @@ class Supervisor:
             getattr(self._watcher, what)(*details)
 
     def _look(self, passed_s: float) -> None:
-        """Find a node that does not return. Its start may take any time, as to load a model."""
+        """Find a node that does not return, or a round that does not end once the run is to."""
         for worker in list(self._busy.values()):
             position, before = worker.position[0], worker.last_position
             worker.last_position = position
-            worker.still_s = worker.still_s + passed_s if position and position == before else 0.0
-            limit_s = _GRACE_S if self._stop[0] else self._patience_s
-            if worker.still_s > limit_s and (position > 0 or self._stop[0]):
+            waiting = position and (position == before or self._stop[0])
+            worker.still_s = worker.still_s + passed_s if waiting else 0.0
+            limit_s = self._spare_s + (HANG_S if position > 0 else plugins.START_S)
+            if worker.still_s > (_GRACE_S if self._stop[0] else limit_s):
                 worker.process.kill()
                 worker.process.join()
                 self._fail(worker, f"did not return in {worker.still_s:.0f} s")
@@ -148,8 +150,10 @@ class Supervisor:
         words = f"{part.islands[0].name}: its worker process {how}"
         if position := worker.position[0]:
             round, index = divmod(abs(position) - 1, NODES)
-            node, specs = part.islands[0].nodes[index], " or ".join(plugins.specs(part))
-            what = f"plug-in {specs}" if specs else "its controller"
+            node = part.islands[0].nodes[index]
+            foreign = [f"plug-in {spec}" for spec in plugins.specs(part)]
+            foreign += [f"program {one.command[0]}" for one in part.programs if node in one.nodes]
+            what = " or ".join(foreign) or "its controller"
             words = f"{node}: in round {round}, {what} {how}"
         log_failure(self._job, worker.island, words)
         self._stop[0] = 1
