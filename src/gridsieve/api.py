@@ -12,7 +12,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
-from gridsieve import notebook, recording
+from gridsieve import notebook, plugins, recording
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
@@ -150,6 +150,7 @@ def save(scenario: Source, path: str | Path) -> None:
         folders.publish(path.with_name(name), content)
 
 
+@plugins.afresh()
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -183,6 +184,7 @@ def run(
     return result
 
 
+@plugins.afresh()
 def compare(
     first: Source | Run,
     second: str | Path | Run | None = None,

@@ -1,15 +1,15 @@
 """What a notebook needs: folders that nobody has to name, and plug-ins that have no file."""
 
-import hashlib
 import re
-import sys
 import tempfile
 from collections.abc import Mapping
 from functools import cache
 from pathlib import Path
 from typing import Any
 
-from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
+
+_FILE = re.compile(r"""[^\s"']*/gridsieve-[^/]*/(cell-[0-9a-f]{16})\.py:""")
 
 
 @cache
@@ -46,28 +46,18 @@ def with_files(value: Any) -> Any:
 
 def without_file(text: str) -> str:
     """The text with each such class under its own name again."""
-    return re.sub(r'[^\s"]*/gridsieve-[^/]*/cell-[0-9a-f]{16}\.py:', "", text)
+    return _FILE.sub("", text)
+
+
+def without_folder(text: str) -> str:
+    """The text with each such class under a name that no other has, in any process."""
+    return _FILE.sub(r"\1:", text)
 
 
 def _as_file(plug_in: type) -> str:
-    """Write a plug-in file that holds the class as it is now, with the globals that it uses.
+    from gridsieve import pickling
 
-    A file is the one form that reaches controllers in other processes and on other machines.
-    """
-    import cloudpickle  # type: ignore[import-untyped]
-
-    try:
-        pickled = cloudpickle.dumps(plug_in)
-    except Exception as error:
-        cause = f"it cannot be sent to the controllers: {error}"
-        raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
-    source = (
-        "import pickle, sys\n"
-        f"sys.path += [path for path in {[str(Path(path).resolve()) for path in sys.path]!r}"
-        " if path not in sys.path]\n"
-        f"{plug_in.__name__} = pickle.loads({pickled!r})\n"
-    ).encode()
-    path = Path(_session().name, f"cell-{hashlib.sha256(source).hexdigest()[:16]}.py")
-    if not path.exists():
-        path.write_bytes(source)
+    source = pickling.as_source(plug_in)
+    path = Path(_session().name, f"cell-{source.fingerprint[:16]}.py")
+    folders.publish(path, source.text, sync=False)
     return f"{path}:{plug_in.__name__}"

@@ -1,15 +1,19 @@
 """Finding a policy or an attack by name. Naming a plug-in runs its file."""
 
+import hashlib
 import os
-import runpy
+import select
 import signal
+import sys
 import traceback
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from types import ModuleType
 from typing import Any, TypeVar
 
-from gridsieve import workers
+from gridsieve import imports, workers
 from gridsieve.control.baselines import Average, Threshold, Trim
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
@@ -19,6 +23,9 @@ from gridsieve.scenario.model import Scenario
 T = TypeVar("T")
 
 _MODULE = "gridsieve_plugin"
+START_S = 600.0  # to load a file or make an instance, either of which may load a model
+
+_imported: set[str] = set()  # the local modules that plug-ins' files have brought in
 
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
@@ -60,12 +67,30 @@ def load(spec: str, base_class: type[T]) -> type[T]:
         raise InputError(str(failure(spec, error))) from None
     found = names.get(name)
     if not isinstance(found, type):
-        own = [key for key in names if getattr(names[key], "__module__", None) == _MODULE]
-        defined = ", ".join(key for key in own if isinstance(names[key], type)) or "none"
+        classes = {key: one.__module__ for key, one in names.items() if isinstance(one, type)}
+        defined = ", ".join(key for key in classes if classes[key] == names["__name__"]) or "none"
         raise InputError(f"plug-in {spec}: the file has no class {name}; it defines {defined}")
     if not issubclass(found, base_class):
         raise InputError(f"plug-in {spec}: {name} is not a subclass of {base_class.__name__}")
     return found
+
+
+def forget() -> None:
+    """Have each file run afresh, with what it imports and reads, as a live run's processes do."""
+    _run.cache_clear()
+    _ending.cache_clear()
+    while _imported:
+        sys.modules.pop(_imported.pop(), None)
+
+
+@contextmanager
+def afresh() -> Iterator[None]:
+    """For a call of the API, which leaves none of the plug-ins' modules among the caller's."""
+    forget()
+    try:
+        yield
+    finally:
+        forget()
 
 
 def failure(spec: str, exception: BaseException) -> SimulatorError:
@@ -93,6 +118,8 @@ def _ending(path: Path, source: bytes) -> str | None:
             os._exit(1)
     os.close(writer)
     try:
+        if not select.select([reader], [], [], START_S)[0]:
+            return f"did not return in {START_S:.0f} s"
         survived = os.read(reader, 1)
     finally:
         os.close(reader)
@@ -103,5 +130,13 @@ def _ending(path: Path, source: bytes) -> str | None:
 
 @cache
 def _run(path: Path, source: bytes) -> dict[str, Any]:
-    """Runs a file once, and again only if ``source`` shows that it was edited."""
-    return runpy.run_path(str(path), run_name=_MODULE)
+    """Runs a file once for a run or a sweep, as a module in which annotations can be looked up."""
+    module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
+    module.__file__ = str(path)
+    before = imports.local_modules()
+    sys.modules[module.__name__] = module
+    try:
+        exec(compile(source, path, "exec"), vars(module))
+    finally:
+        _imported.update(imports.local_modules().keys() - before)
+    return vars(module)

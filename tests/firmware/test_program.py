@@ -240,3 +240,27 @@ def test_a_wrong_table_is_refused(shell, change, words):
     error = run(shell, "small.toml", "virtual", "--set", f"program.0.{change}", expect=2)["error"]
     assert words in error
     assert not (shell.folder / "virtual").exists()
+
+
+def test_an_answer_that_comes_byte_by_byte_has_no_more_time(shell):
+    drip = "read _; while printf ' '; do sleep 0.05; done"
+    program = {"nodes": ["isle/0"], "command": ["sh", "-c", drip], "timeout_s": 1}
+    scenario = gridsieve.load(shell.folder / "small.toml", overrides={"program": [program]})
+    with pytest.raises(gridsieve.SimulatorError, match="no answer in 1 s"):
+        gridsieve.run(scenario, engine="virtual")
+
+
+def test_two_dots_in_a_path_leave_the_folder_that_a_link_names(shell):
+    real = shell.folder / "v2"
+    (real / "tests").mkdir(parents=True)
+    (shell.folder / "tests").symlink_to(real / "tests")
+    for name in ("law", "mine.py"):
+        (real / name).touch()
+    tables = {
+        "island": [{"name": "isle", "controllers": 4}],
+        "control": {"policy": "../mine.py:Mine"},
+        "program": [{"nodes": ["isle/0"], "command": ["../law"]}],
+    }
+    scenario = gridsieve.build(tables, base=shell.folder / "tests")
+    assert scenario.programs[0].command == [str(real / "law")]
+    assert scenario.control.policy == f"{real}/mine.py:Mine"

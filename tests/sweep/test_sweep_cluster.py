@@ -1,6 +1,7 @@
 """Sweeps on a real Dask scheduler and workers, each a process of its own on loopback."""
 
 import json
+import signal
 import socket
 import subprocess
 import sys
@@ -90,6 +91,41 @@ def test_a_sweep_ships_its_plug_in_and_survives_a_killed_worker(shell, cluster):
     assert far["caught"].to_pylist() == 6 * ["held"]
 
 
+def test_a_frozen_worker_costs_time_and_not_the_sweep(shell, tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("DASK_DISTRIBUTED__SCHEDULER__WORKER_TTL", "10s")  # Dask's own is 5 minutes
+    (shell.folder / "mine.py").write_text(STALLING)
+    command = "sweep", "small.toml", "--seeds=3", "--policy=mine.py:Mine", "--no-figures"
+    victim, notes = shell.folder / "victim", f"--set=control.options.notes={shell.folder}"
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        workers = {worker.pid: worker for worker in (cluster.worker(), cluster.worker())}
+        with shell.start(*command, notes, "--out=far", "--scheduler", cluster.address) as process:
+            wait_for(lambda: victim.is_symlink() or process.poll() is not None)
+            parents = psutil.Process(int(victim.readlink().name)).parents()
+            next(workers[p.pid] for p in parents if p.pid in workers).send_signal(signal.SIGSTOP)
+            said = process.communicate()
+    assert process.returncode == 0, said
+
+
+def test_a_frozen_scheduler_ends_the_sweep(shell, cluster, monkeypatch):
+    monkeypatch.setattr(pools, "WORKERLESS_SECONDS", 1)
+    with (
+        pytest.raises(gridsieve.SimulatorError, match="lost the scheduler"),
+        pools.cluster(cluster.address, print) as pool,
+    ):
+        cluster.scheduler.send_signal(signal.SIGSTOP)
+        pool.size()
+
+
+def test_a_worker_with_another_version_of_an_imported_file_refuses(shell, monkeypatch):
+    (shell.folder / "tuning_here.py").write_text("LIMIT = 1")
+    monkeypatch.syspath_prepend(shell.folder)
+    scenario, imported = gridsieve.load(shell.folder / "small.toml"), {"tuning_here": "0" * 64}
+    with pytest.raises(gridsieve.InputError, match="another version of tuning_here"):
+        trial.attempt_elsewhere(
+            trial.SweepJob(scenario, {}, trial.build(), {}, imported, ""), shell.folder
+        )
+
+
 def test_no_wait_is_endless(shell, cluster, monkeypatch):
     def attempt(**options):
         source, out = shell.folder / "small.toml", shell.folder / "o"
@@ -137,6 +173,6 @@ def test_a_bad_address_is_refused_before_dask_waits_for_it(address, words, monke
 
 
 def test_a_worker_of_another_version_refuses(shell):
-    job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {})
+    job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {}, {}, "")
     with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):
         trial.attempt_elsewhere(job, shell.folder)

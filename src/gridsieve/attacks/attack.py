@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+from copy import deepcopy
 from random import Random
 from typing import TYPE_CHECKING, Any, ClassVar
 
 from gridsieve.control.frame import Malformed
 from gridsieve.control.packet import Packet, decode_packet, encode_packet, sender_of
+from gridsieve.control.policy import Policy
 from gridsieve.control.seal import seal, unseal
 from gridsieve.engine.node.seeds import derive
 
@@ -38,7 +40,8 @@ class Attack:
         self, scenario: Scenario, island: Island, event: Event, controller: Controller
     ) -> None:
         self.event = event
-        self.options: dict[str, Any] = event.options
+        self.options: dict[str, Any] = deepcopy(event.options)
+        self._policy_options = scenario.control.options
         self.controller = controller  # the honest one underneath, to be read only
         self.site = controller.site
         self.keys = controller.keyring
@@ -93,6 +96,10 @@ class Attack:
     def seal(self, slot: int, body: Packet | bytes) -> bytes:
         """An authentic datagram for this neighbor, whatever the body is."""
         return seal(self.keys.links[slot], body if isinstance(body, bytes) else encode_packet(body))
+
+    def new_policy(self) -> Policy:
+        """Another instance of the node's policy, as at its start."""
+        return type(self.controller.policy)(self.site, deepcopy(self._policy_options))
 
     def shared(self, *purpose: str | int) -> Random:
         """A generator that gives the same draws at every accomplice. They have no side channel."""

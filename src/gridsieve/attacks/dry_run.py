@@ -3,6 +3,8 @@
 This is what knowing the code amounts to, and it works on a user's own policy as well.
 """
 
+from collections.abc import Callable
+
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
@@ -14,31 +16,33 @@ _LONG = 160  # rounds for which a lie must pass to count as one that can be kept
 _CREEP = 40  # rounds over which it is brought in
 
 
-def forgives(policy: Policy, voltage: float, share: float) -> bool:
+def forgives(new_policy: Callable[[], Policy], voltage: float, share: float) -> bool:
     """Whether this lie passes once, out of the blue."""
-    return _passes(policy, voltage, share, [1.0])
+    return _passes(new_policy, voltage, share, [1.0])
 
 
-def reach(policy: Policy, voltage: float, share: float) -> float:
+def reach(new_policy: Callable[[], Policy], voltage: float, share: float) -> float:
     """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
     course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
     low, high = 0.0, 1.0
-    if _passes(policy, voltage, share, course):
+    if _passes(new_policy, voltage, share, course):
         return high
     for _ in range(_BISECTIONS):
         middle = (low + high) / 2.0
-        if _passes(policy, middle * voltage, middle * share, course):
+        if _passes(new_policy, middle * voltage, middle * share, course):
             low = middle
         else:
             high = middle
     return low
 
 
-def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -> bool:
-    if not policy.site.neighbors or type(policy).judge is Policy.judge:
+def _passes(
+    new_policy: Callable[[], Policy], voltage: float, share: float, course: list[float]
+) -> bool:
+    judge = new_policy()
+    if not judge.site.neighbors or type(judge).judge is Policy.judge:
         return True
-    judge = type(policy)(policy.site, policy.options)
-    own = Own(policy.site, [])
+    own = Own(judge.site, [])
     liar, own.setpoint, own.joined, own.blind = own.neighbors[0], 1.0, True, False
     for round, part in enumerate([0.0] * _LEAD_IN + course):
         own.round = round
@@ -47,7 +51,7 @@ def _passes(policy: Policy, voltage: float, share: float, course: list[float]) -
         message = Message(liar.index, 1, round, round)
         message.est_voltage = message.voltage = _VOLTAGE + part * voltage
         message.est_share = message.share = _SHARE + part * share
-        message.reference = message.voltage + policy.site.grid.droop * message.share
+        message.reference = message.voltage + judge.site.grid.droop * message.share
         message.name_fields(judge.fields())
         liar.note_previous(liar.adopt(message, own.round, True))
         if judge.judge(own, liar) is not None:

@@ -22,7 +22,7 @@ class Shadow:
         self.controller = Controller(
             real.site,
             real.keys,
-            type(real.policy)(real.site, real.policy.options),
+            attack.new_policy(),
             real.incarnation + self._late,
             None if isnan(committed) else committed,
             [record.signed for record in real.isolation.records.values()],

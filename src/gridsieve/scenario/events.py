@@ -11,7 +11,7 @@ from msgspec import Meta, Struct, structs
 from gridsieve.scenario import islands
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.scenario.model import Event, Island, without_defaults
-from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.place import Place, absolute, shown
 
 _VALUES = ("share", "voltage")
 ATTACKS: dict[str, tuple[str, ...]] = {
@@ -149,7 +149,7 @@ def built_in_or_plug_in(
         raise place.error(f'a plug-in is written "file.py:Class", got {shown(spec)}')
     if base is None:
         return spec
-    path = os.path.abspath(base / file)
+    path = absolute(base / file)
     if not os.path.isfile(path):
         raise place.error(f"the plug-in's file {path} does not exist")
     return f"{path}:{name}"

@@ -113,6 +113,13 @@ def shown(value: object) -> str:
     return text if len(text) <= 80 else f"{text[:77]}..."
 
 
+def absolute(path: Path) -> str:
+    """The file that the kernel finds there: ``..`` leaves a link's target. Other links stay."""
+    parts = path.absolute().parts
+    last = max((at for at, part in enumerate(parts) if part == ".."), default=0)
+    return str(Path(os.path.realpath(Path(*parts[: last + 1])), *parts[last + 1 :]))
+
+
 def read_bytes(path: Path) -> bytes:
     place = Place(str(path))
     try:

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from gridsieve.scenario.model import Island, Program
-from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.place import Place, absolute, shown
 
 
 def locate(program: Program, base: Path, place: Place) -> None:
@@ -15,13 +15,13 @@ def locate(program: Program, base: Path, place: Place) -> None:
         if "\0" in word:
             raise (place / "command" / at).error("has a null character")
         if os.path.isfile(base / word) or (at == 0 and "/" in word):
-            program.command[at] = os.path.abspath(base / word)
+            program.command[at] = absolute(base / word)
         elif at == 0:
             if (found := shutil.which(word)) is None:
                 cause = f"{shown(word)} is neither beside the scenario nor on the PATH"
                 cause += "; give each word as an entry of its own" * (" " in word)
                 raise (place / "command").error(cause)
-            program.command[at] = os.path.abspath(found)
+            program.command[at] = absolute(Path(found))
 
 
 def check(programs: list[Program], by_name: Mapping[str, Island], place: Place) -> None:

@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
+from copy import deepcopy
 from typing import TYPE_CHECKING, Final, final
 
 from mypy_extensions import i64
@@ -68,7 +69,7 @@ class Node:
         scenario = kit.scenario
         self._weather = Weather(scenario, kit.name, kit.neighbor_names)
         try:
-            rule = policy(scenario)(kit.site, scenario.control.options)
+            rule = policy(scenario)(kit.site, deepcopy(scenario.control.options))
             self._controller = (build or Controller)(
                 kit.site, kit.keys, rule, incarnation, writer.found.setpoint, writer.found.notices
             )

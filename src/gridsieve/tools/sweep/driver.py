@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from gridsieve import notebook
+from gridsieve import notebook, plugins
 from gridsieve.api import Source
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.tools.charts import Figure
@@ -52,6 +52,7 @@ class Sweep:
         return exit_code({found for name in columns for found in self.table[name].to_pylist()})
 
 
+@plugins.afresh()
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -134,4 +135,5 @@ def _work(
         for future in wait(running, timeout=1, return_when=FIRST_COMPLETED).done:
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
+            plan.check_unchanged()
             yield running.pop(future), future.result()

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from gridsieve import api, notebook, settings
+from gridsieve import api, imports, notebook, settings
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.precheck import precheck
@@ -62,9 +62,10 @@ class SweepPlan:
             dict(zip(self.vary, values, strict=True))
             for values in itertools.product(*self.vary.values())
         ]
-        self._source = source
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
         self._inputs = _Inputs(source, [self._overrides, self.vary])
+        self._source = source if isinstance(source, str | Path) else self._inputs.tables
+        self._imports: dict[str, str] = {}
         self._plug_ins: dict[str, bytes] = {}
         self._programs: dict[str, str] = {}
         notes: list[str] = []
@@ -74,7 +75,11 @@ class SweepPlan:
                 self._programs[file] = digest
                 self._inputs.add(Path(file), digest)
             for file in plug_in_files(scenario):
-                self._plug_ins.setdefault(file, read_bytes(Path(file)))
+                if file not in self._plug_ins:
+                    self._plug_ins[file] = read_bytes(Path(file))
+                    for name, path in imports.local_imports(Path(file)).items():
+                        self._imports[name] = hashlib.sha256(read_bytes(path)).hexdigest()
+                        self._inputs.add(path, self._imports[name])
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
@@ -114,7 +119,12 @@ class SweepPlan:
         sources = {file: self._plug_ins[file] for file in plug_in_files(scenario)}
         words = {word for program in scenario.programs for word in program.command}
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
-        return SweepJob(scenario, sources, self.identity.version, programs)
+        version, inputs = self.identity.version, self.identity.inputs_sha256
+        return SweepJob(scenario, sources, version, programs, self._imports, inputs)
+
+    def check_unchanged(self) -> None:
+        """A run counts only if this passes after its end, as it may read a file at any time."""
+        self._inputs.check()
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""
@@ -172,8 +182,8 @@ class _Inputs:
             tables = scenarios.to_dict(source) if isinstance(source, Scenario) else source
             self.tables = _plain("scenario", tables)
         given = [self.tables, options]
-        digest = hashlib.sha256(repr(given).encode())
-        for word in dict.fromkeys(_words(given)):
+        digest = hashlib.sha256(notebook.without_folder(repr(given)).encode())
+        for word in dict.fromkeys(map(notebook.without_file, _words(given))):
             name = os.path.expanduser(word.rpartition(":")[0] if ".py:" in word else word)
             for path in dict.fromkeys(folder / name for folder in folders):
                 if os.path.isfile(path):

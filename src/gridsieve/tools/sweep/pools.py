@@ -67,7 +67,8 @@ def cluster(address: str, notify: Callable[[str], None]) -> Iterator[Pool]:
         nonlocal workerless_since
         threads = None
         with suppress(OSError):
-            threads = sum(client.nthreads().values()) if client.status == "running" else None
+            if client.status == "running":  # a frozen scheduler keeps its connections open
+                threads = sum(client.nthreads(callback_timeout=WORKERLESS_SECONDS).values())
         if threads is None:
             raise SimulatorError(f"lost the scheduler at {address}")
         if threads:

@@ -4,13 +4,14 @@ import copy
 import hashlib
 import os
 import tempfile
+from functools import lru_cache
 from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct
 
-from gridsieve import plugins
+from gridsieve import imports, plugins
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders
 from gridsieve.scenario import Scenario
@@ -26,6 +27,8 @@ class SweepJob(NamedTuple):
     plug_ins: dict[str, bytes]  # each file's content, by its path where the sweep was started
     version: str
     programs: dict[str, str]  # their `program_digests` where the sweep was started
+    imports: dict[str, str]  # the digests of the local modules that plug-ins import, by name
+    inputs: str  # a digest of all that the sweep was given
 
 
 class RunFigures(Struct, kw_only=True):
@@ -142,12 +145,22 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
         return RunFigures.of(run.verdict, job.scenario, measure(run))
 
 
+@lru_cache(maxsize=1)
+def _begin(inputs: str) -> None:
+    """A worker of a cluster outlives a sweep, and must not keep its modules for the next."""
+    plugins.forget()
+
+
 def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")
     for file, _ in job.programs.items() - program_digests(job.scenario).items():
         raise InputError(f"a worker lacks the program {file}, or has another build of it")
+    for name, digest in job.imports.items():
+        if imports.digest(name) not in (digest, None):
+            raise InputError(f"a worker has another version of {name}, which a plug-in imports")
+    _begin(job.inputs)
     copies = {}
     for file, content in job.plug_ins.items():
         path = scratch / "plug-ins" / hashlib.sha256(content).hexdigest() / Path(file).name

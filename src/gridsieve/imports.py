@@ -1,0 +1,77 @@
+"""The user's own modules, as opposed to those that are installed."""
+
+import ast
+import hashlib
+import sys
+from contextlib import suppress
+from importlib.machinery import ModuleSpec, PathFinder
+from importlib.util import find_spec, resolve_name
+from pathlib import Path
+from types import ModuleType
+
+_INSTALLED = {"site-packages", "dist-packages"}
+
+
+def is_local(name: str, file: object) -> bool:
+    """Whether a module is Python source from outside the standard library and all packages."""
+    return (
+        name.partition(".")[0] not in {*sys.stdlib_module_names, __package__}
+        and isinstance(file, str)
+        and file.endswith(".py")
+        and _INSTALLED.isdisjoint(Path(file).parts)
+    )
+
+
+def local_modules() -> dict[str, ModuleType]:
+    """Those that this process has imported."""
+    modules = {name: one for name, one in sys.modules.copy().items() if type(one) is ModuleType}
+    return {
+        name: module
+        for name, module in modules.items()
+        if module.__name__ == name != "__main__" and is_local(name, vars(module).get("__file__"))
+    }
+
+
+def local_imports(file: Path) -> dict[str, Path]:
+    """The local modules that import statements reach from a file, also in its functions."""
+    found: dict[str, Path] = {}
+    waiting: list[tuple[Path, str | None]] = [(file, None)]
+    while waiting:
+        for name in _named(*waiting.pop()):
+            if name not in found and (spec := _find(name)) and is_local(name, spec.origin):
+                found[name] = Path(str(spec.origin))
+                waiting.append((found[name], spec.parent))
+    return dict(sorted(found.items()))
+
+
+def digest(name: str) -> str | None:
+    """Of the file that importing this name would run here."""
+    if (spec := _find(name)) is None or not spec.has_location:
+        return None
+    return hashlib.sha256(Path(str(spec.origin)).read_bytes()).hexdigest()
+
+
+def _named(file: Path, package: str | None) -> set[str]:
+    """Each name that may be a module, with its parents."""
+    names = []
+    with suppress(OSError, SyntaxError):  # importing it says what is wrong
+        for node in ast.walk(ast.parse(file.read_bytes())):
+            if isinstance(node, ast.Import):
+                names += [alias.name for alias in node.names]
+            elif isinstance(node, ast.ImportFrom) and (package or not node.level):
+                base = resolve_name("." * node.level + (node.module or ""), package)
+                names += [f"{base}.{alias.name}" for alias in node.names]
+    return {name.rsplit(".", cut)[0] for name in names for cut in range(name.count(".") + 1)}
+
+
+def _find(name: str) -> ModuleSpec | None:
+    """Unlike ``find_spec``, this imports no parent."""
+    parent, _, last = name.rpartition(".")
+    if not parent:
+        with suppress(ValueError):  # such as __main__
+            return find_spec(name)
+    elif (above := _find(parent)) and above.submodule_search_locations:
+        if spec := PathFinder.find_spec(last, list(above.submodule_search_locations)):
+            spec.name = name
+        return spec
+    return None

@@ -1,0 +1,184 @@
+"""A run uses the code, the globals and the options that the user has at the call."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+ENGINES = ["virtual", pytest.param("live", marks=pytest.mark.serial)]
+DETECTOR = """
+from gridsieve.control.screened import Screened
+
+LIMIT = 1.0
+
+class Mine(Screened):
+    FACTOR = 1
+
+    def judge(self, own, neighbor):
+        own.record("limit", self.FACTOR * LIMIT)
+"""
+PRELUDE = """
+import importlib, sys
+from pathlib import Path
+import gridsieve
+
+TABLES = {"rounds": 40, "island": [{"name": "isle", "controllers": 4}]}
+
+def used(policy, **more):
+    run = gridsieve.run(gridsieve.build(TABLES | more, policy=policy), engine=ENGINE)
+    return run.table("scores")["value"].unique().to_pylist()
+
+def edit(name, old, new):
+    Path(name).write_text(Path(name).read_text().replace(old, new))
+"""
+
+
+@pytest.fixture
+def script(tmp_path):
+    """Runs the parts as a user's script, beside ``detector.py``. Gives what it prints."""
+    (tmp_path / "detector.py").write_text(DETECTOR)
+
+    def run(*parts, engine="virtual"):
+        text = "\n".join([f"ENGINE = {engine!r}", PRELUDE, *map(textwrap.dedent, parts)])
+        (tmp_path / "main.py").write_text(text)
+        done = subprocess.run(
+            [sys.executable, "-B", "main.py"], cwd=tmp_path, text=True, capture_output=True
+        )
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+    return run
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_cells_class_sees_its_globals_as_they_are_and_is_left_alone(script, engine):
+    body = """
+        first = used(Mine)
+        LIMIT = 2.0
+        print(first, used(Mine), Mine.judge.__globals__ is globals())
+    """
+    assert script(DETECTOR, body, engine=engine) == "[1.0] [2.0] True"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_an_imported_class_runs_as_it_is_in_memory(script, engine):
+    body = """
+        import detector
+        detector.LIMIT, detector.Mine.FACTOR = 2.0, 3
+        edit("detector.py", "1.0", "5.0")
+        print(used(detector.Mine), used(importlib.reload(detector).Mine))
+    """
+    assert script(body, engine=engine) == "[6.0] [5.0]"
+
+
+def test_a_class_whose_module_holds_a_c_library_is_imported(script):
+    body = """
+        edit("detector.py", "* LIMIT", "* libc.abs(-7)")
+        edit("detector.py", "LIMIT = 1.0", "import ctypes; libc = ctypes.CDLL(None)")
+        import detector
+        print(used(detector.Mine))
+    """
+    assert script(body) == "[7.0]"
+
+
+def test_a_file_is_run_afresh_with_what_it_imports(script):
+    body = """
+        Path("tuning.py").write_text("LIMIT = 2.0")
+        edit("detector.py", "LIMIT = 1.0", "from tuning import LIMIT")
+        first = used("detector.py:Mine")
+        edit("tuning.py", "2.0", "3.0")
+        print(first, used("detector.py:Mine"), "tuning" in sys.modules)
+    """
+    assert script(body) == "[2.0] [3.0] False"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_each_instance_has_options_of_its_own(script, engine):
+    body = """
+        class Popping(Mine):
+            def __init__(self, site, options):
+                self.FACTOR = options.pop("factor", 99)
+                super().__init__(site, options)
+
+        print(used(Popping, control={"options": {"factor": 4}}))
+    """
+    assert script(DETECTOR, body, engine=engine) == "[4.0]"
+
+
+ATTACK = """
+from __future__ import annotations
+from typing import Literal
+import msgspec
+from gridsieve.attacks import Attack
+
+class Push(Attack):
+    class Options(msgspec.Struct):
+        way: Literal["up", "down"] = "up"
+        by: list[float] = []
+
+    def tamper(self, slot, packet):
+        packet.message.est_share = len(msgspec.convert(self.options, self.Options).way)
+"""
+
+
+@pytest.mark.parametrize("attack", ['"push.py:Push"', "importlib.import_module('push').Push"])
+def test_options_with_postponed_annotations_are_checked(script, tmp_path, attack):
+    (tmp_path / "push.py").write_text(ATTACK)
+    body = f"""
+        def attacked(way):
+            lie = dict(at=20, do="hijack", nodes=["isle/1"], attack={attack}, options=dict(way=way))
+            return gridsieve.run(TABLES | dict(event=[lie]), engine=ENGINE).verdict.liars[0].fate
+
+        try:
+            attacked("left")
+        except gridsieve.InputError as error:
+            print("left" in str(error), attacked("down"))
+    """
+    assert script(body) == "True isolated"
+
+
+SWEEP = """
+from gridsieve import sweep
+
+def swept(policy, seeds):
+    try:
+        vary = {"control.policy": [policy]}
+        return sweep.run(TABLES, "out", seeds=seeds, vary=vary, figures=False, workers=1).reused
+    except (gridsieve.InputError, gridsieve.SimulatorError) as error:
+        return error
+"""
+
+
+@pytest.mark.parametrize("source", [DETECTOR, "from detector import *"], ids=["cell", "module"])
+def test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed(script, source):
+    wrapped = """
+        WORDS = {"one", "two", "three", "four"}
+
+        class Wrapped(Mine):
+            def recall(self, own, neighbor):
+                assert WORDS and own.round not in {"a", "b", "c"}
+    """
+    assert script(source, wrapped, SWEEP, "print(swept(Wrapped, 1))") == "0"
+    assert script(source, wrapped, SWEEP, "print(swept(Wrapped, 2))") == "1"
+    changed = "Mine.FACTOR = 2; print(swept(Wrapped, 3))"
+    assert "holds another sweep" in script(source, wrapped, SWEEP, changed)
+
+
+def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(script, tmp_path):
+    (tmp_path / "tuning").mkdir()
+    (tmp_path / "tuning/__init__.py").write_text("from .values import LIMIT")
+    (tmp_path / "tuning/values.py").write_text("LIMIT = 2.0")
+    late = DETECTOR.replace("        own.record", "        from tuning import LIMIT; own.record")
+    (tmp_path / "detector.py").write_text(late)
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "0"
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "1"
+    (tmp_path / "tuning/values.py").write_text("LIMIT = 3.0")
+    assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
+
+
+def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):
+    editing = "        if own.round == 30: print(file=open(__file__, 'a'))\n"
+    (tmp_path / "detector.py").write_text(DETECTOR + editing)
+    assert "changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 1))")
+    assert not (tmp_path / "out/finished.jsonl").exists()
