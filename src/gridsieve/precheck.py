@@ -1,5 +1,7 @@
 """What a valid scenario must still pass before anything starts."""
 
+import os
+
 from gridsieve.errors import InputError
 from gridsieve.scenario import policies
 from gridsieve.scenario.model import Scenario
@@ -24,11 +26,22 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool, may_drive: bool
         if plug_ins:
             if scenario.rig and not may_drive:
                 raise InputError(f"a [rig] needs a live run on one machine. {SIMULATE}")
+            _check_folder_names(scenario)
             load_plug_ins(scenario)
         else:
             attacks.check(scenario, plug_ins=False)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
+
+
+def _check_folder_names(scenario: Scenario) -> None:
+    """Each node gets a folder of its name."""
+    for node in (node for island in scenario.islands for node in island.nodes):
+        try:
+            os.fsencode(node)
+        except UnicodeEncodeError:
+            cause = f"this locale has no file name for {node!r}; set PYTHONUTF8=1 and run again"
+            raise InputError(cause) from None
 
 
 def load_plug_ins(scenario: Scenario) -> None:

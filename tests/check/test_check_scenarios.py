@@ -149,7 +149,7 @@ def test_events_leave_the_assumptions_for_as_long_as_they_overlap():
         ("connected", 400, 450),
         ("connected", 550, 1000),
     ]
-    assert "Rounds 200 to 299: more than 1 compromised next to isle/1." in text
+    assert "Rounds 200 to 299: isle/1 has 2 compromised neighbors; f is 1." in text
     assert "Outside an assumption of the promises at some time: isle." in text
 
 
@@ -224,7 +224,10 @@ def test_the_largest_f_leaves_the_healthy_connected_and_over_half(network, large
 
 
 def test_a_false_voltage_can_be_named_only_between_two_lines():
-    found, text = analysed(island_of(nx.complete_graph(5)))
+    island = island_of(nx.complete_graph(5))
+    assert not any(each.voltage for each in analysed(island)[0].naming)  # no line carries current
+    island.buses[0].load_kw = 35.0
+    found, text = analysed(island)
     assert [each.voltage for each in found.naming] == [False, True, True, True, False]
     assert all(each.plain and each.spoof for each in found.naming)
     assert "could not be named at isle/0, isle/4." in text

@@ -18,7 +18,6 @@ from gridsieve.control.consensus import Estimator, Hull, average
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.reading import drop_at, with_drop
 from gridsieve.control.secondary import filtered, wanted_move
-from gridsieve.tools.check.stability import spectral_radius
 
 ROOT = Path(__file__).parents[2]
 VALUES = st.floats(-params.LARGEST, params.LARGEST)
@@ -240,13 +239,6 @@ def test_the_textbook_controller_restores_the_mean_and_shares_the_load(tmp_path)
     run = simulate(tmp_path / "run", tables, policy=f"{ROOT}/examples/cooperative.py:Cooperative")
     assert abs(by_round(run, "plant", "voltage")[-1].mean() - 1) < 0.003
     assert np.ptp(by_round(run, "plant", "share")[-1]) < 0.02
-
-
-@pytest.mark.parametrize(("droop", "lag_ms", "stable"), [(0.05, 20, True), (0.4, 100, False)])
-def test_the_linear_loop_is_stable_unless_the_droop_is_steep_and_slow(droop, lag_ms, stable):
-    island = {"name": "isle", "controllers": 8, "droop": droop}
-    scenario = gridsieve.build({"converters": ROUGH | {"lag_ms": lag_ms}, "island": [island]})
-    assert (spectral_radius(scenario, scenario.islands[0]) < 1) == stable
 
 
 def test_a_misspelled_option_of_a_baseline_is_refused_by_name(tmp_path):

@@ -106,6 +106,7 @@ def test_the_plant_draws_the_load_less_the_generation(site, tmp_path):
         (table("Time (hours),shop", "0|60|120|180"), {"time_unit": "min"}),
         (table("time,shop\nh,kW", "0|1|2|3"), {}),
         (table("time,shop\n,[kW]", HOURS), {}),
+        (table("time,shop\nh,-", "0|1|2|3"), {}),
         (table("time,shop", "0|100|200|300"), {"time_format": "%H%M"}),
         (table("time,shop", "2100|2200|2300|2400"), {"time_format": "%H%M"}),
         (table("Date,2026-03-02\ntime,shop", HOURS), {}),
@@ -161,6 +162,7 @@ THOUSANDS = ["9.000", "25.000", "12.000", "4.000"]
         (table("time,shop\n,W", HOURS), {}, 'unit = "w"'),
         (table("day,shop", "Mon|Tue|Wed|Total"), {"step_s": 3600}, "line 5.*totals"),
         (table("time,shop", "00:00|01:00|02:00|"), {"step_s": 3600}, "line 5.*totals"),
+        ("shop\n-\n10\n30", {"step_s": 3600}, "line 2: write NaN"),
         ("shop\n10\n\n30\n5", {"step_s": 3600}, "line 3 is empty.*NaN"),
         ("time,shop\n00:00,1\n#N/A,#N/A\n02:00,2", {}, "line 3: time"),
     ],
@@ -187,6 +189,11 @@ def test_a_row_without_values_keeps_its_step(site, gap):
         40,
     ]
     assert site.noted("the value before holds")
+
+
+@pytest.mark.parametrize("gap", ["#N/A", '""'])
+def test_a_gap_in_a_table_of_one_column_keeps_its_step(site, gap):
+    assert site.day(f"shop\n10\n{gap}\n30\n40\n", **KW, step_s=3600) == [10, 10, 30, 40]
 
 
 def test_an_unlabelled_sum_at_the_end_is_pointed_out(site):
@@ -339,10 +346,11 @@ def test_pandapower_s_switches_are_followed_or_asked_about(site):
     assert ohms(site.build({}, lines=lines | {"switches": ""})) == [0.1, 0.2, 0.3]
 
 
-def test_a_graphml_key_s_default_counts(site):
+@pytest.mark.parametrize("name, off, on", [("weight", 0, 1), ("in_service", False, True)])
+def test_an_edge_that_a_graphml_key_s_default_puts_out_is_no_link(site, name, off, on):
     text = (
-        '<graphml><key id="w" for="edge" attr.name="weight"><default>0</default></key><graph>'
-        '<edge source="a" target="b"><data key="w">1</data></edge><edge source="a" target="c"/>'
+        f'<graphml><key id="w" for="edge" attr.name="{name}"><default>{off}</default></key><graph>'
+        f'<edge source="a" target="b"><data key="w">{on}</data></edge><edge source="a" target="c"/>'
         "</graph></graphml>"
     )
     files = {

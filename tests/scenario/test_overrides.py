@@ -59,3 +59,14 @@ def test_options_for_a_policy_that_is_replaced_are_dropped_aloud():
     notes = []
     assert built(file, policy="trim", notify=notes.append).control.options == {"share_gain": 2}
     assert notes == ["dropped the file's options that trim does not take: pull"]
+
+
+@pytest.mark.parametrize("last, dropped", [(2.0, 1), (1.0, 0)])
+def test_a_change_that_a_shorter_run_cuts_from_a_profile_fails_the_gate(tmp_path, last, dropped):
+    (tmp_path / "p.csv").write_text(f"time_s,all\n0,1\n8,{last}\n")
+    file = {"island": FILE["island"], "profile": [{"file": "p.csv"}], "expect": {"held": ["safe"]}}
+    notes = []
+    short = scenario.from_dict(file, base=tmp_path, rounds=500, notify=notes.append)
+    assert short.expect.dropped_events == len(notes) == dropped
+    whole = scenario.to_dict(scenario.from_dict(file, base=tmp_path))
+    assert scenario.from_dict(whole, rounds=500).expect.dropped_events == dropped

@@ -1,3 +1,4 @@
+import os
 import pickle
 import subprocess
 import sys
@@ -206,7 +207,8 @@ def test_fewer_rounds_drop_events_and_change_nothing_else():
     )
     kept = [event for event in whole.events if event.at < 1000]
     assert notes == [
-        f"dropped {len(whole.events) - len(kept)} events that no longer fit in 1000 rounds"
+        f"dropped {len(whole.events) - len(kept)} events that no longer fit in 1000 rounds",
+        "dropped the changes of 15 profile columns after 1000 rounds",
     ]
     assert short.islands == whole.islands
     assert [event.nodes for event in short.events] == [event.nodes for event in kept]
@@ -305,3 +307,12 @@ def test_a_scenario_that_is_made_open_ended_outlasts_its_own_rounds():
     assert scenario.load("overload", overrides=endless).rounds == 10_000_000
     assert scenario.load("overload", overrides=endless, rounds=900).rounds == 900
     assert scenario.loads("open_ended = true\nrounds = 900" + ISLANDS).rounds == 900
+
+
+def test_a_name_that_the_locale_cannot_give_a_folder_is_refused_before_the_run(tmp_path):
+    (tmp_path / "s.toml").write_bytes('rounds = 5\n[[island]]\nname = "\u00f8st"\n'.encode())
+    ascii_only = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    command = [sys.executable, "-m", "gridsieve", "run", "s.toml", "--engine=virtual", "--out=run"]
+    done = subprocess.run(command, cwd=tmp_path, env=os.environ | ascii_only, capture_output=True)
+    assert (done.returncode, b"PYTHONUTF8=1" in done.stderr) == (2, True)
+    assert not (tmp_path / "run").exists()

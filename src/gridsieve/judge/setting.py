@@ -9,7 +9,7 @@ from gridsieve.judge.grid import StatedGrid
 from gridsieve.judge.terms import HOPS, LINGERING, NEVER, START_UP, Array
 from gridsieve.judge.timeline import Timeline
 
-_CONTROLLERS = 64
+MOST_CONTROLLERS = 64
 
 
 class Setting:
@@ -26,7 +26,7 @@ class Setting:
         # For each assumption on the graph and who is compromised: the stretches that leave it.
         graph, always = self.graph, np.ones(len(timeline.starts), bool)
         self.left = self._crowding(timeline.healthy) | {
-            "size": always & (graph.size > _CONTROLLERS),
+            "size": always & (graph.size > MOST_CONTROLLERS),
             "span": always & ~graph.within(np.ones(graph.edges, bool), HOPS).all(),
         }
         self.inside = ~self.left["neighbors"] & ~self.left["minority"]
@@ -67,7 +67,7 @@ class Setting:
             name = graph.names[self._outnumbered(healthy, [stretch])[0].argmax()]
             return f"half or more of the nodes in reach of {name} are compromised"
         if assumption == "size":
-            return f"it has {graph.size} controllers, more than {_CONTROLLERS}"
+            return f"it has {graph.size} controllers, more than {MOST_CONTROLLERS}"
         return f"its links span more than {HOPS} hops"
 
     def _compromised_neighbors(self, healthy: Array) -> Array:

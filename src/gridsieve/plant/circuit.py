@@ -20,7 +20,7 @@ from mypy_extensions import i64
 
 from gridsieve.errors import SimulatorError
 from gridsieve.plant.mesh import Mesh, zeros
-from gridsieve.scenario.schedule import Schedule
+from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Island
@@ -92,6 +92,11 @@ class Circuit:
         self._slope = zeros(len(buses))  # each bus's incremental conductance to ground
         self._step = zeros(len(buses))
         self._stale = True
+
+    def lift_limits(self) -> None:
+        """From now on, leave out the converters' own limits and trips."""
+        self.floor = vec[float]([-CURRENT_LIMIT] * len(self.rating))
+        self.ceiling = vec[float]([CURRENT_LIMIT] * len(self.rating))
 
     def rewire(self) -> None:
         """Open and close the lines as the schedule has them."""

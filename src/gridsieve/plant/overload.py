@@ -4,12 +4,10 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-from librt.vecs import vec
-
 from gridsieve.errors import InputError
 from gridsieve.plant.circuit import BROWNOUT, CURTAIL, Circuit
 from gridsieve.plant.draws import true_ohms
-from gridsieve.scenario.schedule import CURRENT_LIMIT, Schedule
+from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
     from gridsieve.scenario.model import Scenario
@@ -29,7 +27,9 @@ def _overload(circuit: Circuit, droop: float, round: int) -> str | None:
     Helping means a reference at which a converter gives, or takes, its rated current at nominal
     voltage.
     """
-    _settle_at(circuit, 1.0)
+    for index in range(len(circuit.reference)):
+        circuit.reference[index] = 1.0
+    circuit.settle()  # from the operating point before, which is nearly always near
     if not circuit.browned_out():
         return None
     when = f"from round {round}" if round else "at the start"
@@ -59,16 +59,13 @@ def precheck(scenario: Scenario) -> None:
     result, and is for the run to show.
     """
     from gridsieve.scenario import split
-    from gridsieve.scenario.conditions import telling_rounds
 
     for part in split(scenario):
         island = part.islands[0]
         schedule = Schedule(part, island)
         circuit = Circuit(island, true_ohms(part, island), schedule)
-        circuit.floor = vec[float]([-CURRENT_LIMIT] * len(circuit.rating))
-        circuit.ceiling = vec[float]([CURRENT_LIMIT] * len(circuit.rating))
-        for round in telling_rounds(part):
-            schedule.advance(round)
+        circuit.lift_limits()
+        while (round := schedule.next_change()) is not None:
             cause = _overload(circuit, island.droop, round)
             if cause is not None:
                 raise InputError(cause)

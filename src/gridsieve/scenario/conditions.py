@@ -1,6 +1,8 @@
 """An island's loads, its converters' limits and its lines' states, as arrays by round."""
 
 from array import array
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,6 +10,8 @@ from numpy.typing import NDArray
 
 from gridsieve.scenario.model import Island, Scenario
 from gridsieve.scenario.schedule import Schedule
+
+_CELLS = 2**20  # in one array of `changes`
 
 
 class Conditions(NamedTuple):
@@ -33,6 +37,31 @@ class Conditions(NamedTuple):
 def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Conditions:
     """What the plant faces in the rounds from `start` up to, but not including, `stop`."""
     schedule = Schedule(scenario, island)
+
+    def moves() -> Iterator[int]:
+        round = start
+        while round < stop:
+            schedule.advance(round)
+            yield round
+            round = schedule.due
+
+    rounds, rows = _recorded(schedule, island, moves())
+    lengths = np.diff([*rounds, stop]).astype(np.intp)
+    return Conditions._make(each.repeat(lengths, axis=0) for each in rows)
+
+
+def changes(scenario: Scenario, island: Island) -> Iterator[tuple[list[int], Conditions]]:
+    """Round 0 and each round in which anything may change, with a row for each, in batches."""
+    schedule, batch = Schedule(scenario, island), _CELLS // len(island.names)
+    moves = iter(schedule.next_change, None)
+    while (found := _recorded(schedule, island, islice(moves, batch)))[0]:
+        yield found
+
+
+def _recorded(
+    schedule: Schedule, island: Island, moves: Iterable[int]
+) -> tuple[list[int], Conditions]:
+    """A row for each round to which `moves` takes the schedule."""
     buffers: tuple[Any, ...] = (
         schedule.power_kw,
         schedule.current_kw,
@@ -43,16 +72,13 @@ def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Con
         schedule.openings,
     )
     rows = [array(code) for code in "dddddqq"]
-    changes, round = [], start
-    while round < stop:
-        schedule.advance(round)
+    rounds = []
+    for round in moves:
         for row, buffer in zip(rows, buffers, strict=True):
             row.frombytes(bytes(memoryview(buffer)))
-        changes.append(round)
-        round = schedule.due
-    lengths = np.diff([*changes, stop]).astype(np.intp)
+        rounds.append(round)
     power, current, resistance, floor, ceiling, trips, openings = (
-        np.asarray(row).reshape(len(changes), len(buffer)).repeat(lengths, axis=0)
+        np.asarray(row).reshape(len(rounds), len(buffer))
         for row, buffer in zip(rows, buffers, strict=True)
     )
     if island.meters:
@@ -62,20 +88,4 @@ def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Con
             for each in (power, current, resistance, floor, ceiling)
         )
         trips = np.insert(trips, at, 1, axis=1)
-    return Conditions(power, current, resistance, floor, ceiling, trips > 0, openings == 0)
-
-
-def telling_rounds(part: Scenario) -> list[int]:
-    """The rounds of a one-island scenario that are worth a look before it runs.
-
-    They are the first, those in which an event moves a load, a limit or a line, and those in
-    which a series is at its least or its greatest.
-    """
-    rounds = {0}
-    for event in part.events:
-        if event.kind.moves_grid and event.named:
-            rounds |= {event.at, event.until or 0}
-    for series in part.series:
-        when, values = np.frombuffer(series.rounds, np.int32), np.frombuffer(series.values)
-        rounds |= {int(when[values.argmin()]), int(when[values.argmax()])}
-    return sorted(rounds)
+    return rounds, Conditions(power, current, resistance, floor, ceiling, trips > 0, openings == 0)

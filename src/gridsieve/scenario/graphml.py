@@ -1,4 +1,4 @@
-"""Links from a GraphML file. Of all its attributes, only labels, names and weights are read."""
+"""Links from a GraphML file. Of all its attributes, only names, weights and states are read."""
 
 import re
 from collections import defaultdict
@@ -6,10 +6,12 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 from xml.etree import ElementTree
 
+from gridsieve.scenario import service
 from gridsieve.scenario.place import Place, read_bytes, shown
-from gridsieve.scenario.table import speller
+from gridsieve.scenario.table import plain, speller
 
 _ZERO = re.compile(r"[+-]?[0.,]+(e[+-]?\d+)?|false", re.IGNORECASE)
+_STATES = {plain(word): key for key, others in service.KEYS.items() for word in (key, *others)}
 
 
 def links(
@@ -43,17 +45,28 @@ def links(
                 found["label"] = label
         return found
 
-    edges, arrows, weightless = [], set(), 0
+    edges, arrows, weightless, idle = [], set(), 0, 0
     for graph in root.iterfind(".//{*}graph"):
         directed = "true" if graph.get("edgedefault") == "directed" else "false"
         for edge in graph.iterfind("{*}edge"):
             ends = edge.get("source", ""), edge.get("target", "")
-            if _ZERO.fullmatch(attributes(edge).get("weight", "1")):
+            own = attributes(edge)
+            states = {
+                n: service.is_on(_STATES[plain(n)], own[n]) for n in own if plain(n) in _STATES
+            }
+            for name in (name for name, on in states.items() if on is None):
+                notify(f"{path}: kept the edge {shown(ends)}, whose {name} is {shown(own[name])}")
+            if False in states.values():
+                idle += 1
+                continue
+            if _ZERO.fullmatch(own.get("weight", "1")):
                 weightless += 1
                 continue
             edges.append(ends)
             if edge.get("directed", directed) == "true":
                 arrows.add(ends)
+    if idle:
+        notify(f"{path}: left out {idle} edges that are not in service")
     if weightless:
         notify(f"{path}: left out {weightless} edges of weight 0")
     if one_way := sum((b, a) not in arrows for a, b in arrows):

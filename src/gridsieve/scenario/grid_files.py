@@ -16,7 +16,7 @@ from typing import Any, Literal, TypeVar
 from msgspec import Struct
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import graphml, limits
+from gridsieve.scenario import graphml, limits, service
 from gridsieve.scenario.model import Bus, Line, Positive
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.table import KW_IN, Table, TooManyRows, find, listed, plain, speller, tidy
@@ -24,10 +24,6 @@ from gridsieve.scenario.table import KW_IN, Table, TooManyRows, find, listed, pl
 T = TypeVar("T")
 
 _POWERS = ("rating", "load", "generation", "min", "max")
-_STATE = {
-    "in_service": ("status", "state", "active", "closed", "enabled", "br_status"),
-    "out_of_service": ("open", "normally_open", "disabled"),
-}
 _ENDS = {
     "from": ("from_bus", "source", "bus0", "f_bus"),
     "to": ("to_bus", "target", "bus1", "t_bus"),
@@ -41,7 +37,7 @@ _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
         "load_ohm": ("load_ohms",),
         "load_a": (),
         "scaling": (),
-        **_STATE,
+        **service.KEYS,
     },
     "lines": {
         **_ENDS,
@@ -52,9 +48,9 @@ _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
         "length_km": (),
         "length_m": (),
         "parallel": (),
-        **_STATE,
+        **service.KEYS,
     },
-    "links": {**_ENDS, "weight": (), **_STATE},
+    "links": {**_ENDS, "weight": (), **service.KEYS},
     "switches": {"bus": (), "element": (), "et": (), "closed": ()},  # as pandapower has them
 }
 _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
@@ -64,7 +60,7 @@ _ALTERNATIVES = (  # keys that give the same quantity
     ("length_km", "length_m"),
     *(tuple(f"{what}_{unit}" for unit in KW_IN) for what in _POWERS),
 )
-_WORDS = ("name", "from", "to", *_STATE, *_KEYS["switches"])  # every other key is a quantity
+_WORDS = ("name", "from", "to", *service.KEYS, *_KEYS["switches"])  # every other key is a quantity
 _UNITS = {"ohm": "ohms", "milliohm": "mohm", "per_unit": "pu", "ohm_per_km": "ohm/km"}
 _CONDUCTORS = ("cables", "circuits")  # may be in parallel, or may be one circuit's conductors
 _ROUNDING = 0.05  # by which two columns for one quantity may differ
@@ -75,10 +71,6 @@ _NEEDED: dict[str, list[tuple[str, ...]]] = {  # one key of each group
     "links": [("from",), ("to",)],
     "switches": [(key,) for key in _KEYS["switches"]],
 }
-_YES = ("1", "1.0", "true", "yes", "y", "x")
-_NO = ("0", "0.0", "false", "no", "n")
-_IN_SERVICE = ("closed", "on", "in", "in service", "active", "up")
-_OUT_OF_SERVICE = ("open", "off", "out", "out of service", "inactive", "down")
 _MOST_ERRORS = 5
 
 
@@ -229,17 +221,16 @@ class _Sheet:
 
     def is_on(self, row: int, key: str) -> bool:
         """Whether a column of states says that the row is in service."""
-        word = tidy(self.text(row, key))
-        yes, no = ((*_NO, ""), _YES) if key == "out_of_service" else (_YES, _NO)
-        if word not in (*yes, *no, *_IN_SERVICE, *_OUT_OF_SERVICE):
+        word = self.text(row, key)
+        if (on := service.is_on(key, word)) is None:
             raise self.table.at(row, self.columns[key]).error(
                 f"expected 1 or 0, true or false, got {shown(word)}; if this column does not "
                 "say what is in service, list it under ignore, beside the file's name"
             )
-        return word in yes or word in _IN_SERVICE
+        return on
 
     def _in_service(self, row: int) -> bool:
-        states = (key for key in _STATE if key in self.columns)
+        states = (key for key in service.KEYS if key in self.columns)
         return all(self.is_on(row, key) for key in states) and self.number(row, "weight") != 0
 
 

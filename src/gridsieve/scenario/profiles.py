@@ -227,7 +227,7 @@ class _Reader:
                 if heading in columns:
                     raise table.place.error(f"the header has the column {shown(heading)} twice")
                 columns[heading] = [at]
-        table.take_units([at for each in columns.values() for at in each])
+        table.take_units([at for each in columns.values() for at in each], bool(profile.step_s))
         every = range(table.rows)
         return {
             bus: [_Part(table.headings[at], every, at) for at in each]

@@ -100,20 +100,22 @@ def resolve(
     if document.expect:
         expect.check(document.expect, place / "expect")
         document.expect.dropped_events += dropped
-    driven = series.read(document.series, built, document.rounds, base, place / "series")
+    longest = max(written_rounds, document.rounds)
+    driven = series.read(document.series, built, longest, base, place / "series")
     for number, profile in enumerate(document.profile):
-        _check_start(
-            profile.at or 0, max(written_rounds, document.rounds), place / "profile" / number
-        )
+        _check_start(profile.at or 0, longest, place / "profile" / number)
     if document.profile:
         from gridsieve.scenario import profiles  # it loads NumPy and Arrow
 
         # Like events, rows are checked against the file's own length, and then cut to the run's.
-        whole = structs.replace(document, rounds=max(written_rounds, document.rounds))
+        whole = structs.replace(document, rounds=longest)
         driven += profiles.read(document.profile, built, whole, base, place / "profile", notify)
     settled, driven = generation.settle(list(built.values()), driven)
-    if document.profile:
-        driven = series.read(driven, built, document.rounds, base, place / "profile")
+    if shortened := sum(series.changes_from(one, document.rounds) for one in driven):
+        notify(f"dropped the changes of {shortened} profile columns after {document.rounds} rounds")
+        if document.expect:
+            document.expect.dropped_events += shortened
+    driven = series.read(driven, built, document.rounds, base, place / "profile")
     scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
     rigs.check(scenario, place)
     _check_writable(scenario, place)

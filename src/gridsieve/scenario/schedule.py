@@ -171,6 +171,14 @@ class Schedule:
                 due = cursor.due
         self.due = due
 
+    def next_change(self) -> int | None:
+        """Move on to the next round in which anything may change, and give it; first, round 0."""
+        round = self.due
+        if round >= _NEVER:
+            return None
+        self.advance(round)
+        return round
+
     def _buses(self, names: list[str]) -> list[int]:
         return [self._place[name] for name in names if name in self._place]
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import hashlib
 from array import array
+from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
 from pathlib import Path
@@ -130,6 +131,12 @@ def read(
             at, values = series.rounds[: 4 * kept], series.values[: 8 * kept]
             found.append(Series(drives=series.drives, nodes=series.nodes, rounds=at, values=values))
     return found
+
+
+def changes_from(series: Series, round: int) -> bool:
+    """Whether a row in this round or a later one changes the value."""
+    kept = bisect_left(memoryview(series.rounds).cast("i"), round)
+    return not kept or len(set(memoryview(series.values).cast("d")[kept - 1 :])) > 1
 
 
 def _stored(path: Path) -> dict[str, bytes]:

@@ -48,6 +48,7 @@ _NUMBERS = {
 _SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
 _UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
 _UNIT_OF_ROW = re.compile(r"[km]?w|%|p\.?u\.?|m?ohms?(/km)?")
+_NO_UNIT_OR_TIME = ("", "-", "ms", "s", "min", "h", "hh:mm", "hh:mm:ss")
 _PER_SECOND = {"s": 1e0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
 
@@ -126,13 +127,19 @@ class Table:
         if not self.rows:
             raise self.place.error("the table has a header but no rows")
 
-    def take_units(self, quantities: Collection[int]) -> None:
-        """Set aside a first row that gives the units of these columns."""
+    def take_units(self, quantities: Collection[int], counted: bool = False) -> None:
+        """Set aside a first row that gives the units of these columns, or a dash for none.
+
+        Where rows are `counted`, one of dashes could as well be a gap.
+        """
         if self._row_word == "row" or not self.rows:
             return
         words = [tidy(cells[0].as_py() or "").strip("()[]") for cells in self._columns]
         stated = any(_UNIT_OF_ROW.fullmatch(words[at]) for at in quantities)
-        if stated and not any(map(_is_number, words)):
+        dashes = "-" in words and all(word in _NO_UNIT_OR_TIME for word in words)
+        if dashes and counted:
+            raise self.at(0).error("write NaN if this row is a gap, and delete it if it is no step")
+        if dashes or (stated and not any(map(_is_number, words))):
             self.note(f"took {self.at(0).key} for the columns' units")
             self.units = {at: word for at, word in enumerate(words) if word not in BLANK}
             self._columns, self._lines = [cells[1:] for cells in self._columns], self._lines[1:]

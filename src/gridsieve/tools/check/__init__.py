@@ -1,4 +1,4 @@
-"""What a scenario's islands can and cannot withstand, worked out without running anything."""
+"""What a scenario's islands can and cannot withstand, worked out before it is run."""
 
 from gridsieve.tools.check.result import Analysis
 from gridsieve.tools.check.survey import analyse

@@ -1,84 +1,94 @@
-"""When an island is outside what the promises assume, from its size, its loads and its events."""
+"""When an island is outside what the promises assume. The judge's own code says so."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
-from gridsieve.scenario import graph
-from gridsieve.scenario.assumptions import MaskedEvent, Standing, compromised, turning_points
-from gridsieve.scenario.model import Event, Island, Limits, Settings
+import numpy as np
+
+from gridsieve.judge.case import Case, CaseHit
+from gridsieve.judge.grid import LOADING, Loads, StatedGrid
+from gridsieve.judge.setting import MOST_CONTROLLERS, Setting
+from gridsieve.judge.terms import HOPS, NEVER, Array
+from gridsieve.runfolder.info import RunInfo
+from gridsieve.scenario.conditions import changes
+from gridsieve.scenario.model import Limits, Scenario
+from gridsieve.tools.check.margins import standing
 from gridsieve.tools.check.result import Assumption, ForeseenDeparture, Stage
 from gridsieve.tools.check.words import listing
 
-MOST_CONTROLLERS = 64
-MOST_HOPS = 8
-MOST_LOAD = 0.9
-SLOWEST_SYNC = 50  # rounds; a moving setpoint must be committed every 100
+__all__ = ["MOST_CONTROLLERS", "MOST_HOPS", "MOST_LOAD", "departures"]
+
+MOST_HOPS = HOPS
+MOST_LOAD = LOADING
 
 State = dict[Assumption, str]  # what is wrong, in words
+_JUDGED: tuple[Assumption, ...] = ("size", "span", "neighbors", "minority")
 
 
-def _blocks_commits(event: Event, settings: Settings) -> bool:
-    slow = event.delay_ms > SLOWEST_SYNC * settings.round_ms
-    return event.do == "disk" and (event.fault == "full" or slow)
+def _foreseen(part: Scenario) -> Setting:
+    """What the judge would know of a run in which each event happened as it is written."""
+    hits = [
+        CaseHit(event.at, number, node, NEVER if event.until is None else event.until, event, None)
+        for number, event in enumerate(part.events)
+        for node in dict.fromkeys(event.named)
+    ]
+    hits.sort(key=lambda hit: hit[:3])
+    return Setting(Case(Path(), part, RunInfo(engine="virtual"), part.rounds, hits=hits))
 
 
-def _event_states(
-    island: Island, events: list[Event], settings: Settings
-) -> Iterator[tuple[int, State]]:
-    standing = Standing(island, settings)
-    names = island.nodes
-    hits = [standing.hit(event) for event in events if event.do != "load"]
-    waiting = sorted(hits, key=lambda hit: -hit.event.at)
-    current: list[MaskedEvent] = []
+def _event_states(part: Scenario) -> Iterator[tuple[int, State]]:
+    setting, (island,) = _foreseen(part), part.islands
+    timeline, names = setting.timeline, island.nodes
+    lone = [name for name, row in zip(names, island.neighbors(), strict=True) if not row]
 
-    def named(nodes: int) -> str:
-        return listing([names[node] for node in graph.members(nodes)])
+    def named(nodes: Array) -> str:
+        return listing([names[node] for node in np.flatnonzero(nodes)])
 
-    for round in sorted({0, *turning_points(hits)}):
-        while waiting and waiting[-1].event.at <= round:
-            current.append(waiting.pop())
-        current = [hit for hit in current if hit.event.active(round) or hit.compromises(round)]
-        bad = compromised(current, round)
-        links, running = standing.reach(current, round)
-        state: State = {}
-        if exposed := graph.exposed(standing.links, bad, standing.f):
-            state["neighbors"] = f"more than {standing.f} compromised next to {named(exposed)}"
-        for piece in graph.pieces(links, running):
-            if piece & ~bad and 2 * (piece & bad).bit_count() >= piece.bit_count():
-                state["minority"] = (
-                    f"{(piece & bad).bit_count()} compromised among the {piece.bit_count()} nodes "
-                    f"in reach of each other: {named(piece & bad)}"
-                )
-        healthy = graph.pieces(links, running & ~bad)
-        if len(healthy) > 1:
-            smallest = min(healthy, key=int.bit_count)
+    for at, round in enumerate(timeline.starts.tolist()):
+        state: State = {
+            name: setting.reason(name, at) for name in _JUDGED if setting.left[name][at]
+        }
+        if lone:
+            state["unlinked"] = f"without any link, the setpoint of {listing(lone)} must be held"
+        present, piece = timeline.healthy[at] & timeline.running[at], timeline.piece[at]
+        pieces, sizes = np.unique(piece[present], return_counts=True)
+        if len(pieces) > 1:
+            smallest = named(present & (piece == pieces[sizes.argmin()]))
             state["connected"] = (
-                f"the healthy nodes are in {len(healthy)} pieces; the smallest is {named(smallest)}"
+                f"the healthy nodes are in {len(pieces)} pieces; the smallest is {smallest}"
             )
-        for hit in current:
-            if _blocks_commits(hit.event, settings):
-                state["disk"] = f"the setpoint of {named(hit.nodes)} cannot be committed in time"
+        if (slow := ~timeline.can_commit[at]).any():
+            state["disk"] = f"the setpoint of {named(slow)} cannot be committed in time"
         yield round, state
 
 
-def _load_state(stage: Stage, limits: Limits) -> State:
-    state: State = {}
-    steady = stage.steady
-    if abs(stage.load) > MOST_LOAD + 1e-9:
-        state["load"] = f"the net load is {stage.load:.3f} of the ratings, beyond {MOST_LOAD}"
+def _load_states(part: Scenario) -> Iterator[tuple[int, State]]:
+    (island,) = part.islands
+    grid = StatedGrid(island)
+    for rounds, conditions in changes(part, island):
+        excessive, total_kw = Loads(grid, conditions).excessive, conditions.load_kw.sum(axis=1)
+        for at in np.flatnonzero(np.r_[True, excessive[1:] != excessive[:-1]]).tolist():
+            words = (
+                f"the net load of {total_kw[at]:.1f} kW is beyond {LOADING} of "
+                "what the converters can give or take"
+            )
+            yield rounds[at], {"load": words} if excessive[at] else {}
+
+
+def _steady_state(stage: Stage, limits: Limits) -> State:
+    cause, steady, (low, high) = standing(stage), stage.steady, limits.voltage
     if steady is None:
-        state["steady_state"] = "the lines are too weak for any steady state with equal shares"
-    elif steady.voltage_margin < 0:
-        low, high = limits.voltage
+        what = "converters' limits leave too little" if stage.limited else "lines are too weak"
+        return {"steady_state": f"the {what} for any steady state with equal shares"}
+    if cause == "voltage":
         worst = steady.lowest_bus if steady.lowest_bus.voltage < low else steady.highest_bus
-        state["steady_state"] = (
-            f"equal shares put {worst.bus} at {worst.voltage:.4f}, outside {low:g} to {high:g}"
-        )
-    elif steady.share_margin < 0:
-        state["steady_state"] = f"the equal share is {steady.share:.3f}, beyond {limits.share:g}"
-    return state
+        words = f"equal shares put {worst.bus} at {worst.voltage:.4f}, outside {low:g} to {high:g}"
+    else:
+        words = f"the equal share is {steady.share:.3f}, beyond {limits.share:g}"
+    return {"steady_state": words} if cause else {}
 
 
-def _stretches(states: list[tuple[int, State]], rounds: int) -> list[ForeseenDeparture]:
+def _stretches(states: Iterable[tuple[int, State]], rounds: int) -> list[ForeseenDeparture]:
     """Join the states that follow each other. A stretch keeps the words of its start."""
     found: list[ForeseenDeparture] = []
     going: dict[Assumption, ForeseenDeparture] = {}
@@ -96,20 +106,8 @@ def _stretches(states: list[tuple[int, State]], rounds: int) -> list[ForeseenDep
     return found
 
 
-def departures(
-    island: Island, events: list[Event], settings: Settings, span: int | None, stages: list[Stage]
-) -> list[ForeseenDeparture]:
-    shape: State = {}
-    if (count := island.size) > MOST_CONTROLLERS:
-        shape["size"] = f"{count} controllers are more than {MOST_CONTROLLERS}"
-    if span is not None and span > MOST_HOPS:
-        shape["span"] = f"the links span {span} hops, more than {MOST_HOPS}"
-    if lone := [n for n, row in zip(island.nodes, island.neighbors(), strict=True) if not row]:
-        shape["unlinked"] = f"without any link, the setpoint of {listing(lone)} must be held"
-    timelines = [
-        [(0, shape)],
-        [(stage.round, _load_state(stage, settings.limits)) for stage in stages],
-        list(_event_states(island, events, settings)),
-    ]
-    found = [one for states in timelines for one in _stretches(states, settings.rounds)]
+def departures(part: Scenario, turns: list[Stage]) -> list[ForeseenDeparture]:
+    steady = ((stage.round, _steady_state(stage, part.limits)) for stage in turns)
+    timelines = (_load_states(part), steady, _event_states(part))
+    found = [one for states in timelines for one in _stretches(states, part.rounds)]
     return sorted(found, key=lambda one: one.start)

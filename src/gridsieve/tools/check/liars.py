@@ -1,7 +1,9 @@
 """What one liar, or a few, could do to an island, and whether it would name them."""
 
+from collections import defaultdict
+from collections.abc import Sequence
 from itertools import combinations
-from math import comb
+from math import comb, inf
 
 from gridsieve import commission
 from gridsieve.control.doubts import refuted
@@ -29,18 +31,33 @@ def exposure(before: graph.Graph, after: graph.Graph, hijacks: int, f: int) -> E
     return Exposure(sets=len(sets), before=old, after=new)
 
 
-def naming(part: Scenario) -> list[Naming]:
-    """By the controller's own rule. A plug-in is taken to screen, as it is never run."""
+def naming(part: Scenario, most_kw: Sequence[float] | None = None) -> list[Naming]:
+    """By the controller's own rule. A plug-in is taken to screen, as it is never run.
+
+    `most_kw` is the most that each line carries. Left out, all are taken to carry enough.
+    """
     (island,) = part.islands
     if part.control.policy in POLICIES.keys() - {"screened"}:
         return []
     grid = commission.sites(part, island)[0].grid
+    buses = island.node_buses
+    flowing: dict[frozenset[str], float] = defaultdict(float)
+    for line, kw in zip(island.lines, most_kw or [inf] * len(island.lines), strict=True):
+        ends = frozenset((line.start, line.end))
+        flowing[ends] = max(flowing[ends], kw)
+    least_kw = [grid.accuracy.current_tolerance(0.0) * kw for kw in island.base_kw]
+
+    def witnesses(node: int) -> set[int]:
+        """A line without current may be open, so its far end draws nothing from it."""
+        far_ends = ((far, frozenset((buses[node], buses[far]))) for far in grid.wired[node])
+        return {far for far, ends in far_ends if flowing[ends] > least_kw[far]}
+
     return [
         Naming(
             node=name,
             plain=len(grid.links[node]) > grid.f,
             spoof=refuted(grid, node, set(grid.links[node])),
-            voltage=refuted(grid, node, set(grid.wired[node])),
+            voltage=refuted(grid, node, witnesses(node)),
         )
         for node, name in enumerate(island.nodes)
     ]

@@ -1,12 +1,32 @@
 """An island's steady state under each of its loads, against the safe limits."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from math import inf
+from typing import NamedTuple
 
+import numpy as np
+
+from gridsieve.plant.circuit import line_ends
 from gridsieve.plant.steady import SteadyState
-from gridsieve.scenario.conditions import telling_rounds
-from gridsieve.scenario.model import Event, Island, Limits, Scenario, Series
+from gridsieve.scenario.model import Event, Island, Limits, Scenario, SensorSheet, Series
 from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.check.result import Level, Operation, Stage
+
+
+class Margins(NamedTuple):
+    """What all of an island's stages come to."""
+
+    stages: list[Stage]  # the first, those that events begin, and those with an extreme
+    turns: list[Stage]  # the first, and each whose `standing` differs from the one before
+    trying: list[Stage]  # the hardest for the controllers
+    most_kw: list[float]  # by line: the most current that it carries
+
+
+def standing(stage: Stage) -> str:
+    """What keeps a stage from having a safe steady state; empty if nothing does."""
+    if (steady := stage.steady) is None:
+        return "limits" if stage.limited else "lines"
+    return "voltage" if steady.voltage_margin < 0 else "share" if steady.share_margin < 0 else ""
 
 
 def _voltage_margin(state: SteadyState, limits: Limits) -> float:
@@ -39,6 +59,61 @@ def _operation(stated: SteadyState, hot: SteadyState, limits: Limits) -> Operati
     )
 
 
+def _every_stage(part: Scenario) -> Iterator[tuple[Stage, SteadyState]]:
+    (island,) = part.islands
+    schedule, ohms = Schedule(part, island), [line.ohm for line in island.lines]
+    stated, unlimited = (SteadyState(island, ohms, schedule) for _ in range(2))
+    unlimited.circuit.lift_limits()
+    hot = SteadyState(island, [ohm * (1.0 + part.sensors.line_error) for ohm in ohms], schedule)
+    for round in iter(schedule.next_change, None):
+        steady = _operation(stated, hot, part.limits)
+        limited = steady is None and unlimited.find() is not None
+        load = stated.circuit.nominal_load()
+        yield Stage(round=round, load=load, steady=steady, limited=limited), stated
+
+
+def _extremes(stage: Stage, state: SteadyState) -> dict[str, float]:
+    """The figures of which the greatest is kept."""
+    found = {"load": stage.load, "generation": -stage.load}
+    if (steady := stage.steady) is None:
+        return found | {"lost": abs(stage.load)}
+    circuit, hot = state.circuit, steady.hot_voltage_margin
+    converters = zip(circuit.rating, circuit.share, strict=True)
+    return found | {
+        "share": abs(steady.share),
+        "voltage": -steady.voltage_margin,
+        "hot": inf if hot is None else -hot,
+        "held": sum(rating for rating, share in converters if share != steady.share),
+    }
+
+
+def survey(part: Scenario) -> Margins:
+    """Go through every round in which a load, a limit or a line of one island changes."""
+    (island,) = part.islands
+    marked = {0}.union(*({e.at, e.until} for e in part.events if e.kind.moves_grid and e.named))
+    kept: dict[int, Stage] = {}
+    turns: list[Stage] = []
+    greatest: dict[str, tuple[float, Stage]] = {}
+    starts, ends = np.array(line_ends(island), np.intp).reshape(-1, 2).T
+    most_kw = np.zeros(len(island.lines))
+    for stage, state in _every_stage(part):
+        if stage.round in marked:
+            kept[stage.round] = stage
+        if not turns or standing(stage) != standing(turns[-1]):
+            turns.append(stage)
+        for name, value in _extremes(stage, state).items():
+            if name not in greatest or value > greatest[name][0]:
+                greatest[name] = value, stage
+        if stage.steady and island.lines:
+            voltage = np.array(state.circuit.voltage)
+            flows = np.array(state.circuit.conductance) * (voltage[starts] - voltage[ends])
+            np.maximum(most_kw, abs(flows), out=most_kw)
+    kept |= {stage.round: stage for _, stage in greatest.values()}
+    hard = (greatest[name][1] for name in ("share", "held", "hot") if name in greatest)
+    trying = {stage.round: stage for stage in (turns[0], *hard)}
+    return Margins([kept[at] for at in sorted(kept)], turns, [*trying.values()], most_kw.tolist())
+
+
 def stages(
     island: Island,
     events: list[Event],
@@ -46,18 +121,9 @@ def stages(
     series: Sequence[Series] = (),
     limits: Limits | None = None,
 ) -> list[Stage]:
-    part = Scenario(islands=[island], events=events, series=list(series))
-    schedule = Schedule(part, island)
-    stated = SteadyState(island, [line.ohm for line in island.lines], schedule)
-    hot = SteadyState(island, [line.ohm * (1.0 + line_error) for line in island.lines], schedule)
-    found = []
-    for round in telling_rounds(part):
-        schedule.advance(round)
-        load = stated.circuit.nominal_load()
-        found.append(
-            Stage(round=round, load=load, steady=_operation(stated, hot, limits or part.limits))
-        )
-    return found
+    sheet, limits = SensorSheet(line_error=line_error), limits or Limits()
+    part = Scenario(islands=[island], events=events, series=[*series], sensors=sheet, limits=limits)
+    return survey(part).stages
 
 
 def unchecked(island: Island) -> list[str]:

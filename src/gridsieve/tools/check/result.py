@@ -43,11 +43,12 @@ class Operation(Struct, kw_only=True):
 
 
 class Stage(Struct, kw_only=True):
-    """The loads from round 0, or from a load event, until the next."""
+    """The loads, limits and lines from a round on, until any of them changes."""
 
     round: int
     load: float  # net, at nominal voltage, as a fraction of the ratings
     steady: Operation | None  # None: equal shares would take a bus outside 0.7 to 1.3
+    limited: bool = False  # or there is none only because of the converters' own limits
 
 
 class ForeseenDeparture(Struct, kw_only=True):
@@ -77,10 +78,13 @@ class Naming(Struct, kw_only=True):
 
 
 class Stability(Struct, kw_only=True):
-    """The law's loop, linearized at the starting loads."""
+    """How the controllers settle from start-up at fixed loads, in the worst of a few stages."""
 
-    radius: float  # what is left of the slowest disturbance after a round; under 1 is stable
+    radius: float  # what is left of the disturbance after a round; under 1 is stable
     half_life_rounds: float | None  # None if it does not die away
+    round: int = 0  # of that stage
+    settling_rounds: int | None = None  # until it stays near its end; None if it does not
+    amiss: str | None = None  # in words, what is wrong with where it comes to rest
 
 
 class Mend(Struct, kw_only=True):
@@ -104,6 +108,7 @@ class Witnesses(Struct, kw_only=True):
 
 class IslandAnalysis(Struct, kw_only=True):
     name: str
+    policy: str = ""  # its own, or else the scenario's
     controllers: int
     meters: int  # how many of those; they come last in lists by node
     links: int
@@ -118,7 +123,7 @@ class IslandAnalysis(Struct, kw_only=True):
     naming: list[Naming]  # empty, like `stability`, under a baseline policy
     stability: Stability | None  # None above 64 controllers, too
     unchecked: list[str]  # converters with no line to another node's bus
-    stages: list[Stage]
+    stages: list[Stage]  # the first, those that events begin, and those with an extreme
     departures: list[ForeseenDeparture]
     mends: list[Mend]
     witnesses: Witnesses | None

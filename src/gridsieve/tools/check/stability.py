@@ -1,87 +1,108 @@
-"""Whether the `screened` law's loop is stable on an island, linearized where it comes to rest.
+"""Whether the `screened` law brings an island to rest. The controllers themselves are tried.
 
-The plant is the island at its stated ohms and starting loads. The medians count as means, and the
-board's delay as a lag of the same length. The law's clips leave a neighbor's pull anywhere from
-none to full, and the droops anywhere in their data sheet, so the worst corner counts.
+A trial starts the island at the loads, limits and lines of one stage, and keeps them fixed. It has
+the scenario's data sheet, weather and seed, but no other event, and no plug-in, program or rig.
 """
 
-from itertools import product
-from math import exp, inf, log
+from math import log
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
-from gridsieve import commission
-from gridsieve.control.params import (
-    EASE_PER_ROUND,
-    INPUT_WEIGHT,
-    LIFT_PER_ROUND,
-    PULL_PER_ROUND,
-    SHORTEST_TURN_ROUNDS,
-)
-from gridsieve.scenario.model import Island, Scenario
+from gridsieve.control import seal
+from gridsieve.engine.node import outfit
+from gridsieve.engine.virtual.world import World
+from gridsieve.judge.terms import NEAR_LIMIT, QUIET, Array
+from gridsieve.plant.circuit import BROWNOUT, CURTAIL
+from gridsieve.runfolder.raw import Notes
+from gridsieve.scenario.conditions import conditions
+from gridsieve.scenario.model import Event, Scenario
+from gridsieve.tools.check.result import Stability, Stage
 
-Matrix = NDArray[np.float64]
-
-_BOARD_DELAY_ROUNDS = SHORTEST_TURN_ROUNDS / 2  # a reading's mean age once its turns are spent
+_LONGEST_ROUNDS = 10 * QUIET
 
 
-def spectral_radius(scenario: Scenario, island: Island) -> float:
-    """What is left of the slowest small disturbance after a round. Under 1 is stable."""
-    gains = np.array(commission.sites(scenario, island)[0].grid.share_gains)[:, None]
-    error = scenario.converters.droop_error
-    lag_ms = scenario.converters.lag_ms
-    lag = exp(-scenario.round_ms / lag_ms) if lag_ms else 0.0
-    return max(
-        float(abs(np.linalg.eigvals(_loop(island, gains, island.droop * scale, lag, pull))).max())
-        for scale, pull in product({1 - error, 1 + error}, (0.0, 1.0))
-    )
+def assess(part: Scenario, stages: list[Stage]) -> Stability:
+    """The worst of the trials at these stages."""
+    trials = [_trial(_frozen(part, stage.round), stage) for stage in stages]
+    return max(trials, key=lambda t: (t.radius >= 1, bool(t.amiss), t.settling_rounds or 0))
 
 
-def half_life_rounds(radius: float) -> float:
-    """Of that disturbance; infinite if it does not die away."""
-    return log(0.5) / log(radius) if radius < 1 else inf
-
-
-def _response(island: Island, droop: float) -> Matrix:
-    """How each node's voltage moves with each reference. A meter's reference moves none."""
-    place = {bus.name: at for at, bus in enumerate(island.buses)}
-    kw_per_siemens = island.volts**2 / 1000
-    # A constant-power load draws more as its voltage falls.
-    admittance = np.diag(
-        [kw_per_siemens / (bus.load_ohm or inf) - bus.load_kw for bus in island.buses]
-    )
-    for line in island.lines:
-        a, b = place[line.start], place[line.end]
-        admittance[[a, b, a, b], [a, b, b, a]] += np.array([1, 1, -1, -1]) * (
-            kw_per_siemens / line.ohm
+def _frozen(part: Scenario, round: int) -> Scenario:
+    """One island, with what it faces in a round made lasting."""
+    (island,) = part.islands
+    now = conditions(part, island, round, round + 1)
+    column, kw_per_amp = {name: at for at, name in enumerate(island.points)}, island.volts / 1000
+    buses, events = [], []
+    for bus in island.buses:
+        at = column[node := f"{island.name}/{bus.name}"]
+        power, current, resistance = (float(kw[0, at]) for kw in now[:3])
+        ohm = island.volts * kw_per_amp / resistance if resistance else None
+        buses.append(
+            replace(
+                bus, load_kw=power, load_a=current / kw_per_amp, load_ohm=ohm, generation_kw=0.0
+            )
         )
-    at = [place[bus.name] for bus in island.converters]
-    stiffness = np.array([bus.rating_kw for bus in island.converters]) / droop
-    admittance[at, at] += stiffness
-    sensed = [place[bus] for bus in island.node_buses]
-    response = np.linalg.inv(admittance)[np.ix_(sensed, at)] * stiffness
-    return np.hstack([response, np.zeros((island.size, len(island.meters)))])
+        if bus.rating_kw:
+            low, high = (bus.rating_kw * float(s[0, at]) for s in (now.min_share, now.max_share))
+            events.append(Event(at=0, do="limit", nodes=[node], min_kw=low, max_kw=high))
+    for line, closed in zip(island.lines, now.line_closed[0], strict=True):
+        if not closed:
+            ends = f"{island.name}/{line.start}", f"{island.name}/{line.end}"
+            events.append(Event(at=0, do="line", lines=[ends]))
+    alone = replace(part, events=events, series=[], programs=[], rig=None, rounds=_LONGEST_ROUNDS)
+    return replace(alone, islands=[replace(island, buses=buses)])
 
 
-def _loop(island: Island, gains: Matrix, true_droop: float, lag: float, pull: float) -> Matrix:
-    """One round, as a matrix. Each variable below is its own row of that, over the old state."""
+def _trial(part: Scenario, stage: Stage) -> Stability:
+    (island,) = part.islands
+    step_v, step_share = part.sensors.steps(island)
+    # As far as `agreement` lets a voltage and a share be from their right values.
+    room_v, room_share = (
+        NEAR_LIMIT + step_v,
+        NEAR_LIMIT + 2 * part.sensors.current_error + step_share,
+    )
+    seal.share_verifications()
+    kits = outfit.kits(part, b"trial")
+    world = World(part, kits, Notes(lambda _: None), lambda *_: None, None, None)
     size, converters = island.size, len(island.converters)
-    state = np.eye(6 * size + 1)
-    setpoint, reference, est_voltage, est_share, offset, posted = np.split(state[:-1], 6)
-    posted_share = state[-1:]
-    neighbors = np.array([[len(row)] for row in island.neighbors()])
-    inertia = 1 + neighbors + INPUT_WEIGHT
+    windows: list[Array] = []
+    swings: list[float] = []  # of each window, in rooms
+    try:
+        while world.round < _LONGEST_ROUNDS and (len(swings) < 2 or swings[-1] > 1):
+            world.open_window(QUIET)
+            if not world.round:
+                world.start()
+            world.run_until(world.window_end)
+            rows = np.frombuffer(world.window(0)[-1].data).reshape(QUIET, -1)[:, 1:]
+            voltage = np.c_[rows[:, :converters], rows[:, 5 * size :]]
+            share = rows[:, size : size + converters]
+            windows.append(np.c_[voltage / room_v, share / room_share])
+            swings.append(float(np.ptp(windows[-1], axis=0).max()))
+    finally:
+        world.close()
+    collapsed = voltage.min() < BROWNOUT or voltage.max() > CURTAIL
+    if swings[-1] > 1 or collapsed:
+        growth = (abs(voltage - 1).max() / room_v if collapsed else swings[-1]) ** (1 / world.round)
+        return Stability(radius=float(growth), half_life_rounds=None, round=stage.round)
+    distance = abs(np.vstack(windows) - windows[-1].mean(axis=0)).max(axis=1)
+    settled, worst = int(np.flatnonzero(distance > 1).max(initial=-1)) + 1, int(distance.argmax())
+    radius = float(distance[worst]) ** (-1 / (settled - worst)) if settled else 0.0
+    return Stability(
+        radius=radius,
+        half_life_rounds=log(0.5) / log(radius) if radius else 0.0,
+        round=stage.round,
+        settling_rounds=settled,
+        amiss=_amiss(part, voltage, share),
+    )
 
-    reference = setpoint + lag * (reference - setpoint)
-    voltage = _response(island, true_droop) @ reference
-    share = (reference - voltage) / true_droop
-    posted = posted + (voltage[:converters].mean(0) - voltage - posted) / _BOARD_DELAY_ROUNDS
-    posted_share = posted_share + (share.mean(0) - posted_share) / _BOARD_DELAY_ROUNDS
-    offset = offset + EASE_PER_ROUND * (posted - offset)
-    gain = (INPUT_WEIGHT + pull * neighbors) / inertia
-    est_share = est_share + gain * (posted_share - est_share)
-    est_voltage = est_voltage + gain * (voltage + offset - est_voltage)
-    setpoint = setpoint + PULL_PER_ROUND * gains * (est_share - share)
-    setpoint = setpoint - LIFT_PER_ROUND * island.droop * est_voltage
-    return np.vstack([setpoint, reference, est_voltage, est_share, offset, posted, posted_share])
+
+def _amiss(part: Scenario, voltage: Array, share: Array) -> str | None:
+    """Lines and droops are as the seed draws them, so this can differ from the steady state."""
+    low, high = part.limits.voltage
+    if voltage.min() < low or voltage.max() > high:
+        worst = voltage.min() if voltage.min() < low else voltage.max()
+        return f"a bus is at {worst:.4f}, outside {low:g} to {high:g}"
+    if (most := abs(share).max()) > part.limits.share:
+        return f"a share is {most:.3f}, beyond {part.limits.share:g}"
+    return None

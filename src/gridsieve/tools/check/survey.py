@@ -14,7 +14,15 @@ from gridsieve.tools.check import (
     witnesses,
 )
 from gridsieve.tools.check.departures import MOST_CONTROLLERS, MOST_HOPS, departures
-from gridsieve.tools.check.result import Analysis, Goal, IslandAnalysis, Mend, Robustness, Stability
+from gridsieve.tools.check.result import (
+    Analysis,
+    Goal,
+    IslandAnalysis,
+    Mend,
+    Robustness,
+    Stability,
+    Stage,
+)
 
 BATCH = 256  # controllers handed to a worker at a time
 
@@ -23,9 +31,10 @@ def _mends(
     links: graph.Graph, names: list[str], settings: Settings, found: IslandAnalysis
 ) -> list[Mend]:
     f, size = settings.control.f, len(links)
+    most = (size + 1) // 2  # more would be for so many hijacks that they are half of the island
     additions: list[tuple[Goal, int, mending.Addition | None]] = [
         ("connectivity", k, mending.for_connectivity(links, k))
-        for k in sorted({min(f + 1, size - 1), min(2 * f + 1, size - 1)})
+        for k in sorted({min(f + 1, size - 1), min(max(min(2 * f + 1, most), f + 1), size - 1)})
         if found.connectivity < k
     ]
     if found.span is not None and found.span > MOST_HOPS:
@@ -47,17 +56,14 @@ def _mends(
     return mends
 
 
-def _stability(part: Scenario) -> Stability | None:
-    (island,) = part.islands
-    if part.control.policy != "screened" or island.size > MOST_CONTROLLERS:
+def _stability(part: Scenario, stages: list[Stage]) -> Stability | None:
+    if part.control.policy != "screened" or part.islands[0].size > MOST_CONTROLLERS:
         return None
-    radius = stability.spectral_radius(part, island)
-    half_life = stability.half_life_rounds(radius) if 0 < radius < 1 else None
-    return Stability(radius=radius, half_life_rounds=half_life)
+    return stability.assess(part, stages)
 
 
 def analyse_island(settings: Scenario) -> IslandAnalysis:
-    island, events = settings.islands[0], [event for event in settings.events if event.named]
+    (island,) = settings.islands
     names = island.nodes
     links = [graph.mask(row) for row in island.neighbors()]
     degrees = [row.bit_count() for row in links]
@@ -72,11 +78,10 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
     at_least, at_most, groups = robustness.bounds(links, connectivity, sides)
     longest = int(span.hops(links).max())
     hops = None if longest == span.NO_PATH else longest
-    stages = margins.stages(
-        island, events, settings.sensors.line_error, settings.series, settings.limits
-    )
+    stages, turns, trying, most_kw = margins.survey(settings)
     found = IslandAnalysis(
         name=island.name,
+        policy=settings.control_of(island).policy,
         controllers=len(links),
         meters=len(island.meters),
         links=sum(degrees) // 2,
@@ -87,14 +92,14 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
         split_into=[named(piece) for piece in sorted(left, key=int.bit_count)],
         splitting_nodes=named(liars.splitting_nodes(links)) if connectivity == 1 else [],
         largest_f=max(0, min((len(links) - 1) // 2, connectivity - 1 if weakest else len(links))),
-        naming=liars.naming(settings),
-        stability=_stability(settings),
+        naming=liars.naming(settings, most_kw),
+        stability=_stability(settings, trying),
         robustness=Robustness(
             at_least=at_least, at_most=at_most, groups=[named(group) for group in groups or ()]
         ),
         unchecked=margins.unchecked(island),
         stages=stages,
-        departures=departures(island, events, settings, hops, stages),
+        departures=departures(settings, turns),
         mends=[],
         witnesses=witnesses.suggest(settings),
     )
@@ -107,7 +112,7 @@ def _analyse_batch(batch: list[Scenario]) -> list[IslandAnalysis]:
 
 
 def analyse(scenario: Scenario) -> Analysis:
-    """Analyse each island. This imports no plug-in and starts no controller."""
+    """Analyse each island. This imports no plug-in, starts no program and touches no rig."""
     batches: list[list[Scenario]] = []
     room = 0
     for part in split(scenario):

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 
+from gridsieve.judge.terms import QUIET
 from gridsieve.tools.check.result import (
     Analysis,
     Assumption,
@@ -160,14 +161,32 @@ def _liars(island: IslandAnalysis, f: int) -> Iterator[str]:
         yield f"Too few links for false readings in its messages to be named: {listing(few)}."
 
 
+def _trouble(island: IslandAnalysis) -> str | None:
+    """What went wrong when the controllers were tried, if anything did."""
+    if (trial := island.stability) is None:
+        return None
+    loads = f"the loads of round {trial.round}" if trial.round else "the starting loads"
+    if trial.settling_rounds is None:
+        return f"The loop is NOT stable at {loads}: without any event, it swings or collapses."
+    if trial.amiss:
+        return f"The controllers come to rest at {loads} where {trial.amiss}."
+    if trial.settling_rounds > QUIET:
+        return (
+            f"The loop is slow at {loads}: it takes {trial.settling_rounds} rounds to settle, "
+            f"and agreement allows {QUIET}."
+        )
+    return None
+
+
 def _details(island: IslandAnalysis) -> Iterator[str]:
     """What is told only of a few islands."""
     if few := [each.node for each in _converters(island) if not each.voltage]:
         yield f"A false voltage in signed readings alone could not be named at {listing(few)}."
     if island.witnesses:
         yield from _witnesses(island.witnesses)
-    if island.stability and (half_life := island.stability.half_life_rounds) is not None:
-        yield f"The loop is stable: its slowest disturbance halves in {half_life:.0f} rounds."
+    if island.stability and not _trouble(island):
+        rounds = _count(island.stability.settling_rounds or 0, "round")
+        yield f"The loop is stable: at fixed loads, it settles within {rounds} of start-up."
     yield from _stages(island)
 
 
@@ -183,12 +202,9 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
             f"off {listing(island.split_into[0])}."
         )
     yield from _liars(island, f)
-    if island.stability and island.stability.half_life_rounds is None:
-        yield (
-            "The loop is NOT stable at the starting loads: a small disturbance is "
-            f"{island.stability.radius:.4f} times as large after each round."
-        )
-    if analysis.policy == "trim" and island.robustness.at_least <= 2 * f:
+    if trouble := _trouble(island):
+        yield trouble
+    if island.policy == "trim" and island.robustness.at_least <= 2 * f:
         doubt = "is not" if island.robustness.at_most <= 2 * f else "may not be"
         yield f"It {doubt} {2 * f + 1}-robust, which `trim` needs to be sure of agreeing."
     if island.unchecked and island.controllers > 1:
@@ -203,7 +219,7 @@ def _weak_spots(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
         if steady.hot_voltage_margin is None or steady.hot_voltage_margin < 0:
             low, high = analysis.voltage_limits
             yield (
-                f"From round {stage.round}, lines at the top of line_error would take a bus "
+                f"In round {stage.round}, lines at the top of line_error would take a bus "
                 f"outside {low:g} to {high:g}."
             )
             break
@@ -256,19 +272,22 @@ def _summary(analysis: Analysis) -> Iterator[str]:
     small = [each.name for each in islands if each.controllers <= 2 * max(analysis.f, 1)]
     if small:
         yield f"Too small for {_count(max(analysis.f, 1), 'hijack')}: {listing(small)}."
+    if troubled := [island.name for island in islands if _trouble(island)]:
+        yield f"Would break a promise even without an attack or a fault: {listing(troubled)}."
     if outside:
         yield f"Outside an assumption of the promises at some time: {listing(outside)}."
-    elif not small:
+    elif not small and not troubled:
         yield "Every island stays inside the promises' assumptions."
 
 
 def describe(analysis: Analysis) -> str:
     islands = analysis.islands
     controllers = sum(island.controllers for island in islands)
+    policies = listing(list(dict.fromkeys(island.policy for island in islands)))
     lines = [
         f"{analysis.scenario} is valid: {_count(len(islands), 'island')}, "
         f"{_count(controllers, 'controller')}, {_count(analysis.events, 'event')}, "
-        f"{_count(analysis.rounds, 'round')}, policy {analysis.policy}, f = {analysis.f}.",
+        f"{_count(analysis.rounds, 'round')}, policy {policies}, f = {analysis.f}.",
         "",
         *_table([HEADINGS, *map(_row, islands)]),
     ]

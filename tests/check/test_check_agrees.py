@@ -1,0 +1,150 @@
+"""What `check` foresees is what the run and its judge then show."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+import gridsieve
+from gridsieve import check
+from gridsieve.errors import InputError
+from gridsieve.precheck import precheck
+from gridsieve.scenario.conditions import conditions
+
+ROUNDS = 60
+JUDGED = {"load", "neighbors", "minority", "size", "span"}
+
+
+def site(*buses, ohm=0.02, **tables):
+    """Buses on a ring of lines, with every converter linked to every other."""
+    named = [{"name": str(at), **bus} for at, bus in enumerate(buses)]
+    nodes = [bus["name"] for bus in named if "rating_kw" in bus]
+    island = {
+        "name": "s",
+        "buses": named,
+        "lines": [
+            {"from": str(at), "to": str((at + 1) % len(buses)), "ohm": ohm}
+            for at in range(len(buses))
+        ],
+        "links": [[a, b] for a in nodes for b in nodes if a < b],
+    }
+    return {"rounds": ROUNDS, **tables, "island": [island | tables.get("island", {})]}
+
+
+def series(drives, bus, values, every=10):
+    rounds = list(range(0, every * len(values), every))
+    return {"drives": drives, "nodes": [f"s/{bus}"], "rounds": rounds, "values": values}
+
+
+def random_site(seed):
+    random = Random(seed)
+    count = random.randint(3, 6)
+    buses = [{"rating_kw": random.choice((20, 40)), "load_kw": 5} for _ in range(count)]
+    buses += [{"load_kw": 20, "generation_kw": 4}, {"load_ohm": 20}]
+
+    def drawn(drives, bus, low, high):
+        every = random.choice((4, 6, 15))
+        return series(drives, bus, [random.uniform(low, high) for _ in range(60 // every)], every)
+
+    def event(do, nodes=1, **keys):
+        at = random.randrange(ROUNDS - 10)
+        hit = [f"s/{node}" for node in random.sample(range(count), nodes)]
+        return {"at": at, "until": at + random.randint(1, 30), "do": do, "nodes": hit, **keys}
+
+    profiles = [
+        drawn("load_kw", count, 0, 12 * count),
+        drawn("generation_kw", count, 0, 15),
+        drawn("scale", count + 1, 0, 4),
+        drawn("max_kw", 0, 0, 30),
+    ]
+    events = [
+        event("trip"),
+        event("limit", min_kw=0, max_kw=random.uniform(0, 20)),
+        event("hijack", random.randint(1, 2), attack="offset", share=0.2),
+        event("sensor", sensor="voltage", fault="dead"),
+        event("link", 2, delay_ms=random.choice((30, 80, 150))),
+        event("cut", 2),
+        event("crash"),
+    ]
+    weather = {"loss": random.choice((0, 0.05, 0.3))}
+    events = random.sample(events, 4)
+    return site(*buses, series=profiles, event=events, network=weather, control={"policy": "trim"})
+
+
+@pytest.mark.parametrize("batch", range(4))
+def test_the_peak_load_and_the_assumptions_are_the_judge_s(batch, tmp_path):
+    left = set()
+    for seed in range(8 * batch, 8 * batch + 8):
+        built = gridsieve.build(random_site(seed))
+        (found,), (island,) = check.analyse(built).islands, built.islands
+        run = gridsieve.run(built, tmp_path / str(seed), engine="virtual", report=False)
+        judged = {(d.assumption, d.start, d.until) for d in run.verdict.islands[0].assumptions_left}
+        foreseen = {(d.assumption, d.start, d.until) for d in found.departures}
+        assert {one for one in foreseen if one[0] in JUDGED} == judged, seed
+        net_kw = conditions(built, island, 0, ROUNDS).load_kw.sum(axis=1)
+        peak = max(stage.load for stage in found.stages)
+        assert peak == pytest.approx(net_kw.max() / sum(island.base_kw)), seed
+        left |= {one[0] for one in judged}
+    assert left == {"load", "neighbors", "minority"}
+
+
+def analysed(tables):
+    result = check.analyse(gridsieve.build(tables))
+    return result.islands[0], check.describe(result)
+
+
+THREE = [{"rating_kw": 40}] * 3
+
+
+def joint_peak(kw):
+    both = [series("load_kw", 3, [kw + 1, 9, kw, 5]), series("load_kw", 4, [9, kw + 1, kw, 5])]
+    return site(*THREE, {"load_kw": 9}, {"load_kw": 9}, series=both)
+
+
+def test_a_peak_that_no_single_load_has_is_found():
+    found, text = analysed(joint_peak(69))
+    assert max(stage.load for stage in found.stages) == pytest.approx(1.15)
+    assert {(one.start, one.until) for one in found.departures} == {(20, 30)}
+    assert "stays inside" not in text
+    with pytest.raises(InputError, match="cannot carry its load from round 20"):
+        precheck(gridsieve.build(joint_peak(120)), "site", plug_ins=False)
+
+
+@pytest.mark.parametrize("kw, words", [(39, "beyond 0.9"), (45, "limits leave too little")])
+def test_the_load_is_set_against_the_converters_limits(kw, words):
+    capped = {"rating_kw": 20, "max_kw": 20}
+    found, text = analysed(site(capped, capped, {"rating_kw": 40, "max_kw": 0}, {"load_kw": kw}))
+    assert found.departures[0].assumption == "load"
+    assert words in text and "too weak" not in text
+
+
+def test_each_island_is_told_of_by_its_own_policy():
+    _, text = analysed(site(*THREE, {"rating_kw": 9}, island={"policy": "trim"}))
+    assert "policy trim," in text and "which `trim` needs to be sure" in text
+
+
+def test_no_links_are_offered_for_hijacks_that_are_half_of_the_island():
+    path = [["0", "1"], ["1", "2"], ["2", "3"]]
+    found, text = analysed(site(*THREE, {"rating_kw": 9}, island={"links": path}))
+    assert [mend.target for mend in found.mends] == [2] and "f = 2" not in text
+
+
+@pytest.mark.parametrize(
+    "droop, kw, lag_ms", [(0.05, 35, 1.5), (0.2, 35, 1.5), (0.12, 42, 20), (0.4, 25, 100)]
+)
+def test_the_loop_is_called_stable_only_if_the_run_comes_to_rest(droop, kw, lag_ms, tmp_path):
+    buses = [{"rating_kw": 50, "load_kw": kw}] * 4
+    tables = site(*buses, rounds=1500, island={"droop": droop}, converters={"lag_ms": lag_ms})
+    found, text = analysed(tables)
+    run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
+    swing = np.ptp(run.table("plant")["voltage"].to_numpy().reshape(-1, 4)[-300:], axis=0).max()
+    assert (found.stability.radius < 1) == (swing < 0.01)
+    assert ("The loop is stable" in text) == ("stays inside" in text) == (not run.verdict.exit_code)
+
+
+def test_the_loop_is_tried_at_the_hardest_loads_too():
+    buses = [{"rating_kw": 50, "load_kw": 5}] * 4
+    rise = {"at": 30, "do": "load", "island": "s", "scale": 8}
+    slow = {"island": {"droop": 0.9}, "converters": {"lag_ms": 0}}
+    found, text = analysed(site(*buses, event=[rise], **slow))
+    assert found.stability.round == 30 and "The loop is stable" not in text
