@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from gridsieve.control.commits import Commits
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import MemoryFile, RealFile
 from gridsieve.engine.node.store import PAGE, Store
@@ -250,6 +251,27 @@ def test_after_failed_syncs_and_restarts_all_that_is_in_effect_is_on_the_disk(hi
             assert store.parse(file.disk.read())[:2] == opened.found[:2]
         elif not failing:
             assert store.parse(file.disk.read())[:2] == store.parse(file.read())[:2]
+
+
+@pytest.mark.xfail(strict=True, reason="a full store gives up void records, oldest first")
+def test_a_full_store_keeps_the_evidence_of_retired_notices():
+    file, made = MemoryFile(), [b"notice %d" % number for number in range(store.MAX_PAGES)]
+    opened = Store(file)
+    for start in range(0, len(made), 64):
+        opened.write(start, 1.0, made[start : start + 64], made[max(0, start - 64) : start])
+        opened.sync()
+    assert store.parse(file.read()).notices == made
+
+
+@pytest.mark.xfail(strict=True, reason="a node that holds may not move to what has landed")
+def test_committed_is_what_the_store_holds_after_a_write_lands_in_a_hold():
+    commits, landed = Commits(1.0, 0), 1.01
+    commits.take(0, landed)
+    commits.take(20, 1.0)  # it is cut off, and falls back
+    commits.confirm(50, ok=True, holding=True)
+    commits.take(50, 1.0)
+    commits.confirm(51, ok=False, holding=True)  # the disk is full
+    assert commits.committed == landed
 
 
 @pytest.mark.parametrize("restarts", [False, True])

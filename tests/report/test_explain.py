@@ -20,7 +20,9 @@ from gridsieve.control.packet import decode_packet, encode_packet
 from gridsieve.control.records import Record, sign_isolation
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder import folders, log, manifest
+from gridsieve.runfolder.segment import Injected, Segment, SegmentKey
+from gridsieve.scenario import dumps, read_resolved
 from gridsieve.tools.explain import explain
 
 OBSERVERS = {"isle/b", "isle/d", "isle/f"}
@@ -162,7 +164,9 @@ def test_missing_evidence_and_records_that_disagree_with_it_fail(attacked, tmp_p
     SPOILERS[name](folder)
     found = resealed(folder)
     assert not found.intact
-    assert "The evidence does NOT stand" in found.text
+    unreadable = name in ("verdicts unreadable", "row without a round")
+    assert found.exit_code == (3 if unreadable else 1)
+    assert ("The evidence does NOT stand" in found.text) != unreadable
     assert "never isolated" not in found.text
 
 
@@ -242,7 +246,8 @@ def test_a_plugin_is_never_run_and_its_hunch_is_no_proof(shell):
     folder = run(shell.folder / "run", HIJACK, control={"policy": policy}).folder
     (shell.folder / "ran").unlink()
     liar, victim = (
-        json.loads(shell("explain", folder, n, "--json").stdout) for n in (LIAR, "isle/c")
+        json.loads(shell("explain", folder, node, "--json", expect=status).stdout)
+        for node, status in ((LIAR, 0), ("isle/c", 1))
     )
     shell("report", folder)
     assert not (shell.folder / "ran").exists()
@@ -273,6 +278,61 @@ def test_a_run_that_is_going_on_is_told_from_its_stores(attacked, shell, monkeyp
     assert found.intact and found.text.startswith("The run is still going on")
     assert {each.observer for each in found.isolations} == OBSERVERS
     assert "claimed share 0.125" in found.text and "never" not in found.text
+
+
+def test_an_isolation_of_an_honest_node_gives_status_1_under_any_policy(tmp_path):
+    plan = api.load("cascade", overrides={"control.policy": "threshold", "rounds": 500})
+    done = api.run(plan, tmp_path / "run", engine="virtual", report=False)
+    false = done.verdict.findings["stale"].violations
+    victim = next(one.culprit for one in false if one.clause == "no honest node is isolated")
+    found = explain(done.folder, victim)
+    assert found.exit_code == 1 and "which told no lie" in found.problems[0]
+
+
+@pytest.mark.parametrize("name", ["events.parquet", "verdicts.parquet", "run.json"])
+@pytest.mark.parametrize("sealed", [True, False])
+def test_a_damaged_table_is_not_blamed_on_the_evidence(attacked, tmp_path, name, sealed):
+    folder = copy(attacked, tmp_path)
+    (folder / name).write_bytes((folder / name).read_bytes()[:-20])
+    if not sealed:  # as in format 1, where only reading shows it
+        manifest.write(folder, sync=False)
+    found = explain(folder, LIAR)
+    assert (found.exit_code, found.problems) == (3, [])
+    assert found.damaged[0].startswith(name) and "FALSE" not in found.text
+
+
+def test_a_damaged_scenario_is_no_mistake_of_the_users(attacked, shell):
+    (copy(attacked, shell.folder) / "scenario.toml").write_text("rounds =")
+    assert "scenario.toml is damaged" in shell("explain", "copy", LIAR, expect=3).stderr
+
+
+def going_on(run, tmp_path, injected=()):
+    """Its folder before it is gathered, with these events known to its log alone."""
+    folder = copy(run, tmp_path)
+    for path in [*folder.glob("*.parquet"), folder / manifest.FILE_NAME]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    plan = read_resolved(folder / "scenario.toml")
+    added = [Injected(number, plan.events[number]) for number in injected]
+    del plan.events[len(plan.events) - len(added) :]
+    (folder / "scenario.toml").write_text(dumps(plan))
+    segment = Segment(SegmentKey(0, 0, 0), plan.rounds, injected=added)
+    log.Log(folder, 0, 0, sync=False).append(log.encode("a run", segment))
+    return folder
+
+
+def test_a_store_on_another_host_is_not_missed_while_the_run_goes_on(attacked, tmp_path):
+    folder = going_on(attacked, tmp_path)
+    store_of(folder, "isle/b").unlink()
+    found = explain(folder, LIAR)
+    assert found.exit_code == 3 and "MISSING" not in found.text
+
+
+def test_an_injected_liars_word_counts_for_nothing_while_the_run_goes_on(tmp_path):
+    framing = run(tmp_path / "run", {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": "frame"})
+    folder = going_on(framing, tmp_path, injected=[0])
+    found = [explain(folder, node) for node in sorted(OBSERVERS)]
+    assert {one.exit_code for one in found} == {3}
+    assert {each.hijacked_observer for one in found for each in one.isolations} == {True}
 
 
 def test_a_faulty_node_is_shown_off_its_droop_line(attacked):

@@ -8,6 +8,8 @@ import pyarrow.parquet as pq
 
 from gridsieve import scenario as scenarios
 from gridsieve.control.output import STATUSES
+from gridsieve.engine.node import store
+from gridsieve.engine.node.files import MemoryFile
 from gridsieve.runfolder import log, raw
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.segment import PLANT, Host, Rows, Segment, SegmentKey, Start
@@ -83,6 +85,22 @@ def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0):
         segments.append(Segment(key, span.stop, rows, [(1, b"".join(lines))]))
     segments[0].start, segments[-1].end = start(scenario, hosts), end
     return segments
+
+
+def image(round, notices=()):
+    """A store whose setpoint shows the round of its last write."""
+    file = MemoryFile()
+    opened = store.Store(file)
+    opened.write(round, 1 + round / 1000, list(notices))
+    opened.sync()
+    return file.read()
+
+
+def put_store(folder, node, data):
+    path = folder / "state" / node / "store"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(data)
+    return path
 
 
 def save(folder, segments, run="a run"):

@@ -8,12 +8,24 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from log_rigs import JOINING, NODES, OK, gathered, life, node_rows, pair, records, rows, save, start
+from log_rigs import (
+    JOINING,
+    NODES,
+    OK,
+    gathered,
+    image,
+    life,
+    node_rows,
+    pair,
+    records,
+    rows,
+    save,
+    start,
+)
 
 from gridsieve import api, recording
 from gridsieve import scenario as scenarios
 from gridsieve.engine.node import store
-from gridsieve.engine.node.files import MemoryFile
 from gridsieve.errors import InputError
 from gridsieve.runfolder import gather as gathering
 from gridsieve.runfolder import log, manifest, raw
@@ -24,14 +36,6 @@ from gridsieve.runfolder.segment import Injected, Rows, Segment, SegmentKey
 def only(scenario, **contents):
     key, begun = SegmentKey(0, 0, 0), start(scenario)
     return [Segment(key, scenario.rounds, start=begun, end="finished", **contents)]
-
-
-def image(round):
-    file = MemoryFile()
-    opened = store.Store(file)
-    opened.write(round, 1 + round / 1000, [])
-    opened.sync()
-    return file.read()
 
 
 def test_rows_come_out_by_round_and_node_with_gaps_left_open(tmp_path):
@@ -238,7 +242,7 @@ def test_gathering_that_fails_keeps_the_logs_and_can_be_repeated(tmp_path, monke
 def test_a_store_comes_from_the_log_or_else_from_the_newest_disk(tmp_path):
     segments = life(pair(), 0, range(100))
     segments[-1].stores = [(0, 0, image(70))]
-    parts = [save(tmp_path / name, []) for name in ("old", "new")]
+    parts = [save(tmp_path / name, segments[:1]) for name in ("old", "new")]
     for part, round in zip(parts, (20, 90), strict=True):
         for node in NODES:
             (part / "state" / node).mkdir(parents=True)

@@ -4,11 +4,12 @@ import os
 import random
 import shutil
 import subprocess
+from hashlib import sha256
 
 import pytest
 
 from gridsieve import api, recording
-from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder import folders, log, manifest
 
 DERIVED = {"summary.json", "report.html"}
 SCENARIO = {
@@ -119,3 +120,66 @@ def test_every_file_and_folder_is_synced_before_the_manifest(tmp_path, monkeypat
 
     api.open_run(out, workers=1).save()
     assert (out / "summary.json").stat().st_ino in synced[-2:]
+
+
+def test_an_islands_log_is_synced_however_short_it_is(tmp_path, monkeypatch):
+    synced, real = [], folders.sync_path
+
+    def spy(path):
+        real(path)
+        if path.suffix == ".log":
+            synced.append((path, [one.outline().end for one in log.entries(path)][-1]))
+
+    monkeypatch.setattr(folders, "sync_path", spy)
+    recording.record(api.build(SCENARIO), tmp_path / "run", engine="virtual", workers=1)
+    assert len({path for path, end in synced if end == "finished"}) == 2
+
+
+@pytest.mark.parametrize("name", ["../pin", "state/../../pin", "ABSOLUTE"])
+def test_a_manifest_that_names_a_file_outside_is_damaged(folder, name):
+    (pin := folder.parent / "pin").write_text("1234")
+    line = f"{sha256(b'1234').hexdigest()}  {name.replace('ABSOLUTE', str(pin))}\n"
+    body = "".join((folder / manifest.FILE_NAME).read_text().splitlines(True)[:-1]) + line
+    (folder / manifest.FILE_NAME).write_text(f"{body}# {sha256(body.encode()).hexdigest()}\n")
+    assert manifest.problems(folder) == [f"{manifest.FILE_NAME} is damaged"]
+
+
+@pytest.mark.parametrize("command", ["verify", "report", "export", "explain"])
+def test_no_command_reads_through_a_link(shell, folder, command):
+    (folder / "state/i-0").rename(shell.folder / "elsewhere")
+    (folder / "state/i-0").symlink_to(shell.folder / "elsewhere")
+    done = shell(command, "run", *["i-0/3"] * (command == "explain"), expect=3)
+    assert "state/i-0: this is a link" in done.stderr
+
+
+def test_a_pipe_in_a_files_place_is_not_waited_for(folder):
+    (folder / "keys.json").unlink()
+    os.mkfifo(folder / "keys.json")
+    with pytest.raises(OSError, match="no plain file"):
+        manifest.problems(folder)
+
+
+@pytest.mark.parametrize("command", ["export", "compare"])
+def test_no_command_writes_through_a_link(shell, folder, command):
+    (shell.folder / "elsewhere").mkdir()
+    (folder / command).symlink_to(shell.folder / "elsewhere")
+    assert "this is a link" in shell(command, "run", expect=2).stderr
+    assert not any((shell.folder / "elsewhere").iterdir())
+
+
+def test_a_folders_scenario_names_no_table_outside_it(shell, folder):
+    series = '[[series]]\ndrives = "factor"\nnodes = ["i-0/0"]\nfile = "../small.toml"\n'
+    with (folder / "scenario.toml").open("a") as file:
+        file.write(series)
+    manifest.write(folder, sync=False)
+    assert "names no table of this folder" in shell("explain", "run", "i-0/3", expect=2).stderr
+
+
+def test_a_name_that_is_not_utf_8_is_refused_and_not_called_damage(shell, folder):
+    latin = os.fsdecode(b"caf\xe9")
+    folder.rename(shell.folder / latin)
+    before = shell.files()
+    running = "run", "small.toml", "--engine", "virtual", "--out", f"{latin}-2"
+    for words in ("verify", latin, "--json"), ("gather", latin), running:
+        assert "not UTF-8" in shell(*words, expect=2).stderr
+    assert shell.files() == before

@@ -51,6 +51,13 @@ def report(
     return Answer(data, "\n".join(words), shell.INCONCLUSIVE if damage else 0)
 
 
+def _within(folder: Path, name: str) -> Path:
+    """The default place for output. In somebody else's folder, a link may lead anywhere."""
+    if (folder / name).is_symlink():
+        raise InputError(f"{folder / name}: this is a link. To write through it, give it as --out")
+    return folder / name
+
+
 def _damage(run: api.Run) -> list[str]:
     """Format 1 has no digests, so all that is known of it is what the judge could not read."""
     from gridsieve.runfolder import manifest
@@ -67,7 +74,7 @@ def export(folder: Path, out: Path | None) -> Answer:
     """Write a run's tables as CSV, and a labelled data set."""
     from gridsieve.tools import export
 
-    files = export.export(folder, out or folder / "export")
+    files = export.export(folder, out or _within(folder, "export"))
     return Answer({"files": files}, "\n".join(f"Wrote {file}" for file in files))
 
 
@@ -94,7 +101,7 @@ def compare(
     if os.path.isdir(first) or second:
         if overrides:
             raise InputError("a finished run cannot be overridden; name its scenario instead")
-        out = out or Path(first, "compare")
+        out = out or _within(Path(first), "compare")
     else:
         source = api.load(first, overrides=overrides, notify=terminal.note)
         if out is None:

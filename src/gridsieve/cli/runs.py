@@ -1,5 +1,8 @@
 """The commands that give a verdict on one run: ``run``, ``gather`` and ``verify``."""
 
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
 
@@ -140,13 +143,28 @@ def gather(
         for trouble in commands.collect(folder, machines):
             terminal.note(trouble)
         parts += (machines.folder(folder),) if machines.is_guest else ()
-    gather.prepare(folder, parts)
-    try:
-        with folders.running(folder):
-            gather.gather(folder, parts, workers=workers)
-    except (KeyboardInterrupt, OSError) as error:
-        raise _with_advice(error, folder) from None
-    return _judge(folder, workers, report)
+    with ExitStack() as lock:
+        lock.enter_context(_holding(folder, parts, waits=machines is not None))
+        try:
+            gather.gather(folder, parts, workers=workers, note=terminal.note)
+        except (KeyboardInterrupt, OSError) as error:
+            raise _with_advice(error, folder) from None
+        if not (folder / manifest.FILE_NAME).exists():  # the judge would take us for its run
+            lock.close()
+        return _judge(folder, workers, report)
+
+
+@contextmanager
+def _holding(folder: Path, parts: tuple[Path, ...], waits: bool) -> Iterator[None]:
+    """Keep other writers out. Hosts that share the folder gather it in turn, so each ``waits``."""
+    from gridsieve.runfolder import sources
+
+    if not folder.is_dir():
+        sources.find(folder, parts)  # so that a refusal makes no folder
+        folders.make(folder)
+    waiting = partial(terminal.note, f"waiting for another command in {folder}")
+    with folders.running(folder, waiting if waits else None):
+        yield
 
 
 def _serve(out: Path, engine: str, port: int) -> "Page":
@@ -174,7 +192,7 @@ def _with_advice(error: BaseException, folder: Path) -> BaseException:
     """The error, with the command that gives a verdict on what the folder holds."""
     if (folder / manifest.FILE_NAME).exists():
         error.add_note(f"To judge what was recorded: {terminal.command_line('verify', folder)}")
-    elif any(folder.glob("records/*.log")):
+    elif manifest.can_be_gathered(folder):
         error.add_note(f"To judge what was recorded: {terminal.command_line('gather', folder)}")
         if isinstance(error, OSError):
             elsewhere = terminal.command_line("gather", "NEW_DIR", folder)

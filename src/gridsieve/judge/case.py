@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
-from gridsieve.judge import stores, tables
+from gridsieve.judge import hosts, stores, tables
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER
@@ -53,7 +53,7 @@ class Case:
     faults: list[FaultSpan] = field(default_factory=list)
     hits: list[CaseHit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
-    problems: list[str] = field(default_factory=list)  # events that never happened
+    problems: list[str] = field(default_factory=list)  # lost rows; events that never happened
 
     @property
     def island(self) -> Island:
@@ -89,6 +89,7 @@ def split(
             rounds=min(run.island_rounds.get(island.name, run.rounds_run), scenario.rounds),
             groups={table: found[island.name] for table, found in groups.items()},
             keys={node: keys[node] for node in island.nodes if node in keys},
+            problems=hosts.gone(run, island.name, last_moments=False),
         )
     _check_links(folder, scenario, damage)
     _add_lies(folder, cases, damage)

@@ -106,6 +106,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     notes = [_FORMAT_1] * (run.format == 1) + [_RIG] * bool(scenario.rig)
     if stopped and cases:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
+    notes += [f"Just before it failed, {line}." for line in hosts.gone(run, last_moments=True)]
     missed = turnout.missed_fraction
     verdict = Verdict(
         name=scenario.name,

@@ -21,6 +21,7 @@ class Outage(msgspec.Struct):
 class HostRecord(msgspec.Struct):
     name: str
     lost: bool = False
+    final: bool = True  # its stores were logged when its last start ended
     nodes: list[str] = []
     islands: list[str] = []  # those whose plant it ran
     absences: list[Outage] = []
@@ -42,6 +43,25 @@ def read(folder: Path, damage: list[str]) -> RunInfo:
 
 def of(run: RunInfo) -> list[HostRecord]:
     return msgspec.convert(run.hosts, list[HostRecord])
+
+
+def copied_nodes(run: RunInfo) -> set[str]:
+    """Their hosts logged no stores at the end, so a folder's copies may be of any round."""
+    return {node for host in of(run) if host.lost or not host.final for node in host.nodes}
+
+
+def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[str]:
+    """A line for each span of rounds whose rows were lost, on a host with a part in the island."""
+    lines, machines = [], dict(enumerate(of(run) if run.gone else []))
+    for span in run.gone:
+        host = machines.get(span.host, HostRecord("unknown"))
+        islands = {None, *host.islands, *(node.partition("/")[0] for node in host.nodes)}
+        if span.last_moments == last_moments and island in islands:
+            lines.append(
+                f"host {span.host} ({host.name}) ran from round {span.round} until {span.until}, "
+                "and no log here has all of those rows"
+            )
+    return lines
 
 
 def paces(run: RunInfo) -> list[Pace]:

@@ -1,7 +1,7 @@
 """The judge's own reader of the stores under ``state/``, from their documented format."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from hashlib import blake2b
 from pathlib import Path
@@ -13,6 +13,9 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 from gridsieve.judge.tables import reading
+from gridsieve.scenario.model import Event
+
+LOSSY_DISKS = ("old", "empty", "damaged")
 
 _PAGE = 4096
 _SLOTS = 2  # pages that hold the setpoint, in turn
@@ -32,17 +35,22 @@ class _Keys(msgspec.Struct):
 @dataclass
 class Stored:
     setpoint: float = math.nan
-    signed: list[bytes] = field(default_factory=list)
+    signed: dict[bytes, int] = field(default_factory=dict)  # each record's round of writing
+    round: int = -1  # of the last write
     damaged: bool = False
 
-    def isolations(self, owner: int, key: bytes) -> dict[int, bool]:
-        """The owner's isolations that are in force and bear its signature: has each evidence?"""
+    def isolations(self, owner: int, key: bytes, round: int) -> dict[int, bool]:
+        """The owner's isolations that bear its signature, and that no order had voided by then.
+
+        With each goes whether it has evidence.
+        """
         if any(record[_SIGNATURE : _SIGNATURE + 1] == b"N" for record in self.signed):
             return self._notices(owner, key)
         heads = [(_HEAD.unpack_from(one), one) for one in self.signed if len(one) >= _HEAD.size]
         generations: dict[int, int] = {}
         for (kind, _, subject, _, generation), record in heads:
-            if kind == b"G" and generation > generations.get(subject, 0):
+            taken = kind == b"G" and self.signed[record] <= round
+            if taken and generation > generations.get(subject, 0):
                 generations[subject] = generation
                 key = record[_HEAD.size :] if subject == owner else key
         return {
@@ -68,6 +76,18 @@ class Stored:
         return {subject: found for subject, (_, isolated, found) in standing.items() if isolated}
 
 
+def wiped_between(events: Iterable[Event], node: str, logged: int, written: int) -> Event | None:
+    """The crash that cost the node its disk after its log's end, and before its store's last write.
+
+    No table has that restart, so only the schedule can tell.
+    """
+    for event in events:
+        lossy = event.do == "crash" and event.disk in LOSSY_DISKS and node in event.nodes
+        if lossy and event.at <= written and (event.until is None or event.until > logged):
+            return event
+    return None
+
+
 def public_keys(folder: Path, damage: list[str]) -> dict[str, bytes]:
     path = folder / "keys.json"
     with reading(path, folder, damage):
@@ -79,24 +99,27 @@ def public_keys(folder: Path, damage: list[str]) -> dict[str, bytes]:
 def read(path: Path) -> Stored:
     image = path.read_bytes()
     stored = Stored(damaged=len(image) % _PAGE != 0)
-    newest, expected = -1, 0
+    newest, expected, found = -1, 0, 0
     pending: list[bytes] = []
     for number, start in enumerate(range(0, len(image) - _HEADER.size + 1, _PAGE)):
         page = image[start : start + _PAGE]
-        checksum, magic, version, length, own, part, parts, sequence, _ = _HEADER.unpack_from(page)
+        checksum, magic, version, length, own, part, parts, sequence, at = _HEADER.unpack_from(page)
         payload = page[_HEADER.size : _HEADER.size + length]
         intact = checksum == crc32(page[4 : _HEADER.size + length])
         if not intact or (magic, version, own) != (b"GSVS", 1, number):
             stored.damaged |= page.count(0) < len(page)
             pending = []
-        elif number >= _SLOTS:
+            continue
+        stored.round = max(stored.round, at)
+        if number >= _SLOTS:
             pending = [*pending[:part], payload]
             if len(pending) == part + 1 == parts:
-                stored.signed.append(b"".join(pending))
+                stored.signed[b"".join(pending)] = at
+                found += 1
         elif sequence > newest and len(payload) == _SLOT.size:
             newest = sequence
             stored.setpoint, expected = _SLOT.unpack(payload)
-    stored.damaged |= len(stored.signed) < expected
+    stored.damaged |= found < expected
     return stored
 
 

@@ -17,13 +17,22 @@ import pyarrow.parquet as pq
 from gridsieve.errors import InputError
 from gridsieve.judge import case, hosts, measured, outside, tables
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.terms import Array
+from gridsieve.judge.stores import LOSSY_DISKS
+from gridsieve.judge.terms import NEVER, Array
 from gridsieve.judge.verdict import OutsideFault
+from gridsieve.runfolder import folders, manifest, names
 from gridsieve.runfolder.info import PublicKeys
-from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.scenario import read_resolved
 from gridsieve.scenario.model import Event, Island, Scenario
 
+MEASURED = -1  # in place of an event's number
+
+_AUDITED = ("scenario.toml", "run.json", "events.parquet", "verdicts.parquet", "faults.parquet")
+_COUNTS_AS = {
+    **dict.fromkeys(["restart", "lost"], "crash"),
+    **dict.fromkeys(["skipped", "no_plant"], "pause"),
+    "slow_sync": "disk",
+}
 _HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
 _FORMAT_1_CLAIMS = 3000  # rounds of lying that it kept, by event and neighbor
 _CLAIMED = ("est_voltage", "est_share", "sensed_voltage", "sensed_share")
@@ -55,6 +64,10 @@ class DossierHit(msgspec.Struct):
     first_lie: int | None
     what: str
 
+    @classmethod
+    def scheduled(cls, number: int, event: Event) -> "DossierHit":
+        return cls(number, event.at, event.until, event.do, event.variant, None, event.do)
+
     def rows(self, start: int) -> slice:
         """Where it lasts, in an array of rounds that begins at ``start``."""
         stop = None if self.until is None else max(self.until - start, 0)
@@ -80,8 +93,16 @@ class Dossier:
     public: list[bytes]  # by index; all zeros where keys.json has no key
     operator: bytes
     hits: dict[str, list[DossierHit]]  # by full name
+    # By full name, what the table of events lacks: measured faults, each as the event that it
+    # counts as, and what was scheduled for after the log's end, which the stores may have seen.
+    # If the tables are damaged, all that was scheduled.
+    unlisted: dict[str, list[DossierHit]]
+    copied: set[str]  # nodes whose hosts were lost, so that their stores may be of any round
+    logged: int  # the last round that the tables cover
+    crashes: list[Event]  # as scheduled
     groups: dict[str, list[tables.Group]]
-    problems: list[str]  # with the files that all of this comes from
+    problems: list[str]  # with the tables that all of this comes from
+    key_problems: list[str]
 
     def changes(self, subject: str | None = None) -> Iterator[Change]:
         """The island's ``hijacked`` rows and all rows on this subject, in the table's order."""
@@ -98,26 +119,38 @@ class Dossier:
                 for row in zip(*(rows[name].to_pylist() for name in Change._fields), strict=True):
                     yield msgspec.convert(row, Change)
 
+    def all_hits(self, node: str) -> list[DossierHit]:
+        hits = *self.hits.get(node, []), *self.unlisted.get(node, [])
+        return sorted(hits, key=lambda hit: hit.round)
+
     def hijacked(self, node: str, round: int) -> bool:
         """Whether a hijack had hit the node by this round, with no reinstatement since."""
-        turns = [hit for hit in self.hits.get(node, []) if hit.do in ("hijack", "reinstate")]
+        turns = [hit for hit in self.all_hits(node) if hit.do in ("hijack", "reinstate")]
         past = [hit.do for hit in turns if hit.round <= round]
         return past[-1:] == ["hijack"]
 
 
 class Archive:
     def __init__(self, folder: Path) -> None:
+        folders.require_utf8(folder)
+        names.require_plain(folder)
         if not (folder / "scenario.toml").is_file():
             cause = "it holds no scenario.toml" if folder.is_dir() else "no such folder"
             raise InputError(f"{folder}: not a run folder: {cause}")
         self.folder = folder
         self.scenario = read_resolved(folder / "scenario.toml")
-        self._run = hosts.read(folder, [])
-        self._problems: list[str] = []
+        digests = manifest.listed(folder)
+        audited = {name: digests[name] for name in _AUDITED if name in digests}
+        self._problems = list(manifest.differences(folder, audited).values())
+        self._run = hosts.read(folder, self._problems)
+        self._key_problems: list[str] = []
         self._keys = PublicKeys()
-        with tables.reading(folder / "keys.json", folder, self._problems):
+        with tables.reading(folder / "keys.json", folder, self._key_problems):
             self._keys = msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
         self._hits = self._read_hits()
+        self._unlisted = self._read_unlisted()
+        self._copied = hosts.copied_nodes(self._run)
+        self._crashes = [event for event in self.scenario.events if event.do == "crash"]
         self._groups = {
             "verdicts": tables.locate(folder / "verdicts.parquet", "observer", self._problems),
             "claims": tables.locate(folder / "claims.parquet", "node", []),
@@ -135,8 +168,13 @@ class Archive:
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
             hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},
+            unlisted={node: self._unlisted[node] for node in island.nodes},
+            copied=self._copied.intersection(island.nodes),
+            logged=run.rounds_run - 1,
+            crashes=self._crashes,
             groups={table: found[island.name] for table, found in self._groups.items()},
             problems=list(self._problems),
+            key_problems=self._key_problems,
         )
 
     def cases(self, faults: list[OutsideFault]) -> list[case.Case]:
@@ -144,6 +182,20 @@ class Archive:
         placed = outside.place(faults, self.folder / outside.FILE_NAME, self.scenario, self._run)
         rows = outside.added(placed, measured.read(self.folder, self.scenario, self._run, []))
         return case.split(self.folder, self.scenario, self._run, rows, [])
+
+    def _read_unlisted(self) -> dict[str, list[DossierHit]]:
+        hits: dict[str, list[DossierHit]] = defaultdict(list)
+        for fault in measured.read(self.folder, self.scenario, self._run, []):
+            if do := _COUNTS_AS.get(fault.kind):
+                disk = next((one for one in LOSSY_DISKS if f"disk={one}" in fault.detail), None)
+                until = None if fault.until >= NEVER else fault.until
+                hit = DossierHit(MEASURED, fault.start, until, do, disk, None, fault.kind)
+                hits[fault.node].append(hit)
+        for number, event in enumerate(self.scenario.events):
+            late = event.at >= self._run.rounds_run and event.do in ("hijack", "reinstate")
+            for node in event.nodes if late or self._problems else ():
+                hits[node].append(DossierHit.scheduled(number, event))
+        return hits
 
     def _read_hits(self) -> dict[str, list[DossierHit]]:
         path = self.folder / "events.parquet"
@@ -177,7 +229,7 @@ class Wiretap:
             dossier.folder, dossier.groups["claims"], _CLAIMED, {"node": index}
         )
         self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
-        self._most_claims = _FORMAT_1_CLAIMS if is_format_1(dossier.folder) else np.inf
+        self._most_claims = _FORMAT_1_CLAIMS if manifest.is_format_1(dossier.folder) else np.inf
         self._hijacks = [
             (node, hit)
             for name, node in index.items()

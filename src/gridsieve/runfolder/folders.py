@@ -7,13 +7,15 @@ import errno
 import fcntl
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from gridsieve.errors import InputError
 
 DRAFT = ".draft-"
+_SYNCS = 8
 _GLANCE_S = 0.05  # longer than ``is_running`` holds the lock
 
 
@@ -33,6 +35,18 @@ def sync_path(path: Path) -> None:
     """Sync a file's data, or a folder's entries."""
     with naming(path), _opened(path) as descriptor:
         os.fsync(descriptor)
+
+
+def sync_all(folder: Path, names: Iterable[str]) -> None:
+    with ThreadPoolExecutor(_SYNCS) as pool:  # syncs that wait together share a commit
+        list(pool.map(sync_path, (folder / name for name in names)))
+
+
+def require_utf8(path: Path) -> None:
+    """PyArrow opens no other path, and JSON holds none."""
+    shown = os.fsencode(path).decode(errors="backslashreplace")
+    if shown != str(path):
+        raise InputError(f"{shown}: this name is not UTF-8, which tables need. Rename the folder")
 
 
 def make(folder: Path, *, sync: bool = True) -> list[Path]:
@@ -95,6 +109,7 @@ def claim(
     If the block turns the input down before it has written anything, no trace is left.
     """
     folder = mark.parent
+    require_utf8(folder.absolute())
     try:
         created = make(folder, sync=sync)
         first = (shared or not _contents(folder)) and publish(mark, text.encode(), sync=sync)
@@ -127,13 +142,19 @@ def taken(folder: Path) -> InputError:
 
 
 @contextmanager
-def running(folder: Path) -> Iterator[None]:
-    """Keep other writers out of the folder. The lock ends with the process, however that ends."""
+def running(folder: Path, waiting: Callable[[], object] | None = None) -> Iterator[None]:
+    """Keep other writers out of the folder. The lock ends with the process, however that ends.
+
+    Another writer is an error, unless there is a ``waiting`` to call before waiting for it.
+    """
     with _opened(folder) as descriptor:
         if not _lock(descriptor, fcntl.LOCK_EX):
             time.sleep(_GLANCE_S)
             if not _lock(descriptor, fcntl.LOCK_EX):
-                raise InputError(f"{folder}: a run is still going on in this folder")
+                if waiting is None:
+                    raise InputError(f"{folder}: a run is still going on in this folder")
+                waiting()
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
         yield
 
 

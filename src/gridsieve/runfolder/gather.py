@@ -1,32 +1,46 @@
 """Make a run folder from the union of its logs. Nothing else writes a table.
 
-The result depends on the set of segments alone: not on their order, on which folder held which,
-on the number of workers or on the clock. The logs stay until the manifest is synced, so gathering
-can be cut short and repeated.
+The result depends on the set of segments and stores alone: not on their order, on which folder
+held which, on the number of workers or on the clock. All that is given is checked first, and the
+records are then made in a draft. That replaces only records that hold no more than it does. The
+logs stay until the manifest is synced, so gathering can be cut short and repeated.
 """
 
-import shutil
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 from gridsieve import scenario as scenarios
 from gridsieve import workers as pools
-from gridsieve.engine.node import outfit, store, weather
+from gridsieve.engine.node import outfit, weather
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log, manifest, measured, series, tables
+from gridsieve.runfolder import (
+    copies,
+    folders,
+    log,
+    losses,
+    manifest,
+    measured,
+    names,
+    series,
+    tables,
+)
+from gridsieve.runfolder import draft as drafts
+from gridsieve.runfolder.copies import Copy, Disk
 from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.runfolder.raw import FOLDER
-from gridsieve.runfolder.segment import Fault, SegmentKey
-from gridsieve.runfolder.sources import saved_info
+from gridsieve.runfolder.segment import AFTER_THE_END, Fault, SegmentKey, Start, from_spans
+from gridsieve.runfolder.sources import Sources, find, saved_info, saved_keys
 from gridsieve.scenario.model import Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
 _BYTES_PER_WORKER = 4 << 20  # of log; below this, a worker costs more than it saves
+_KEPT = (
+    "{folder}: its tables were made of segments that these logs lack, so they stay as they are. "
+    "Name a PART that has those too, or gather these logs into a new folder"
+)
 
 
 @dataclass
@@ -34,17 +48,13 @@ class _Task:
     """Some consecutive islands, and the frames that may hold anything of theirs."""
 
     out: Path
-    sources: list[Path]
+    disks: list[Disk]
     live: bool
     numbers: range
     islands: list[tuple[Island, int]]  # each with its rounds
     entries: list[log.LogEntry]
-    successors: dict[tuple[int, int], int | None]  # by host and incarnation
-
-
-class _Image(NamedTuple):
-    key: SegmentKey
-    data: bytes
+    cuts: dict[tuple[int, int], int | None]  # by host and incarnation, of those that count
+    last: set[tuple[int, int]]  # the starts that no other followed
 
 
 def gather(
@@ -54,56 +64,117 @@ def gather(
     scenario: Scenario | None = None,
     workers: int | None = None,
     sync: bool = True,
+    note: Callable[[str], object] = str,
 ) -> RunInfo:
     """Finish ``folder`` from its own logs and those of ``parts``, which are only read.
 
     The caller holds ``folders.running``. It may pass the folder's ``scenario``, to save a reading.
     """
-    sources = [found for up in (folder, *parts) for found in (up, *sorted(up.glob("host-*/")))]
-    entries = log.index(sources)
-    history, before = History(entries), saved_info(folder)
-    if before is not None and before.run and history.run and before.run != history.run:
-        raise InputError(f"{folder}: this is the folder of another run than those logs are of")
-    if _holds_more(folder, before, history):
-        return before or RunInfo(engine="unknown")
+    found = find(folder, parts)
+    for whole in drafts.waiting(folder):
+        drafts.move_in(whole, sync=sync)
+    drafts.discard(folder / names.DRAFT)
+    before, listed = saved_info(folder), manifest.listed(folder)
+    altered = manifest.differences(folder, listed)
+    if "run.json" in altered:
+        before = None
+    kept = saved_info(folder) or RunInfo(engine="unknown")
+    if not found.entries and (listed or kept.rounds_run or kept.format == 1):
+        return kept
 
-    _unseal(folder, sync)
-    scenario = scenario or _scenario(folder, history, sync)
-    engine = "live" if before is None else before.engine
-    as_run, info = history.as_run(scenario), history.info(scenario, engine)
-    if not info.complete:
-        _adopt(folder, entries, sync)
-    if as_run is not scenario:
-        folders.replace(folder / "scenario.toml", scenarios.dumps(as_run).encode(), sync=sync)
-    _write_tables(sources, as_run, entries, history, info, workers)
-    history.keys.save(folder, sync=False)
-    info.save(folder, sync=sync)
-    manifest.write(folder, sync=sync)
-    if info.complete:
-        with suppress(FileNotFoundError):
-            shutil.rmtree(folder / FOLDER)
+    with drafts.begun(folder) as draft:
+        made = _make(draft, found, before, scenario, workers)
+        if made is None or (not (before and before.segments) and drafts.holds_less(draft)):
+            note(_KEPT.format(folder=folder))
+            return kept
+        info, lost = made
+        if not info.complete:
+            _adopt(folder, found.entries, sync)
+        manifest.write(draft, lost, sync=sync)
+        if manifest.listed(draft) == listed and altered.keys() <= lost.keys():
+            drafts.discard(draft)
+            arrived = not altered
+        else:
+            arrived = drafts.move_in(draft, sync=sync)
+    if info.complete and arrived and (folder / FOLDER).exists():
+        drafts.discard((folder / FOLDER).rename(folder / names.DRAFT))
     return info
 
 
-def _scenario(folder: Path, history: History, sync: bool) -> Scenario:
-    """As it was before round 0. An earlier gathering may have added to the folder's own."""
-    for name, content in history.files.items():
-        folders.replace(folder / Path(name).name, content, sync=sync)
-    return scenarios.read_resolved(folder / "scenario.toml")
+def _make(
+    draft: Path,
+    found: Sources,
+    before: RunInfo | None,
+    scenario: Scenario | None,
+    workers: int | None,
+) -> tuple[RunInfo, dict[str, str]] | None:
+    """Write the records, unless the folder's own are known to rest on more.
+
+    With the run's figures go the digests of the sealed stores that are lost.
+    """
+    folder, history = draft.parent, found.history
+    if before is not None and any(key not in found.entries for key in from_spans(before.segments)):
+        return None
+    files = history.files or _scenario_files(found.folders)
+    if not files:
+        return None
+    for name, content in files.items():
+        if names.matches(name, names.SCENARIO) and "/" not in name:
+            folders.replace(draft / name, content, sync=False)
+    scenario = scenario or _read_scenario(draft)
+    history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
+    as_run, info = history.as_run(scenario), history.info(scenario)
+    if before is not None and before.complete and not info.complete:
+        return None
+    info.gone = list(losses.gone(history, scenario.round_ms))
+    if as_run is not scenario:
+        folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
+    disks = [_disk(one, history) for one in found.folders if info.engine != "virtual"]
+    lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
+    if _is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
+        history.keys.fill(saved_keys(folder))
+    history.keys.save(draft, sync=False)
+    info.save(draft, sync=False)
+    return info, lost
 
 
-def _holds_more(folder: Path, before: RunInfo | None, history: History) -> bool:
-    """Whether the folder's tables rest on logs that are gone, so that new ones would hold less."""
-    if before is not None and before.format == 1:
-        return True
-    sealed = (folder / manifest.FILE_NAME).exists()
-    has_logs = log.files(folder) and not (sealed and before is not None and before.complete)
-    has_rows = (folder / "rounds.parquet").exists() and (before is None or before.rounds_run > 0)
-    if has_logs or not has_rows:
-        return False
-    if not history.incarnations:
-        return True
-    return not history.info(scenarios.read_resolved(folder / "scenario.toml"), "live").complete
+def _scenario_files(sources: list[Path]) -> dict[str, bytes]:
+    """For logs that lack them. Of a virtual run's, only the first island's has them."""
+    for folder in sources:
+        paths = manifest.scenario_files(folder)
+        if all(path.is_file() and _is_as_sealed(folder, path.name) for path in paths):
+            return {path.name: path.read_bytes() for path in paths}
+    return {}
+
+
+def _read_scenario(draft: Path) -> Scenario:
+    """An error names the folder, as the draft is gone by the time that it is read."""
+    try:
+        return scenarios.read_resolved(draft / "scenario.toml")
+    except InputError as error:
+        raise InputError(str(error).replace(str(draft), str(draft.parent))) from None
+
+
+def _is_as_sealed(folder: Path, name: str) -> bool:
+    digest = manifest.listed(folder).get(name)
+    return digest is None or not manifest.differences(folder, {name: digest})
+
+
+def _disk(folder: Path, history: History) -> Disk:
+    """A host that has rejoined since the folder was sealed has written to its stores."""
+    sealed, hosts = saved_info(folder), history.start.hosts if history.start else []
+    since = sealed.rounds_run if sealed else 0
+    rejoined = {
+        host for host, first in history.incarnations if max(since, 1) <= first < AFTER_THE_END
+    }
+    written = {
+        copies.name_of(node)
+        for at, host in enumerate(hosts)
+        if at in rejoined
+        for node in host.nodes
+    }
+    listed = manifest.listed(folder)
+    return Disk(folder, {name: listed[name] for name in listed.keys() - written})
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:
@@ -120,29 +191,16 @@ def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) ->
         folders.sync_path(path)
 
 
-def _unseal(folder: Path, sync: bool) -> None:
-    """Remove what an earlier gathering left, the manifest first."""
-    if (folder / manifest.FILE_NAME).exists():
-        (folder / manifest.FILE_NAME).unlink()
-        if sync:
-            folders.sync_path(folder)
-    for name in ("summary.json", "report.html", "left_out.parquet"):
-        (folder / name).unlink(missing_ok=True)
-    for name in series.TABLES:
-        table = folder / f"{name}.parquet"
-        table.mkdir(exist_ok=True)
-        for path in table.glob("[0-9]*.parquet"):
-            path.unlink()
-
-
 def _write_tables(
-    sources: list[Path],
+    out: Path,
+    disks: list[Disk],
     scenario: Scenario,
     entries: dict[SegmentKey, log.LogEntry],
     history: History,
     info: RunInfo,
     workers: int | None,
-) -> None:
+) -> dict[str, str]:
+    """Write the stores too. Returns the digests of those that were sealed, and are lost."""
     rounds = {
         island.name: info.island_rounds.get(island.name, info.rounds_run)
         for island in scenario.islands
@@ -155,16 +213,22 @@ def _write_tables(
     for entry in sorted(entries.values(), key=lambda e: (e.head.first_round, e.head.key)):
         for task in {number // size for number in entry.head.islands}:
             shares[task].append(entry)
-    successors = {key: own.successor for key, own in history.incarnations.items() if live}
+    cuts = {key: own.cut for key, own in history.incarnations.items()}
+    last = {
+        key
+        for key, own in history.incarnations.items()
+        if own.successor is None and own.first_round < AFTER_THE_END
+    }
     tasks = []
     for task, start in enumerate(range(0, len(rounds), size)):
         islands = [(one, rounds[one.name]) for one in scenario.islands[start : start + size]]
         numbers = range(start, start + len(islands))
-        tasks.append(_Task(sources[0], sources, live, numbers, islands, shares[task], successors))
+        tasks.append(_Task(out, disks, live, numbers, islands, shares[task], cuts, last))
     whole = series.Remainder()
     for remainder in (one for done in pools.each(_convert, tasks, count) for one in done):
         whole.verdicts += remainder.verdicts
         whole.left_out += remainder.left_out
+        whole.lost_stores |= remainder.lost_stores
         whole.lies |= remainder.lies
         whole.gaps.rows |= remainder.gaps.rows
         whole.gaps.samples |= remainder.gaps.samples
@@ -178,7 +242,8 @@ def _write_tables(
             info.failed_round = min(
                 round, round if info.failed_round is None else info.failed_round
             )
-    tables.write(sources[0], scenario, whole.verdicts, whole.left_out, whole.lies, hits, faults)
+    tables.write(out, scenario, whole.verdicts, whole.left_out, whole.lies, hits, faults)
+    return whole.lost_stores
 
 
 def _convert(task: _Task) -> list[series.Remainder]:
@@ -187,44 +252,31 @@ def _convert(task: _Task) -> list[series.Remainder]:
         number: series.IslandTables(task.out, number, island, rounds, task.live)
         for number, (island, rounds) in zip(task.numbers, task.islands, strict=True)
     }
-    images: dict[tuple[int, int], _Image] = {}
+    # By island and index, and then by host and incarnation: the last image, after its number.
+    images: dict[tuple[int, int], dict[tuple[int, int], tuple[int, Copy]]] = defaultdict(dict)
     for entry in task.entries:
         key = entry.head.key
+        life = key.host, key.incarnation
         for island in islands.values():
             island.advance(entry.head.first_round)
         segment = log.decode(entry.frame(), task.numbers)
-        successor = task.successors.get((key.host, key.incarnation))
-        wanted = range(key.incarnation, 1 << 62 if successor is None else successor)
+        cut = task.cuts.get(life, key.incarnation)
+        wanted = range(key.incarnation, 1 << 62 if cut is None else cut)
         for rows in segment.rows:
             islands[rows.island].add_rows(rows, wanted)
         for number, notes in segment.notes:
-            islands[number].add_notes(key, notes, successor)
+            islands[number].add_notes(key, notes, cut)
         for number, index, data in segment.stores:
-            if successor is None and key >= images.get((number, index), (key,))[0]:
-                images[number, index] = _Image(key, data)
-    for number, (part, _) in zip(task.numbers, task.islands, strict=True):
+            as_of = min(segment.rounds, wanted.stop)
+            image = key.number, Copy.logged(as_of, data) if wanted else Copy.of_disk(data)
+            images[number, index][life] = max(image, images[number, index].get(life, image))
+    remainders = [island.close() for island in islands.values()]
+    for number, (part, _), remainder in zip(task.numbers, task.islands, remainders, strict=True):
         for index, node in enumerate(part.nodes):
-            _write_store(task, node, images.get((number, index)))
-    return [island.close() for island in islands.values()]
-
-
-def _write_store(task: _Task, node: str, logged: _Image | None) -> None:
-    """A host that did not end in good order logged no stores, but its disk may have them."""
-    name = Path("state", node, store.FILE_NAME)
-    if logged is None:
-        copies = [(up / name).read_bytes() for up in task.sources if (up / name).is_file()]
-        data = max(copies, key=lambda image: (store.last_write(image), image), default=None)
-    else:
-        data = logged.data
-    path = task.out / name
-    if data is None:
-        return
-    if not path.exists():  # the manifest's sync will do, since the source stays until then
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with folders.naming(path):
-            path.write_bytes(data)
-    elif path.read_bytes() != data:
-        folders.replace(path, data, sync=logged is None)
+            own = images[number, index]
+            logged, final = [copy for _, copy in own.values()], not task.last.isdisjoint(own)
+            remainder.lost_stores |= copies.keep(task.out, node, logged, final, task.disks)
+    return remainders
 
 
 def _long_spikes(scenario: Scenario, rounds: dict[str, int]) -> Iterator[Fault]:
@@ -238,25 +290,3 @@ def _long_spikes(scenario: Scenario, rounds: dict[str, int]) -> Iterator[Fault]:
                     for first, until in weather.long_spikes(part, sender, receiver, end):
                         ended = until if until <= end else None
                         yield Fault(first, ended, sender, receiver, "long_spike")
-
-
-def prepare(folder: Path, parts: Sequence[Path]) -> None:
-    """Check the folders that a user named. Given parts, ``folder`` may be new or empty."""
-    for part in parts:
-        if not _is_run(part):
-            raise _no_run(part)
-    if not _is_run(folder):
-        if not any(log.files(part) for part in parts):
-            raise _no_run(folder)
-        folders.make(folder)
-        if any(folder.iterdir()):
-            raise folders.taken(folder)
-
-
-def _is_run(folder: Path) -> bool:
-    return any(any(folder.glob(mark)) for mark in ("run.json", FOLDER, f"host-*/{FOLDER}"))
-
-
-def _no_run(folder: Path) -> InputError:
-    cause = f"it holds neither run.json nor {FOLDER}/" if folder.is_dir() else "no such folder"
-    return InputError(f"{folder}: not a run folder: {cause}")

@@ -7,7 +7,15 @@ import msgspec
 
 from gridsieve.runfolder.info import Pace, PublicKeys, RunInfo
 from gridsieve.runfolder.log import LogEntry
-from gridsieve.runfolder.segment import End, Observation, SegmentKey, Start
+from gridsieve.runfolder.segment import (
+    AFTER_THE_END,
+    End,
+    Observation,
+    Segment,
+    SegmentKey,
+    Start,
+    to_spans,
+)
 from gridsieve.runfolder.series import Span
 from gridsieve.scenario import extended
 from gridsieve.scenario.model import Event, Scenario
@@ -15,11 +23,12 @@ from gridsieve.scenario.model import Event, Scenario
 
 @dataclass
 class Incarnation:
-    """One start of a host. Nothing that it logged counts from its successor's first round on."""
+    """One start of a host. Nothing that it logged counts from its ``cut`` on."""
 
     host: int
     first_round: int
     successor: int | None = None  # the first round of the host's next start
+    cut: int | None = None  # that; or the round in which the run was stopped
     rounds: int = 0  # how far its log goes
     end: End | None = None
     segments: int = 0  # up to the last that was found
@@ -46,18 +55,35 @@ class History:
         self._paces: set[Pace] = set()
         self._failures: list[str] = []
         self._failed_rounds: list[int] = []
+        self._segments = to_spans(entries)
+        lasts = {(key.host, key.incarnation): entries[key] for key in sorted(entries)}
+        ends = [entry.outline() for entry in lasts.values()]
+        # A host that missed the order may have gone on, or have started again. The run has not.
+        stops = [one.rounds for one in ends if one.stopped or one.end == "asked"]
+        self._stop = min(stops, default=None)
         before: Incarnation | None = None
-        for host, first in sorted({(key.host, key.incarnation) for key in entries}):
-            if before is not None and before.host == host:
-                before.successor = first
-            before = self.incarnations[host, first] = Incarnation(host, first, rounds=first)
+        for host, first in lasts:
+            if first <= min([*stops, AFTER_THE_END - 1]):
+                if before is not None and before.host == host:
+                    before.successor = before.cut = first
+                before = self.incarnations[host, first] = Incarnation(host, first, rounds=first)
+                before.cut = self._stop
         for key in sorted(entries):
-            self._add(entries[key])
+            if (key.host, key.incarnation) in self.incarnations:
+                self._add(entries[key].outline())
+        self._final = {own.host for own in self._latest() if own.end}
+        for own in self._latest():  # a host that died may have come back, too late to run
+            back = own.host, AFTER_THE_END + own.first_round
+            if own.end is None and back in lasts:
+                self.incarnations[back] = Incarnation(*back, cut=back[1], rounds=back[1])
+                self._add(lasts[back].outline())
 
-    def _add(self, entry: LogEntry) -> None:
-        segment = entry.outline()
+    def _latest(self) -> list[Incarnation]:
+        return list({own.host: own for own in self.incarnations.values()}.values())
+
+    def _add(self, segment: Segment) -> None:
         own = self.incarnations[segment.key.host, segment.key.incarnation]
-        cut = math.inf if own.successor is None else own.successor
+        cut = math.inf if own.cut is None else own.cut
         if segment.failures:
             round = segment.failed_round
             self._failed_rounds.append(own.rounds if round is None else round)
@@ -75,7 +101,8 @@ class History:
             self.keys.nodes |= segment.start.keys.nodes
             self.keys.operators |= segment.start.keys.operators
         for injected in segment.injected:
-            self.injected.setdefault(injected.number, injected.event)
+            if self._stop is None or injected.event.at < self._stop:
+                self.injected.setdefault(injected.number, injected.event)
         self._paces.update(segment.paces)
         self._failures += segment.failures
 
@@ -93,12 +120,11 @@ class History:
             return msgspec.structs.replace(scenario, rounds=rounds, open_ended=False)
         return scenario
 
-    def info(self, scenario: Scenario, engine: str) -> RunInfo:
-        """``engine`` serves if the log does not say."""
-        start = self.start or Start(engine=engine)
+    def info(self, scenario: Scenario) -> RunInfo:
+        start = self.start or Start(engine="live")
         virtual = start.engine == "virtual"
         lives = list(self.incarnations.values())
-        latest = {own.host: own for own in lives}
+        latest = {own.host: own for own in self._latest()}
         hosts = range(len(scenario.islands if virtual else start.hosts))
         reached = [latest[host].rounds if host in latest else 0 for host in hosts]
         rounds = self.rounds
@@ -106,6 +132,9 @@ class History:
         ends = {own.end for own in lives}
         asked = "asked" in ends or (scenario.open_ended and "interrupted" in ends)
         paces = sorted(self._paces)
+        # While a host has no log of some rounds, it may have run them in a start that is not known.
+        complete = bool(hosts) and self.incarnations.keys() == {(host, 0) for host in hosts}
+        complete &= all(own.whole and (virtual or own.rounds == rounds) for own in lives)
         return RunInfo(
             engine=start.engine,
             run=self.run,
@@ -122,13 +151,13 @@ class History:
             cpu_seconds=math.fsum(own.cpu_seconds for own in lives),
             interrupted=not self._failures and (short or ends == {None}),
             asked_to_stop=asked,
-            complete=bool(hosts)
-            and all((host, 0) in self.incarnations for host in hosts)
-            and all(own.whole for own in lives),
+            complete=complete,
+            segments=[] if complete else self._segments,
             failures=list(dict.fromkeys(self._failures)),
             failed_round=min(self._failed_rounds, default=None),
             hosts=[
-                msgspec.structs.asdict(host) | {"lost": not (at in latest and latest[at].end)}
+                msgspec.structs.asdict(host)
+                | {"lost": not (at in latest and latest[at].end), "final": at in self._final}
                 for at, host in enumerate(start.hosts)
             ],
         )

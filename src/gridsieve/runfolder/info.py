@@ -19,6 +19,15 @@ class Pace(msgspec.Struct, frozen=True, order=True):
     slowdown: float  # until the next change
 
 
+class Gone(msgspec.Struct, frozen=True):
+    """Rounds that a host is known to have run, and whose rows no log has."""
+
+    host: int
+    round: int
+    until: int
+    last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
+
+
 class RunInfo(msgspec.Struct, kw_only=True):
     """With its defaults, it describes a run that has not been gathered."""
 
@@ -35,6 +44,8 @@ class RunInfo(msgspec.Struct, kw_only=True):
     interrupted: bool = True
     asked_to_stop: bool = False  # it was open-ended, or was stopped from its page
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
+    segments: list[tuple[int, int, int, int]] = []  # else, those that were: see ``to_spans``
+    gone: list[Gone] = []
     failures: list[str] = []
     failed_round: int | None = None  # the first that any of them may have affected
     hosts: list[dict[str, Any]] = []
@@ -49,6 +60,11 @@ class RunInfo(msgspec.Struct, kw_only=True):
 class PublicKeys(msgspec.Struct):
     nodes: dict[str, str] = {}
     operators: dict[str, str] = {}
+
+    def fill(self, other: PublicKeys) -> None:
+        """Add the keys that only the other has."""
+        for ours, theirs in (self.nodes, other.nodes), (self.operators, other.operators):
+            ours |= {name: key for name, key in theirs.items() if name not in ours}
 
     def save(self, out: Path, *, sync: bool = True) -> None:
         folders.replace(out / "keys.json", as_json(self), sync=sync)

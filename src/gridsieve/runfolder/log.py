@@ -34,6 +34,8 @@ from gridsieve.runfolder.info import FORMAT
 from gridsieve.runfolder.raw import FOLDER, ROW_SIZE, first_round
 from gridsieve.runfolder.segment import PLANT, Rows, Segment, SegmentKey
 
+NAMES = f"[0-9]*-[0-9]*-{'[0-9a-f]' * 8}.log"  # as ``Log`` gives them
+
 _MAGIC = b"GSVL"
 _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its length
 # format, run, key, first round, islands from and to, bytes of the outline, bytes of the raw bulk
@@ -52,6 +54,7 @@ class Head(NamedTuple):
     islands: range  # it holds rows, notes and stores of no others
     outline_bytes: int
     bulk_bytes: int
+    checksum: int
 
 
 class LogEntry(NamedTuple):
@@ -188,8 +191,15 @@ def index(sources: Iterable[Path]) -> dict[SegmentKey, LogEntry]:
             first = first or entry
             if entry.head.run != first.head.run:
                 raise InputError(f"{path}: this is a log of another run than {first.path}")
-            found.setdefault(entry.head.key, entry)
+            twin = found.setdefault(entry.head.key, entry)
+            if twin.head != entry.head and _is_virtual(twin, entry):
+                raise InputError(f"{path}: this is a log of another run than {twin.path}")
     return found
+
+
+def _is_virtual(*twins: LogEntry) -> bool:
+    """Two virtual runs of one scenario have one name, but each cuts its segments elsewhere."""
+    return any((start := one.outline().start) and start.engine == "virtual" for one in twins)
 
 
 def entries(path: Path) -> Iterator[LogEntry]:
@@ -222,7 +232,8 @@ def _head(frame: bytes) -> Head:
     version, run, *key, first, low, high, outline, bulk = _HEAD.unpack_from(frame, _LEAD.size)
     if version != FORMAT:
         raise InputError(f"the log has format {version}; this version reads {FORMAT}")
-    return Head(run, SegmentKey(*key), first, range(low, high), outline, bulk)
+    checksum = _LEAD.unpack_from(frame)[1]
+    return Head(run, SegmentKey(*key), first, range(low, high), outline, bulk, checksum)
 
 
 def _outline(frame: bytes, found: Head) -> Segment:

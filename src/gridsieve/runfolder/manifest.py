@@ -7,7 +7,7 @@ lines before it, so that damage to the manifest is not blamed on another file.
 import hashlib
 import os
 import shlex
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -15,13 +15,10 @@ from typing import TypeVar
 
 import msgspec
 
-from gridsieve.runfolder import folders
+from gridsieve.runfolder import folders, names
 
-FILE_NAME = "manifest.sha256"
-TABLES = (
-    *("rounds", "plant", "buses", "claims", "scores"),  # folders of files, by island
-    *("verdicts", "events", "lies", "links", "faults", "left_out"),
-)
+FILE_NAME = names.MANIFEST
+TABLES = names.TABLES
 
 _GAP = "  "
 _LARGE_BYTES = 1 << 20
@@ -42,34 +39,58 @@ def scenario_files(folder: Path) -> list[Path]:
     return [folder / "scenario.toml", *sorted(folder.glob("profile-*.parquet"))]
 
 
-def write(folder: Path, *, sync: bool = True) -> None:
-    """Vouch for the records as they are now. With ``sync``, they reach the disk before it does."""
-    names = list(_records(folder))
+def write(folder: Path, lost: Mapping[str, str] = {}, *, sync: bool = True) -> None:
+    """Vouch for the records as they are now. With ``sync``, they reach the disk before it does.
+
+    The files that are ``lost`` keep the digests that they had, so that commands go on naming them.
+    """
+    files = list(_records(folder))
     if sync:
-        holders = dict.fromkeys(str(up) for name in names for up in Path(name).parents)
-        with ThreadPoolExecutor(_THREADS) as pool:  # syncs that wait together share a commit
-            list(pool.map(folders.sync_path, (folder / name for name in (*names, *holders))))
-    digests = _each(lambda name: _digest(folder / name), folder, names)
-    body = "".join(f"{digest}{_GAP}{name}\n" for digest, name in zip(digests, names, strict=True))
+        folders.sync_all(folder, {*files, *(str(up) for one in files for up in Path(one).parents)})
+    digests = _each(lambda name: _digest(folder / name), folder, files)
+    lines = [*zip(files, digests, strict=True), *sorted(lost.items())]
+    body = "".join(f"{digest}{_GAP}{name}\n" for name, digest in lines)
     folders.replace(folder / FILE_NAME, _sealed(os.fsencode(body)), sync=sync)
 
 
 def problems(folder: Path) -> list[str]:
-    """A sentence for each file that is not as the run wrote it. Format 1 has nothing to check."""
+    """A sentence for each file that is not as the run wrote it. Format 1 has nothing to check.
+
+    Every reader of a run folder begins here, so a folder that is not safe to read is refused.
+    """
+    folders.require_utf8(folder)
+    names.require_plain(folder)
     try:
         text = (folder / FILE_NAME).read_bytes()
     except FileNotFoundError:
         return [] if is_format_1(folder) else [_unfinished(folder)]
     except OSError as error:
         return [f"{FILE_NAME} cannot be read: {error.strerror}"]
-    body = text[: -len(_sealed(b""))]
-    if _sealed(body) != text:
+    body, digests = text[: -len(_sealed(b""))], _parse(text)
+    if _sealed(body) != text or len(digests) != body.count(b"\n"):
         return [f"{FILE_NAME} is damaged"]
-    lines = (line.partition(_GAP) for line in os.fsdecode(body).split("\n")[:-1])
-    listed = {name: digest for digest, _, name in lines}
-    found = _each(lambda name: _problem(folder, name, listed[name]), folder, list(listed))
-    foreign = [name for name in _records(folder) if name not in listed]
-    return [*filter(None, found), *(f"{name} was not written by the run" for name in foreign)]
+    foreign = [name for name in _records(folder) if name not in digests]
+    found = differences(folder, digests).values()
+    return [*found, *(f"{name} was not written by the run" for name in foreign)]
+
+
+def listed(folder: Path) -> dict[str, str]:
+    """The digests by file, as far as a manifest is there and can be read."""
+    with suppress(FileNotFoundError):
+        return _parse((folder / FILE_NAME).read_bytes())
+    return {}
+
+
+def differences(folder: Path, digests: Mapping[str, str]) -> dict[str, str]:
+    """By file, what is wrong with those that do not have these digests."""
+    found = _each(lambda name: _problem(folder, name, digests[name]), folder, list(digests))
+    return {name: problem for name, problem in zip(digests, found, strict=True) if problem}
+
+
+def _parse(text: bytes) -> dict[str, str]:
+    """A line that names anything but a record of this folder is left out."""
+    lines = (line.partition(_GAP) for line in os.fsdecode(text).split("\n"))
+    return {name: digest for digest, _, name in lines if names.matches(name, names.RECORDS)}
 
 
 def is_format_1(folder: Path) -> bool:
@@ -78,10 +99,14 @@ def is_format_1(folder: Path) -> bool:
     return False
 
 
+def can_be_gathered(folder: Path) -> bool:
+    return any(folder.glob("records/*.log")) or (folder / names.DRAFT / FILE_NAME).exists()
+
+
 def _unfinished(folder: Path) -> str:
     if folders.is_running(folder):
         return "the run is still going on, and has no tables until it ends"
-    if any(folder.glob("records/*.log")):
+    if can_be_gathered(folder):
         command = shlex.join(["gridsieve", "gather", os.path.abspath(folder)])
         return f"{FILE_NAME} is missing: the run was cut short. To finish its folder: {command}"
     return f"{FILE_NAME} is missing"
@@ -115,11 +140,11 @@ def _sealed(body: bytes) -> bytes:
     return body + f"# {hashlib.sha256(body).hexdigest()}\n".encode()
 
 
-def _each(function: Callable[[str], T], folder: Path, names: list[str]) -> list[T]:
+def _each(function: Callable[[str], T], folder: Path, files: list[str]) -> list[T]:
     """Large files go to threads. On small ones, threads only wait for each other."""
     with ThreadPoolExecutor(_THREADS) as pool:
-        large = {name: pool.submit(function, name) for name in names if _is_large(folder / name)}
-        return [large[name].result() if name in large else function(name) for name in names]
+        large = {name: pool.submit(function, name) for name in files if _is_large(folder / name)}
+        return [large[name].result() if name in large else function(name) for name in files]
 
 
 def _is_large(path: Path) -> bool:

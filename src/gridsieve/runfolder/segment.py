@@ -3,11 +3,12 @@
 In a virtual run, each island is a host.
 """
 
+from collections.abc import Iterable, Iterator
 from typing import Final, Literal
 
-from msgspec import Struct, field
+from msgspec import Struct, convert, field
 
-from gridsieve.runfolder.info import Pace, PublicKeys
+from gridsieve.runfolder.info import Pace, PublicKeys, RunInfo
 from gridsieve.runfolder.mark import Mark
 from gridsieve.scenario.model import Event
 
@@ -15,12 +16,33 @@ FaultKind = Literal["restart", "lost", "skipped", "silence", "no_plant", "slow_s
 End = Literal["finished", "interrupted", "asked"]
 
 PLANT: Final = -1
+# An incarnation from this on is no start of its host. It holds only copies of the host's stores.
+AFTER_THE_END: Final = 1 << 31
 
 
 class SegmentKey(Struct, frozen=True, order=True, array_like=True):
     host: int
     incarnation: int  # the first round of this start of the host
     number: int  # from 0
+
+
+KeySpan = tuple[int, int, int, int]  # host, incarnation, first number and count
+
+
+def to_spans(keys: Iterable[SegmentKey]) -> list[KeySpan]:
+    spans: list[KeySpan] = []
+    for key in sorted(keys):
+        host, incarnation, first, count = spans[-1] if spans else (-1, 0, 0, 0)
+        if key == SegmentKey(host, incarnation, first + count):
+            spans[-1] = host, incarnation, first, count + 1
+        else:
+            spans.append((key.host, key.incarnation, key.number, 1))
+    return spans
+
+
+def from_spans(spans: Iterable[KeySpan]) -> Iterator[SegmentKey]:
+    for host, incarnation, first, count in spans:
+        yield from (SegmentKey(host, incarnation, number) for number in range(first, first + count))
 
 
 class Rows(Struct, array_like=True):
@@ -60,6 +82,13 @@ class Start(Struct, kw_only=True):
     slowdown: float = 1.0
     started_unix: float | None = None
 
+    @classmethod
+    def as_announced(cls, info: RunInfo) -> "Start":
+        """What ``run.json`` knows of it, for a log that has lost its own."""
+        start = cls(engine=info.engine, mark=info.mark, hosts=convert(info.hosts, list[Host]))
+        start.slowdown, start.started_unix = info.slowdown, info.started_unix
+        return start
+
 
 class Injected(Struct):
     """An event that was added during the run."""
@@ -82,6 +111,7 @@ class Segment(Struct, omit_defaults=True):
     failed_round: int | None = None  # the first that they may have affected, if that is known
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
+    stopped: bool = False  # and if that was because the whole run was ordered to end there
 
 
 class Fault(Struct, frozen=True):

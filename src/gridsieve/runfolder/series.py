@@ -85,6 +85,7 @@ class Remainder:
     left_out: list[pa.RecordBatch] = field(default_factory=list)
     lies: tables.Lies = field(default_factory=dict)
     gaps: Gaps = field(default_factory=Gaps)
+    lost_stores: dict[str, str] = field(default_factory=dict)  # each one's digest, by its file
 
 
 class IslandTables:

@@ -1,20 +1,36 @@
-"""The folders that a run's records lie in, and which run each of them belongs to."""
+"""The folders that a run's records lie in, and which run each of them belongs to.
 
+Nothing here writes. What ``gather`` refuses, it refuses here.
+"""
+
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
-from gridsieve.runfolder import log
-from gridsieve.runfolder.info import RunInfo
-from gridsieve.runfolder.mark import Mark
+from gridsieve.errors import InputError
+from gridsieve.runfolder import draft, folders, log, names
+from gridsieve.runfolder.history import History
+from gridsieve.runfolder.info import PublicKeys, RunInfo
+from gridsieve.runfolder.mark import Mark, difference
+from gridsieve.runfolder.raw import FOLDER
+from gridsieve.runfolder.segment import SegmentKey
+
+
+@dataclass
+class Sources:
+    folders: list[Path]  # that are of the run. The first is the one to finish.
+    entries: dict[SegmentKey, log.LogEntry]
+    history: History
 
 
 def mark_of(folder: Path) -> Mark | None:
     """The mark of the run whose records lie in this very folder, finished or not."""
-    info = saved_info(folder)
-    if info is not None and info.run:
-        return info.mark or Mark(run=info.run)
+    for info in map(saved_info, (folder, *draft.waiting(folder))):
+        if info is not None and info.run:
+            return info.mark or Mark(run=info.run)
     found = None
     for entry in (entry for path in log.files(folder) for entry in log.entries(path)):
         found = Mark(run=entry.head.run.hex())
@@ -27,3 +43,93 @@ def saved_info(folder: Path) -> RunInfo | None:
     with suppress(OSError, ValueError):
         return msgspec.json.decode((folder / "run.json").read_bytes(), type=RunInfo)
     return None
+
+
+def saved_keys(folder: Path) -> PublicKeys:
+    with suppress(OSError, ValueError):
+        return msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
+    return PublicKeys()
+
+
+def find(folder: Path, parts: Sequence[Path]) -> Sources:
+    """All that these folders, and the hosts' folders in them, hold of one run."""
+    folders.require_utf8(folder.absolute())
+    given = list(dict.fromkeys([folder, *parts]))
+    marks = _marks([*given, *(one for up in given for one in _within(up, "host-*"))])
+    for part in parts:
+        if not any(one in marks for one in (part, *part.glob("host-*/"))):
+            _check_unnamed_part(part)
+    ours = next(iter(marks.values()), None)
+    for source, mark in marks.items():
+        if ours and (other := difference(Mark(run=ours.run), mark)):
+            raise InputError(f"{source}: this is of {other}, as {next(iter(marks))} shows")
+    earlier = _marks([one for up in given for one in _within(up, "earlier-*-host-*")])
+    marks |= {one: mark for one, mark in earlier.items() if ours and mark.run == ours.run}
+
+    sources = list(dict.fromkeys([folder, *marks]))
+    entries = log.index(sources)
+    for entry in entries.values():
+        if ours and entry.head.run.hex() != ours.run:
+            raise InputError(f"{entry.path}: this is a log of another run than its folder's")
+    found = Sources(sources, entries, History(entries))
+    if folder not in marks:
+        _check_unnamed(folder, found)
+    return found
+
+
+def _within(folder: Path, pattern: str) -> Iterator[Path]:
+    for path in sorted(folder.glob(f"{pattern}/")):
+        if path.is_symlink():
+            raise InputError(f"{path}: this is a link. To use what it leads to, name it as a PART")
+        yield path
+
+
+def _marks(candidates: list[Path]) -> dict[Path, Mark]:
+    for folder in candidates:
+        try:
+            names.require_plain(folder)
+        except OSError as error:
+            raise InputError(f"{error.filename}: {error.strerror}") from None
+    return {folder: mark for folder in candidates if (mark := mark_of(folder))}
+
+
+def _check_unnamed_part(part: Path) -> None:
+    """A host that logged nothing has nothing to add. Stores alone do not say whose they are."""
+    if any(part.glob("state/*/*/store")):
+        raise InputError(f"{part}: it holds no log, so nothing shows which run its stores are of")
+    if not any(any(part.glob(name)) for name in (FOLDER, f"*host-*/{FOLDER}")):
+        raise _no_run(part, f"it holds no {FOLDER}/")
+
+
+def _check_unnamed(folder: Path, found: Sources) -> None:
+    """Nothing in the folder names a run. It may be new, or have been killed or damaged early."""
+    held = {path.name for path in folder.glob("*")} - {names.DRAFT}
+    begun = any(folder.glob(f"{FOLDER}/{log.NAMES}"))
+    is_run = "scenario.toml" in held and (begun or saved_info(folder) or names.MANIFEST in held)
+    if not found.entries:
+        if not is_run:
+            raise _no_run(folder, f"it holds neither a run's run.json nor a log in {FOLDER}/")
+    elif "scenario.toml" in held:
+        ours, theirs = saved_keys(folder).nodes, found.history.keys.nodes
+        info = saved_info(folder)
+        if (
+            (folder / "scenario.toml").read_bytes() != _scenario_text(found)
+            or any(theirs.get(node, key) != key for node, key in ours.items())
+            or (info is not None and info.format == 1)
+        ):
+            raise InputError(f"{folder}: this is the folder of another run than those logs are of")
+    else:
+        of_hosts = any(one.parent == folder for one in found.folders[1:])
+        in_the_way = (*names.RECORDS, *names.VERDICT, names.MANIFEST) if of_hosts else ("*",)
+        if any(names.matches(name, in_the_way) for name in held - {FOLDER}):
+            raise folders.taken(folder)
+
+
+def _scenario_text(found: Sources) -> bytes | None:
+    copies = (path for up in found.folders[1:] if (path := up / "scenario.toml").is_file())
+    return found.history.files.get("scenario.toml") or next(map(Path.read_bytes, copies), None)
+
+
+def _no_run(folder: Path, cause: str) -> InputError:
+    cause = cause if folder.is_dir() else "no such folder"
+    return InputError(f"{folder}: not a run folder: {cause}")

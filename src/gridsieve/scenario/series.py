@@ -91,6 +91,11 @@ def _name(columns: list[bytes]) -> str:
     return TABLES.replace("*", digest.hexdigest()[:16])
 
 
+def is_table(name: object) -> bool:
+    """Whether it names a table beside the scenario, and so no other file of the machine."""
+    return isinstance(name, str) and "/" not in name and Path(name).match(TABLES)
+
+
 def read(
     tables: list[Any], islands: Mapping[str, Island], rounds: int, base: Path, place: Place
 ) -> list[Series]:

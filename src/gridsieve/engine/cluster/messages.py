@@ -11,7 +11,14 @@ from gridsieve.engine.cluster.saved import Out
 from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Terms
 from gridsieve.runfolder.mark import Mark
-from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
+from gridsieve.runfolder.segment import (
+    Injected,
+    KeySpan,
+    Observation,
+    SegmentKey,
+    from_spans,
+    to_spans,
+)
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 Stage = Annotated[int, msgspec.Meta(ge=0, le=15)]  # how many meetings came before
@@ -62,25 +69,14 @@ class List(_Tagged):
 
 
 class Listing(_Tagged):
-    runs: list[tuple[int, int, int, int]]  # host, incarnation, first number and count
+    runs: list[KeySpan]
 
     @classmethod
     def of(cls, keys: list[SegmentKey]) -> "Listing":
-        runs: list[tuple[int, int, int, int]] = []
-        for key in sorted(keys):
-            host, incarnation, first, count = runs[-1] if runs else (-1, 0, 0, 0)
-            if key == SegmentKey(host, incarnation, first + count):
-                runs[-1] = host, incarnation, first, count + 1
-            else:
-                runs.append((key.host, key.incarnation, key.number, 1))
-        return cls(runs)
+        return cls(to_spans(keys))
 
     def keys(self) -> list[SegmentKey]:
-        return [
-            SegmentKey(host, incarnation, number)
-            for host, incarnation, first, count in self.runs
-            for number in range(first, first + count)
-        ]
+        return list(from_spans(self.runs))
 
 
 class Get(_Tagged):

@@ -14,10 +14,9 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, sources
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
-from gridsieve.runfolder.segment import SegmentKey
+from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
 
 FILE = Path(FOLDER, "part.json")
-AFTER_THE_END = 1 << 31  # from this incarnation on, a segment holds only copies of stores
 OPTIONS = "another scenario, --hosts, --spread or --slowdown"  # what the digest stands for
 
 

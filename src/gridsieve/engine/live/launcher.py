@@ -373,7 +373,8 @@ class Launcher:
         group.end()
         self._look(running)
         recorder.take(group.spool)
-        recorder.close(rounds, end or "interrupted", read_stores(part.folder, self._nodes))
+        stores, stopped = read_stores(part.folder, self._nodes), end not in (None, "finished")
+        recorder.close(rounds, end or "interrupted", stores, stopped=stopped)
         return early and (self._failure is None or self._superseded)
 
     def _watch(self, running: Running) -> None:

@@ -63,8 +63,9 @@ class Recorder:
         if key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:
             _trim_memory()
 
-    def close(self, rounds: int, end: End, stores: Stores) -> None:
+    def close(self, rounds: int, end: End, stores: Stores, *, stopped: bool = False) -> None:
         """The last segment repeats the start, in case that the first is lost."""
+        self._next.stopped = stopped
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
         self.cut(rounds)
 

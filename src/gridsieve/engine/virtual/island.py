@@ -77,7 +77,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     notes: list[bytes] = []
     world = World(part, kits, Notes(notes.append), watcher.isolated, job.build, job.tap, position)
     segment, wait_s = Segment(key, start=start), _SEGMENT_S
-    began, synced_at = time.thread_time(), time.monotonic()
+    began, sync_due = time.thread_time(), time.monotonic()
     while segment.end is None:
         world.open_window(min(part.rounds - world.round, block_rounds(part.islands[0])))
         try:
@@ -102,10 +102,10 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
         file.append(log.encode(job.run, segment))
         notes.clear()
         wait_s = max(_SEGMENT_S, (time.monotonic() - writing_at) / _LOGGING_SHARE)
-        if job.sync and time.monotonic() > synced_at + _SYNC_S:
+        if job.sync and (segment.end or time.monotonic() >= sync_due):
             for path in (file.path, file.path.parent, job.out):
                 folders.sync_path(path)
-            synced_at = time.monotonic()
+            sync_due = time.monotonic() + _SYNC_S
         segment = Segment(SegmentKey(number, 0, segment.key.number + 1), end=segment.end)
     world.close()
 

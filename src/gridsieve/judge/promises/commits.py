@@ -26,15 +26,15 @@ class Memory(NamedTuple):
     high: float = math.nan
     final: bool = False  # whether the run ended, or an event stopped the node, right after that row
     earlier: Array = np.empty(0)  # what it had committed in the rounds before that row
-    setpoints: Array = np.empty(0)  # in those rounds and that row
+    # A write that is out holds a setpoint from since the last one ended, however long ago.
+    pending: Array = np.empty(0)
+    confirmed: int = 0  # the round in which that one ended
 
     def allows(self, stored: float) -> bool:
         """Its store is never older than its last row. If it ran on, that may be much newer."""
         if math.isnan(self.committed):
             return True
-        # A write that is out holds a setpoint from since the last one ended, however long ago.
-        since = np.flatnonzero(np.abs(self.earlier - self.committed) > 0).max(initial=0)
-        if stored == self.committed or stored in self.setpoints[since:]:
+        if stored == self.committed or stored in self.pending:
             return True
         if stored in self.earlier:
             return False
@@ -165,5 +165,11 @@ class CommitCheck:
         round, timeline = chunk.first + last, self._setting.timeline
         final = bool(timeline.stopped[timeline.at(round + 1), node])
         final |= round + 1 == timeline.rounds and not self._setting.case.run.interrupted
-        history = chunk.committed[:last, node].copy(), chunk.setpoint[: last + 1, node].copy()
+        earlier, older = chunk.committed[:last, node].copy(), self.memories[node]
+        other = np.flatnonzero(np.abs(earlier - committed) > 0)
+        since = int(other.max(initial=0))
+        pending, confirmed = chunk.setpoint[since : last + 1, node], chunk.first + since + 1
+        if not len(other) and older.committed == committed:
+            pending, confirmed = np.append(older.pending, pending), older.confirmed
+        history = earlier, np.unique(pending), confirmed
         return Memory(round, chunk.setpoint[last, node], committed, low, high, final, *history)

@@ -1,10 +1,14 @@
-"""Promise 5: what a node acts on is on its disk, and outlives restarts and lost disks."""
+"""Promise 5: what a node acts on is on its disk, and outlives restarts and lost disks.
+
+A store and the log need not be of one age. After a kill a store is the newer, and a copy of a lost
+host's store may be of any round. So the two are compared as of the last round that both cover.
+"""
 
 import math
 from collections.abc import Iterator
 from pathlib import Path
 
-from gridsieve.judge import stores
+from gridsieve.judge import hosts, stores
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.promises.commits import CommitCheck
@@ -23,6 +27,7 @@ class Durable(Check):
         self._commits = CommitCheck(setting, self.ledger)
         self._isolations = Isolations(setting, self.ledger)
         self._last = setting.case.rounds - 1
+        self._copied = hosts.copied_nodes(setting.case.run)
 
     def see(self, chunk: Chunk) -> None:
         self._commits.see(chunk)
@@ -37,6 +42,8 @@ class Durable(Check):
                 continue
             with reading(path, folder, damage):
                 stored = stores.read(path)
+                if self._was_wiped_since(node, stored):
+                    continue
                 faults = [*self._setpoint(node, stored), *self._records(node, stored, damage)]
                 if faults and stored.damaged:
                     raise ValueError("a page fails its checksum, or is gone")
@@ -60,22 +67,33 @@ class Durable(Check):
             )
         )
 
+    def _was_wiped_since(self, node: int, stored: stores.Stored) -> bool:
+        logged, events = self._commits.memories[node].round, self.setting.case.settings.events
+        wipe = stores.wiped_between(events, self.names[node], logged, stored.round)
+        return stored.round > logged and wipe is not None
+
     def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]
-        if not memory.allows(stored.setpoint):
+        coeval = stored.round <= self._last
+        if self.names[node] in self._copied:
+            coeval = memory.confirmed <= stored.round <= memory.round
+        if coeval and not memory.allows(stored.setpoint):
             yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
     def _records(self, node: int, stored: stores.Stored, damage: list[str]) -> _Faults:
         isolations, last, edges = self._isolations, self._last, self.graph.listening(node)
-        kept = [edge for edge in edges if isolations.must_hold(edge, last, last)]
-        lifted = [edge for edge in edges if isolations.lifted(edge, last)]
+        round = last
+        if self.names[node] in self._copied:
+            round = min(self._commits.memories[node].round, stored.round)
+        kept = [edge for edge in edges if isolations.must_hold(edge, round, last)]
+        lifted = [edge for edge in edges if isolations.lifted(edge, round)]
         if not kept and not lifted:
             return
         key = self.setting.case.keys.get(self.names[node])
         if key is None:
             damage.append(f"keys.json has no key for {self.names[node]}")
             return
-        in_force = stored.isolations(node, key)
+        in_force = stored.isolations(node, key, round)
         for edge in kept:
             has_evidence = in_force.get(int(self.graph.subject[edge]))
             if not has_evidence:

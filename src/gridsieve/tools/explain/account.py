@@ -9,8 +9,11 @@ from msgspec import Struct
 
 from gridsieve import plugins
 from gridsieve.control.neighbor import RECALLING, SYNCING
-from gridsieve.runfolder import folders, manifest
+from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.archive import Archive, Change, Dossier, DossierHit
+from gridsieve.runfolder.history import History
+from gridsieve.runfolder.names import SCENARIO, matches
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.tools.explain.audit import Audit, AuditedIsolation, Charges, Reinstatement
@@ -66,7 +69,7 @@ class View(Struct):
 
 class Explanation(Struct, kw_only=True):
     node: str
-    intact: bool  # no evidence was altered, and none is missing without a cause
+    intact: bool  # it is shown that no evidence was altered, or is missing without a cause
     unfinished: str | None  # why there are only stores to go by: the run goes on, or was cut short
     problems: list[str]
     damaged: list[str]  # other files that are not as the run wrote them
@@ -86,19 +89,16 @@ def explain(folder: Path | str, node: str) -> Explanation:
     """The account of one node. While a run goes on, it is what the stores hold so far."""
     folder = Path(folder)
     unfinished = _is_unfinished(folder)  # asked first, as the run may end at any moment
-    archive = Archive(folder)
+    flaws = manifest.problems(folder) if folder.is_dir() else []
+    archive = _open(folder, flaws)
     homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
     if node not in homes:
         if any(node in island.points for island in archive.scenario.islands):
             raise Place(str(folder)).error(f"{node} is a bus without a converter: no node is there")
         raise Place(str(folder)).unknown("node", node, homes)
     dossier = archive.dossier(homes[node])
-    flaws = manifest.problems(folder)
     if unfinished:
-        dossier = _scheduled(dossier, archive.scenario)
-    signed = f"state/{dossier.island.name}/", "keys.json"
-    dossier.problems += [flaw for flaw in flaws if flaw.startswith(signed)]
-    damaged = [] if unfinished else [flaw for flaw in flaws if not flaw.startswith(signed)]
+        dossier = _scheduled(dossier, History(log.index([folder])).as_run(archive.scenario))
     note = next(iter(flaws), "the run has only just ended") if unfinished else None
     island = dossier.island
     names = island.nodes
@@ -119,24 +119,29 @@ def explain(folder: Path | str, node: str) -> Explanation:
             accused.setdefault(row.subject, row.round)
 
     charges = Audit(dossier, unfinished).charges(subject, reported)
+    signed = f"state/{island.name}/", "keys.json"
+    charges.problems[:0] = [flaw for flaw in flaws if flaw.startswith(signed)]
+    others = [flaw for flaw in flaws if not flaw.startswith(signed)]
+    damaged = [] if unfinished else others or dossier.problems
     doubts = _doubts(dossier, charges, doubted)
     events = dossier.hits.get(node, [])
+    blind = bool(dossier.problems)  # a table that the account rests on is damaged
     sections = (
-        _so_far(node, charges, note) if note else _headline(node, charges, len(views)),
+        _so_far(node, charges, note) if note else _headline(node, charges, len(views), blind),
         *map(_isolation, charges.isolations),
         charges.orders(node),
         *map(_doubt, doubts),
         () if unfinished else _views(list(views.values())),
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
-        () if unfinished else _truth(events, charges),
+        () if unfinished or blind else _truth(events, charges),
         _limits(charges, archive.scenario.control_of(island).policy),
-        _conclusion(charges, unfinished),
+        _conclusion(charges, unfinished) if charges.problems or not blind else (),
         ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
         + [f"  {flaw}" for flaw in damaged],
     )
     return Explanation(
         node=node,
-        intact=not charges.problems,
+        intact=not (charges.problems or blind),
         unfinished=note,
         problems=charges.problems,
         damaged=damaged,
@@ -149,20 +154,30 @@ def explain(folder: Path | str, node: str) -> Explanation:
     )
 
 
+def _open(folder: Path, flaws: list[str]) -> Archive:
+    """A scenario that is not as the run wrote it is damage, and no mistake of the user's."""
+    try:
+        return Archive(folder)
+    except InputError:
+        for flaw in flaws:
+            if matches(flaw.partition(" ")[0], SCENARIO):
+                raise SimulatorError(f"{folder}: {flaw}") from None
+        raise
+
+
 def _is_unfinished(folder: Path) -> bool:
     sealed = (folder / manifest.FILE_NAME).exists() or manifest.is_format_1(folder)
     running = folder.is_dir() and folders.is_running(folder)
-    return not sealed and (running or any(folder.glob("records/*.log")))
+    return not sealed and (running or manifest.can_be_gathered(folder))
 
 
 def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
-    """Without tables, the scenario says what hits each node."""
+    """Without tables, the scenario and its injected events say what hits each node."""
     hits: dict[str, list[DossierHit]] = defaultdict(list)
     for number, event in sorted(enumerate(scenario.events), key=lambda each: each[1].at):
         for node in event.nodes:
-            hit = DossierHit(number, event.at, event.until, event.do, event.variant, None, event.do)
-            hits[node].append(hit)
-    return replace(dossier, hits=hits, groups=defaultdict(list), problems=[])
+            hits[node].append(DossierHit.scheduled(number, event))
+    return replace(dossier, hits=hits, unlisted={}, groups=defaultdict(list), problems=[])
 
 
 def _doubts(dossier: Dossier, charges: Charges, rows: list[Change]) -> list[Doubt]:
@@ -194,7 +209,7 @@ def _so_far(node: str, charges: Charges, note: str) -> Iterator[str]:
     yield f"So far, the stores hold isolations of {node} by {len(observers)} of its neighbors."
 
 
-def _headline(node: str, charges: Charges, neighbors: int) -> Iterator[str]:
+def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Iterator[str]:
     counted = [each for each in charges.isolations if not each.hijacked_observer]
     rounds = [each.round for each in counted if each.round is not None]
     observers = {each.observer for each in counted if each.round is not None}
@@ -206,7 +221,7 @@ def _headline(node: str, charges: Charges, neighbors: int) -> Iterator[str]:
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."
-    elif charges.problems:
+    elif charges.problems or damaged:
         yield f"What is left of the records holds no isolation of {node} by an honest neighbor."
     else:
         yield f"{node} was never isolated{' by an honest neighbor' if slanderers else ''}."

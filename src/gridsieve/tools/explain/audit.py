@@ -1,8 +1,8 @@
 """Hold one island's stores against its rows in ``verdicts.parquet``.
 
 A reported isolation was synced, so its record must be in its observer's store. The one excuse is
-a scheduled loss of that disk since the observer last reported it. The neighbors' copies then
-stand in: they bear the same signature.
+that the store in the folder is not the one that took it: that disk was lost since, on schedule or
+with its host. The neighbors' copies then stand in: they bear the same signature.
 
 Whoever holds a key can sign any date. So whether a record is an honest node's word is decided by
 rounds that the simulator wrote: that of its row, or that in which a store first took it.
@@ -17,13 +17,13 @@ from msgspec import Struct
 
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder.archive import Change, Dossier, DossierHit
+from gridsieve.judge.stores import LOSSY_DISKS, wiped_between
+from gridsieve.runfolder.archive import MEASURED, Change, Dossier, DossierHit
 from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.tools.explain.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
 from gridsieve.tools.explain.format1 import Format1
 from gridsieve.tools.explain.format2 import Format2
 
-_LOSSY_DISKS = ("old", "empty", "damaged")
 _SLANDER = (
     "Malware had this observer's key and could sign any bytes and date, so this counts for nothing."
 )
@@ -41,7 +41,7 @@ class AuditedIsolation(Struct, kw_only=True):
     synced_round: int | None  # None, like `round`, if it was never reported
     round: int | None  # when it took effect
     reloaded_rounds: list[int]
-    # lost: with a disk, on schedule. retired: void, and given up by a full store.
+    # lost: with a disk or a host. retired: void, and given up by a full store.
     kept: Literal["original", "copy", "lost", "retired", "missing"]
     copies: list[str]  # other nodes whose stores hold the record
     evidence: Evidence | None
@@ -80,7 +80,10 @@ class Charges(Struct, kw_only=True):
 
 
 class Audit:
-    """For a run that is ``unfinished``, the stores are all there is, and may be half written."""
+    """For a run that is ``unfinished``, the stores are all there is, and may be half written.
+
+    Only tables that are there and whole can show that a record is missing, false or invented.
+    """
 
     def __init__(self, dossier: Dossier, unfinished: bool = False) -> None:
         self._dossier = dossier
@@ -93,10 +96,11 @@ class Audit:
         )
         self._shelf = cache(self._read_shelf)
         self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each signature
+        self._dates: dict[int, int] = {}  # by holder: the round of its store's last write
 
     def charges(self, subject: int, reported: list[Change]) -> Charges:
         """``reported`` holds the rows that call this subject ``hijacked``."""
-        charges = Charges(problems=list(self._dossier.problems))
+        charges = Charges(problems=list(self._dossier.key_problems))
         rows: dict[str, list[Change]] = defaultdict(list)
         for row in reported:
             rows[row.observer].append(row)
@@ -112,11 +116,15 @@ class Audit:
             f"verdicts.parquet has an isolation by {stranger}, which is no neighbor."
             for stranger in rows
         ]
-        charges.problems += [
-            text for node in sorted(consulted) for text in self._shelf(node).problems
-        ]
+        altered = [text for node in sorted(consulted) for text in self._shelf(node).problems]
+        charges.problems += altered
+        if not self._has_tables():
+            charges.problems = altered if self._unfinished else []
         charges.isolations.sort(key=lambda each: each.round or each.found_round or 0)
         return charges
+
+    def _has_tables(self) -> bool:
+        return not self._unfinished and not self._dossier.problems
 
     def _orders(self, observer: int, subject: int) -> list[Reinstatement]:
         taken: dict[tuple[int, int], int] = {}
@@ -176,8 +184,10 @@ class Audit:
                 orphans[cleared, row.reason].append(row)
         for accusation, its_rows in reports.items():
             round = accusation.round
-            overruled = any(accusation.since < at < round + _REPORTED_WITHIN for at in orders)
-            excused = overruled or self._tainted(accusation) or self._was_cut_short(observer, round)
+            # It may have waited long for its turn at the disk.
+            taken = max(round, self._written[observer].get(accusation.signed[:_SIGNATURE], round))
+            overruled = any(accusation.since < at < taken + _REPORTED_WITHIN for at in orders)
+            excused = overruled or self._tainted(accusation) or self._was_cut_short(observer, taken)
             if not its_rows and not excused:
                 charges.problems.append(
                     f"{self._names[observer]} signed an isolation in round {round} "
@@ -207,6 +217,7 @@ class Audit:
         loss = self._disk_loss(observer, since)
         known = accusation.since if accusation else when
         unheard = any(known < round <= when for round in self._reinstated(subject))
+        excused = slander or unheard or self._dossier.hijacked(accused, when)
         isolation = AuditedIsolation(
             observer=name,
             subject=accused,
@@ -219,7 +230,7 @@ class Audit:
             copies=[self._names[node] for node in holders if node != observer],
             evidence=self._reader.examine(accusation) if accusation else None,
             hijacked_observer=slander,
-            false=bool(rows) and not (slander or unheard or self._dossier.hijacked(accused, when)),
+            false=bool(rows) and self._has_tables() and not excused,
             words=[],
         )
         orders = self._reinstated(observer) + self._reinstated(subject)
@@ -257,15 +268,32 @@ class Audit:
         return any((start or 0) <= hit.round <= end for hit in hijacks)
 
     def _hits(self, node: int) -> list[DossierHit]:
-        return self._dossier.hits.get(self._names[node], [])
+        return self._dossier.all_hits(self._names[node])
 
     def _reinstated(self, node: int) -> list[int]:
         return [hit.round for hit in self._hits(node) if hit.do == "reinstate"]
 
-    def _disk_loss(self, node: int, since: int) -> DossierHit | None:
-        """The first restart after this round on a disk that may have lost synced records."""
-        losses = (hit for hit in self._hits(node) if hit.do == "crash" and hit.kind in _LOSSY_DISKS)
-        return next((hit for hit in losses if hit.until is not None and hit.until > since), None)
+    def _disk_loss(self, node: int, since: int) -> str | None:
+        """Why the folder's store need not hold what the node had synced by this round."""
+        dossier, name = self._dossier, self._names[node]
+        written = self._dates.get(node, -1)
+        crashes = [hit for hit in self._hits(node) if hit.do == "crash" and hit.kind in LOSSY_DISKS]
+        if written > dossier.logged or name in dossier.copied:
+            wipe = wiped_between(dossier.crashes, name, since, written)
+            crashes += [DossierHit.scheduled(0, wipe)] if wipe else []
+        for hit in crashes:
+            if hit.until is not None and hit.until > since:
+                cause = "with its host" if hit.event == MEASURED else "in a scheduled crash"
+                return (
+                    f"The observer lost the record {cause}: in round {hit.until} "
+                    f"it came back on a disk that was {hit.kind}."
+                )
+        if name in dossier.copied and written < since:
+            have = f"its store as of round {written}" if written >= 0 else "nothing of its store"
+            return f"The observer's host left no final stores, and this folder has {have}."
+        if not self._has_tables():
+            return "The record is in no store of the observer's that this folder has."
+        return None
 
     def _was_held_up(self, node: int, start: int, stop: int) -> bool:
         """Whether a fault may have kept something from its disk between these rounds."""
@@ -296,6 +324,7 @@ class Audit:
             return Shelf({}, [], [f"The store of {name} cannot be read: {error}."])
         pages = sorted(store.records(image), key=lambda page: -page.round)
         self._written[node] = {page.payload[:_SIGNATURE]: page.round for page in pages}
+        self._dates[node] = store.last_write(image)[0]
         shelf = self._reader.shelf(node, contents.notices)
         problems = [
             f"The store of {name} or keys.json was altered: {flaw}."
@@ -305,7 +334,8 @@ class Audit:
             (hit.do, hit.kind) in (("crash", "damaged"), ("disk", "full"))
             for hit in self._hits(node)
         )
-        if contents.damaged and not scheduled and not self._unfinished:
+        torn = self._unfinished or name in self._dossier.copied  # it was read or lost in mid-write
+        if contents.damaged and not scheduled and not torn:
             problems.append(
                 f"The store of {name} is damaged or was altered: part of it fails its checksum "
                 "or is gone, and no scheduled fault accounts for that."
@@ -319,13 +349,15 @@ def _flaws(isolation: AuditedIsolation, rows: list[Change]) -> Iterator[str]:
         yield f"The evidence that {name} signed does not prove its claim."
     if outcome in ("proven", "observers_word") and isolation.false:
         yield f"The evidence that {name} signed is invented: {isolation.subject} told no lie."
+    elif isolation.false:
+        yield f"{name} isolated {isolation.subject} in round {isolation.round}, which told no lie."
     for row in rows:
         signed = 0 if isolation.hijacked_observer else isolation.found_round or 0
         if row.synced_round is None or not signed <= row.synced_round <= row.round:
             yield f"{name} reported an isolation in round {row.round} that was not synced by then."
 
 
-def _tell(isolation: AuditedIsolation, loss: DossierHit | None, unfinished: bool) -> list[str]:
+def _tell(isolation: AuditedIsolation, loss: str | None, unfinished: bool) -> list[str]:
     """The sentences that ``explain`` and the report both show."""
     words = []
     if isolation.hijacked_observer:
@@ -358,9 +390,6 @@ def _tell(isolation: AuditedIsolation, loss: DossierHit | None, unfinished: bool
     elif isolation.kept == "retired":
         fate = "An order voided the record, and the observer's store later needed its room."
     elif loss is not None:
-        fate = (
-            f"The observer lost the record in a scheduled crash: in round {loss.until} "
-            f"it came back on a disk that was {loss.kind}."
-        )
+        fate = loss
     rest = f"This is the signed copy kept by {copies}." if copies else "No neighbor has a copy."
     return [*words, f"{fate} {rest}"]

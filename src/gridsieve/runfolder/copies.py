@@ -1,0 +1,87 @@
+"""Which copy of a controller's store goes into the run folder: the later, if it is not damaged."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+from typing import NamedTuple
+
+from gridsieve.engine.node import store
+from gridsieve.runfolder import folders
+
+
+class Copy(NamedTuple):
+    date: tuple[float, float]  # the round as of which it is known to stand, and its place in that
+    data: bytes
+
+    @classmethod
+    def of_disk(cls, data: bytes) -> "Copy":
+        """It may have been taken at any time, so only its last write dates it."""
+        return cls(store.last_write(data), data)
+
+    @classmethod
+    def logged(cls, round: int, data: bytes) -> "Copy":
+        """This was the store when its host had run so many rounds, whatever it holds."""
+        return cls((round, math.inf), data)
+
+
+@dataclass
+class Disk:
+    """A folder that may hold stores."""
+
+    folder: Path
+    digests: dict[str, str]  # of those that it was sealed with, and that nobody has run on since
+
+
+def name_of(node: str) -> str:
+    return f"state/{node}/{store.FILE_NAME}"
+
+
+def keep(
+    out: Path, node: str, logged: list[Copy], final: bool, disks: list[Disk]
+) -> dict[str, str]:
+    """Write the node's store. ``final``: its host logged one at the end of its last start.
+
+    The first disk is the run folder's own. If a sealed store is lost or altered, and nothing can
+    give it back, none is written, and its name and digest are returned.
+    """
+    name = name_of(node)
+    found = {disk.folder: data for disk in disks for data in _read(disk.folder / name)}
+    lost = {
+        disk.folder: disk.digests[name]
+        for disk in disks
+        if disk.digests.get(name) not in (None, _digest(found.get(disk.folder)))
+    }
+    sound = {folder: data for folder, data in found.items() if folder not in lost}
+    own = sound.get(disks[0].folder) if disks else None
+    copies = [*logged, *(Copy.of_disk(data) for data in sound.values() if not _spoils(data, own))]
+    # A part's loss is the folder's only if the folder has not been sealed without that store.
+    inherits = lost and (disks[0].folder in lost or not disks[0].digests)
+    if inherits and not final and own is None:
+        digest = next(iter(lost.values()))
+        if all(_digest(copy.data) != digest for copy in copies):
+            return {name: digest}
+    if copies:
+        path = out / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with folders.naming(path):
+            path.write_bytes(max(copies).data)
+    return {}
+
+
+def _read(path: Path) -> Iterator[bytes]:
+    if path.is_file():
+        yield path.read_bytes()
+
+
+def _digest(data: bytes | None) -> str:
+    return "" if data is None else sha256(data).hexdigest()
+
+
+def _spoils(data: bytes, own: bytes | None) -> bool:
+    """Whether this copy is damaged, and lacks a record that the folder's own store holds."""
+    if own is None or data == own:
+        return False
+    contents = store.parse(data)
+    return contents.damaged and not set(store.parse(own).notices) <= set(contents.notices)

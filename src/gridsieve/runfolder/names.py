@@ -1,0 +1,51 @@
+"""What a run folder's files are called, and that each of them is a plain file of that folder."""
+
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from gridsieve.runfolder.raw import FOLDER
+
+MANIFEST = "manifest.sha256"
+DRAFT = ".gathering"
+TABLES = (
+    *("rounds", "plant", "buses", "claims", "scores"),  # folders of files, by island
+    *("verdicts", "events", "lies", "links", "faults", "left_out"),
+)
+SCENARIO = ("scenario.toml", "profile-*.parquet")
+RECORDS = (*SCENARIO, "run.json", "keys.json", "state", *(f"{name}.parquet" for name in TABLES))
+VERDICT = ("summary.json", "report.html")
+_READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, "summary.json", "outside.toml")
+
+
+def matches(name: str, patterns: tuple[str, ...]) -> bool:
+    """Whether this relative path is, or lies under, one of these entries of a run folder."""
+    parts = name.split("/")
+    inside = not {"", ".", ".."}.intersection(parts) and "\0" not in name
+    return inside and any(fnmatchcase(parts[0], pattern) for pattern in patterns)
+
+
+def require_plain(folder: Path) -> None:
+    """A link may lead to any file of the user's, and a device or a pipe may never end."""
+    for path in _irregular(folder, _READ):
+        raise not_plain(path)
+
+
+def not_plain(path: Path) -> OSError:
+    what = "a link" if path.is_symlink() else "no plain file"
+    words = f"this is {what}, and only a run folder's own files are used. Put a copy in its place"
+    return OSError(errno.EPERM, words, str(path))
+
+
+def _irregular(folder: Path, patterns: tuple[str, ...]) -> Iterator[Path]:
+    entries = []
+    with suppress(OSError), os.scandir(folder) as listing:  # whoever reads it names the error
+        entries = [entry for entry in listing if matches(entry.name, patterns)]
+    for entry in entries:
+        if entry.is_dir(follow_symlinks=False):
+            yield from _irregular(Path(entry), ("*",))
+        elif not entry.is_file(follow_symlinks=False):
+            yield Path(entry)

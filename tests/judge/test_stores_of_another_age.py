@@ -1,0 +1,123 @@
+"""A store may be newer or older than the log. The two are compared as of one round."""
+
+import shutil
+
+import pytest
+from judge_rigs import broken, calm, event
+
+from gridsieve.engine.node import store
+from gridsieve.engine.node.files import RealFile
+from gridsieve.runfolder import manifest
+from gridsieve.tools.explain import explain
+
+LIAR, OBSERVER = "i/3", "i/4"
+NODES = [f"i/{at}" for at in range(8)]
+HIJACK = event(60, "hijack", LIAR, attack="offset", share=0.1, until=120)
+
+
+def lose_host(run, nodes=NODES, **info):
+    run.info(hosts=[{"name": "h", "nodes": nodes, "lost": True}], **info)
+
+
+def killed(tmp_path, logged, stored, *events):
+    """The tables of a run up to one round, beside its stores as of another."""
+    whole = calm(tmp_path / "whole", *events)
+
+    def until(rounds):
+        ends = [
+            one | {"until": min(one["until"], rounds)} if "until" in one else one for one in events
+        ]
+        return calm(tmp_path / str(rounds), *(e for e in ends if e["at"] < rounds), rounds=rounds)
+
+    run = until(logged)
+    run.remove("state")
+    shutil.copytree(until(stored).path / "state", run.path / "state")
+    shutil.copy(whole.path / "scenario.toml", run.path)
+    lose_host(run, interrupted=True)
+    return run
+
+
+def explained(run, node=LIAR):
+    manifest.write(run.path, sync=False)
+    return explain(run.path, node)
+
+
+def drop_records(run, node):
+    path = run.store(node)
+    round, setpoint = store.last_write(path.read_bytes())[0], store.read(path.parent).setpoint
+    path.unlink()
+    rewritten = store.Store(RealFile(path, path.parent))
+    rewritten.write(round, setpoint, [])
+    rewritten.sync()
+
+
+def test_an_order_that_only_the_stores_have_seen_lost_no_isolation(tmp_path):
+    run = killed(tmp_path, 240, 260, HIJACK, event(250, "reinstate", LIAR))
+    assert broken(run.judge()) == set()
+    assert explained(run).exit_code == 0
+
+
+@pytest.mark.parametrize("stored", [50, 150], ids=["before the isolation", "after it"])
+def test_an_earlier_copy_of_a_store_breaks_nothing(tmp_path, stored):
+    run = killed(tmp_path, 400, stored, HIJACK, event(200, "load", "i/0", scale=1.5))
+    assert broken(run.judge()) == set()
+    assert explained(run).exit_code == 0
+
+
+def test_a_disk_that_was_wiped_after_the_logs_end_is_no_sign_of_tampering(tmp_path):
+    crash = event(205, "crash", OBSERVER, until=210, disk="empty")
+    run = killed(tmp_path, 200, 225, HIJACK, crash)
+    drop_records(run, OBSERVER)  # as before its neighbors have handed them back
+    assert broken(run.judge()) == set()
+    assert explained(run).exit_code == 0
+
+
+@pytest.mark.parametrize("stored", [290, 300, 420])
+def test_a_store_that_lacks_an_isolation_of_its_own_time_is_still_broken(tmp_path, stored):
+    later = event(440, "crash", OBSERVER, until=450, disk="empty")
+    run = killed(tmp_path, 300, stored + 1, HIJACK, event(200, "load", "i/0", scale=1.5), later)
+    drop_records(run, OBSERVER)
+    assert broken(run.judge()) == {("durable", "the store holds it")}
+    assert explained(run).exit_code == 1
+
+
+@pytest.mark.parametrize("fate", ["lost", "empty", "old"])
+def test_explain_allows_for_a_host_that_was_lost_or_replaced(tmp_path, fate):
+    run = calm(tmp_path / "run", HIJACK, rounds=200)
+    drop_records(run, OBSERVER)
+    assert explained(run).exit_code == 1
+    if fate == "lost":
+        run.store(OBSERVER).unlink()
+        run.measure("lost", 150, None, OBSERVER, detail="host")
+        lose_host(run, [OBSERVER])
+    else:
+        run.measure("restart", 150, 190, OBSERVER, detail=f"disk={fate}")
+    found = explained(run)
+    assert found.exit_code == 0
+    assert {one.kept for one in found.isolations if one.observer == OBSERVER} == {"copy"}
+
+
+def test_a_restart_on_its_own_disk_excuses_nothing(tmp_path):
+    run = calm(tmp_path / "run", HIJACK, rounds=200)
+    drop_records(run, OBSERVER)
+    run.measure("restart", 150, 190, OBSERVER, detail="disk=keep")
+    assert explained(run).exit_code == 1
+
+
+def test_a_record_that_an_order_overtook_in_the_disks_queue_was_not_kept_back(tmp_path):
+    slow = event(0, "disk", OBSERVER, until=50, fault="slow", delay_ms=3000)
+    run = calm(tmp_path / "run", HIJACK, slow, event(250, "reinstate", LIAR))
+    found = explained(run)
+    assert [one.round for one in found.isolations if one.observer == OBSERVER] == [None]
+    assert found.exit_code == 0
+
+
+def test_a_write_may_be_out_for_longer_than_a_chunk_remembers(tmp_path):
+    isle = {"name": "i", "controllers": 8, "passive": 56, "degree": [3, 4]}
+    slow = event(680, "disk", "i/2", fault="slow", delay_ms=6000)
+    step = {"at": 690, "do": "load", "island": "i", "scale": 1.4}
+    run = calm(tmp_path / "run", slow, step, rounds=1030, isle=isle)
+    own = run.read("rounds").query("node == 'i/2'")
+    stored = store.read(run.store("i/2").parent).setpoint
+    assert own.query(f"setpoint == {stored!r}")["round"].max() < 1024 - 256
+    assert broken(run.judge()) == set()

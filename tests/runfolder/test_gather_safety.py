@@ -1,0 +1,372 @@
+"""No gathering damages what is saved, whatever it is given and wherever it is killed."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import sys
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+from log_rigs import gathered, image, life, pair, put_store, records, rows, save
+
+from gridsieve import scenario as scenarios
+from gridsieve import workers
+from gridsieve.cli import runs, terminal
+from gridsieve.cli.shell import Answer
+from gridsieve.engine.cluster import commands
+from gridsieve.engine.node import store
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders, log, manifest, raw
+from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.info import PublicKeys
+from gridsieve.runfolder.segment import Segment, SegmentKey
+
+SCENARIO = pair()
+KILLED = 9
+DONE = Answer(None, "")
+CHANGES = {"os.rename", "os.remove", "os.mkdir", "os.rmdir"}
+
+
+def host(number, rounds=range(100), **options):
+    """Each segment has an isolation, and the first a key."""
+    segments = life(SCENARIO, number, rounds, hosts=2, **options)
+    segments[0].start.keys = PublicKeys({f"isle/{'ab'[number]}": "11" * 32})
+    for segment in segments:
+        lines, round = [], segment.rounds - 1
+        raw.Notes(lines.append).verdict(round, number, 1 - number, "hijacked", "lied", round)
+        segment.notes.append((0, b"".join(lines)))
+    return segments
+
+
+def everything(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+def flip(path, at):
+    data = bytearray(path.read_bytes())
+    data[at % len(data)] ^= 1
+    path.write_bytes(data)
+
+
+def killed_at(step, folder, parts):
+    """Gather in a process that dies just before this change to a file. False if it got through."""
+    steps = itertools.count()
+
+    def watch(event, arguments):
+        writes = event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR)
+        if (writes or event in CHANGES) and next(steps) == step:
+            os._exit(KILLED)
+
+    with workers.forking():
+        child = os.fork()
+    if child == 0:
+        try:
+            sys.addaudithook(watch)
+            gather(folder, parts, workers=1, sync=False)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    assert status in (0, KILLED)
+    return status == KILLED
+
+
+@pytest.mark.parametrize("damage", ["rounds.parquet", "run.json"])
+def test_a_finished_folder_that_lacks_a_file_keeps_the_rest(tmp_path, damage):
+    gathered(tmp_path, host(0) + host(1))
+    if damage == "run.json":  # a backup took it while the run went on
+        (tmp_path / damage).write_text('{"format": 2, "engine": "live"}')
+    else:
+        shutil.rmtree(tmp_path / damage)
+    before = everything(tmp_path)
+    gather(tmp_path)
+    assert everything(tmp_path) == before
+    assert manifest.problems(tmp_path)[0].startswith(damage)
+
+
+@pytest.mark.parametrize("released", [False, True], ids=["now", "without a list of segments"])
+def test_tables_stay_if_their_logs_have_lost_a_segment(tmp_path, released):
+    own = tmp_path / "own"
+    gathered(own, host(0, end=None))
+    if released:
+        info = json.loads((own / "run.json").read_text())
+        info.pop("segments", None)
+        (own / "run.json").write_text(json.dumps(info))
+        manifest.write(own, sync=False)
+    flip(log.files(own)[0], list(log.index([own]).values())[1].offset + 200)
+    before = records(own)
+    for parts in [], [save(tmp_path / "more", host(1)[:1])]:
+        gather(own, parts)
+        assert records(own) == before
+    gather(own, [tmp_path / "more", save(tmp_path / "backup", host(0, end=None))])
+    assert len(rows(own, "rounds")) == 2 * 125
+
+
+def test_the_user_is_told_why_tables_stay(shell):
+    gathered(shell.folder / "o", host(0, end=None))
+    flip(log.files(shell.folder / "o")[0], -10)
+    with shell.start("gather", "o", "--no-report") as process:
+        assert "these logs lack" in process.communicate()[1]
+
+
+def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path):
+    own = tmp_path / "own"
+    for node in "isle/a", "reef/a":
+        put_store(own, node, image(90))
+    gathered(own, host(0, end=None))
+    backup = shutil.copytree(own, tmp_path / "backup")
+    (own / "state/isle/a/store").unlink()
+    flip(own / "state/reef/a/store", 2000)
+    named = manifest.problems(own)
+    assert len(named) == 2
+    for parts in [], [save(tmp_path / "more", host(1))]:
+        gather(own, parts)
+        assert manifest.problems(own) == named
+    (tmp_path / "new").mkdir()
+    gather(tmp_path / "new", [own])
+    assert len(manifest.problems(tmp_path / "new")) == 2
+    gather(own, [backup])
+    assert manifest.problems(own) == []
+
+
+def test_a_host_that_rejoined_a_gathered_folder_has_not_damaged_its_stores(tmp_path):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    put_store(tmp_path, "isle/a", image(90))
+    gathered(tmp_path, host(0, range(60, 100), end=None))
+    assert manifest.problems(tmp_path) == []
+    assert store.read(tmp_path / "state/isle/a").setpoint == 1.09
+
+
+@pytest.mark.parametrize("other", ["finished", "killed", "stores alone"])
+def test_another_runs_stores_are_refused(tmp_path, other):
+    own, part = save(tmp_path / "a", host(0, range(50), end=None)), tmp_path / "b"
+    put_store(own, "isle/a", image(40))
+    put_store(part, "isle/a", image(90))
+    save(part, host(0) + host(1) if other != "stores alone" else [], "another")
+    if other == "finished":
+        gather(part)
+    before = everything(tmp_path)
+    with pytest.raises(InputError, match=r"/b\b.* (another|which) run"):
+        gather(own, [part])
+    assert everything(tmp_path) == before
+
+
+def test_a_folder_whose_run_logged_nothing_takes_no_other_runs_logs(tmp_path):
+    own = tmp_path / "own"
+    own.mkdir()
+    (own / "run.json").write_text('{"engine": "live"}')
+    (own / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
+    PublicKeys({"isle/a": "22" * 32}).save(own)
+    with pytest.raises(InputError, match="another run"):
+        gather(own, [save(tmp_path / "other", host(0))])
+
+
+def test_two_virtual_runs_of_one_scenario_are_not_mixed(tmp_path):
+    for name, step in ("a", 20), ("b", 30):
+        segments = life(SCENARIO, 0, range(100), step=step, end=None)
+        segments[0].start.engine = "virtual"
+        save(tmp_path / name, segments)
+    with pytest.raises(InputError, match="another run"):
+        gather(tmp_path / "a", [tmp_path / "b"])
+
+
+def test_an_old_disk_that_comes_back_after_the_end_leaves_the_final_stores(tmp_path):
+    spare = host(1, range(40, 100))
+    spare[-1].stores = [(0, 1, image(90))]
+    old = Segment(SegmentKey(1, 1 << 31, 0), stores=[(0, 1, image(20))], end="finished")
+    gathered(tmp_path, [*host(0), *host(1, range(25), end=None), *spare, old])
+    assert store.read(tmp_path / "state/isle/b").setpoint == 1.09
+
+
+def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
+    own, part = tmp_path / "own", save(tmp_path / "part", host(0, end=None))
+    put_store(own, "isle/a", image(40, [b"isolation"]))
+    flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
+    gathered(own, host(0, range(50), end=None), part)
+    assert store.read(own / "state/isle/a").notices == [b"isolation"]
+
+
+def test_a_host_that_left_in_good_order_may_have_rejoined(tmp_path):
+    own = tmp_path / "own"
+    assert not gathered(own, host(0) + host(1, range(25), end="interrupted")).complete
+    gather(own, [save(tmp_path / "later", host(1, range(50, 100)))])
+    assert [row[0] for row in rows(own, "rounds") if row[1] == "isle/b"][-1] == 99
+
+
+@pytest.mark.parametrize("again", [range(30, 100), range(70, 100)], ids=["before", "after"])
+def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp_path, again):
+    away = host(1, range(25), end=None) + host(1, again)
+    info = gathered(tmp_path, host(0, range(50), end="asked") + away)
+    assert info.rounds_run == 50
+    assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
+
+
+def test_a_log_that_has_lost_its_start_keeps_the_folders_keys(tmp_path):
+    (tmp_path / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
+    PublicKeys({"isle/a": "11" * 32}).save(tmp_path)
+    gathered(tmp_path, host(0, end=None)[1:])
+    assert json.loads((tmp_path / "keys.json").read_text())["nodes"] == {"isle/a": "11" * 32}
+
+
+@pytest.mark.parametrize("entry", ["records", "run.json", "host-1"])
+def test_a_folder_that_is_no_run_is_refused_untouched(shell, entry):
+    mine = shell.folder / "mine"
+    (mine / "plant.parquet").mkdir(parents=True)
+    for name in "summary.json", "report.html", "manifest.sha256", "plant.parquet/2025.parquet":
+        (mine / name).write_text("mine")
+    if entry == "host-1":
+        save(mine / entry, host(1))
+    else:
+        (mine / entry).mkdir() if entry == "records" else (mine / entry).write_text("{}")
+    before = shell.files()
+    shell("gather", "mine", expect=2)
+    assert shell.files() == before
+
+
+@pytest.mark.parametrize(
+    ("link", "target"),
+    [
+        ("verdicts.parquet", "home/thesis.txt"),
+        ("rounds.parquet", "home"),
+        ("state/isle", "home"),
+        ("host-1", "home"),
+    ],
+)
+def test_gather_follows_no_link(shell, link, target):
+    sent = save(shell.folder / "sent", host(0) + host(1))
+    (sent / "state").mkdir()
+    (shell.folder / "home").mkdir()
+    for name in "thesis.txt", "2024.parquet":
+        (shell.folder / "home" / name).write_text("mine")
+    (sent / link).symlink_to(shell.folder / target)
+    before = shell.files()
+    assert f"{link}: this is a link" in shell("gather", "sent", expect=2).stderr
+    assert shell.files() == before
+
+
+def test_hosts_that_share_a_folder_gather_it_in_turn(shell, monkeypatch):
+    """Another host's command has the folder when this one has collected its records."""
+    own = save(shell.folder / "o", host(0) + host(1))
+    other, held = ExitStack(), []
+    other.enter_context(folders.running(own))
+    monkeypatch.setattr(commands, "collect", lambda *_: [])
+    monkeypatch.setattr(terminal, "note", lambda text: "waiting" in text and other.close())
+    monkeypatch.setattr(runs, "_judge", lambda *_: held.append(folders.is_running(own)) or DONE)
+    with other:
+        done = CliRunner().invoke(runs.gather, [str(own), "--hosts", "127.0.0.1,127.0.0.2"])
+    assert (done.exit_code, held) == (0, [True])
+
+
+def test_a_new_folder_takes_the_hosts_own_out_folders(shell):
+    for number in 0, 1:
+        save(shell.folder / f"out-{number}" / f"host-{number + 1}", host(number))
+    save(shell.folder / "out-1" / "earlier-0123-host-2", host(1), "an earlier run")
+    with shell.start("gather", "new", "out-0", "out-1", "--no-report") as process:
+        said = process.communicate()[1]
+    assert process.returncode != 2, said
+    assert len(rows(shell.folder / "new", "rounds")) == 400
+
+
+def test_a_new_folder_takes_the_scenario_from_a_part_if_no_log_has_it(tmp_path):
+    segments = life(SCENARIO, 0, range(100), end=None)
+    segments[0].start = msgspec.structs.replace(segments[0].start, engine="virtual", files={})
+    (save(tmp_path / "full", segments) / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
+    (tmp_path / "new").mkdir()
+    assert gather(tmp_path / "new", [tmp_path / "full"]).rounds_run == 100
+
+
+def test_the_command_can_be_repeated_in_a_new_folder(shell):
+    part, new = save(shell.folder / "part", host(0) + host(1)), shell.folder / "new"
+    new.mkdir()
+    assert killed_at(8, new, [part])
+    with shell.start("gather", "new", "part", "--no-report") as process:
+        said = process.communicate()[1]
+    assert process.returncode != 2, said
+    assert manifest.problems(new) == []
+
+
+@pytest.mark.parametrize("form", ["in place", "new", "more"])
+def test_a_kill_at_any_step_changes_nothing_that_the_next_gathering_makes(tmp_path, form):
+    first = host(0, end=None if form == "more" else "finished")
+    start, parts = tmp_path / "start", [save(tmp_path / "one", host(1))]
+    put_store(parts[0], "isle/b", image(90))
+    start.mkdir()
+    if form == "new":
+        parts.append(save(tmp_path / "zero", first))
+    else:
+        put_store(save(start, first), "isle/a", image(80))
+    if form == "more":
+        gather(start, sync=False)
+    gather(plain := shutil.copytree(start, tmp_path / "plain"), parts, sync=False)
+    for step in itertools.count():
+        own = shutil.copytree(start, tmp_path / str(step))
+        if not killed_at(step, own, parts):
+            break
+        gather(own, parts, sync=False)
+        assert records(own) == records(plain), step
+    assert step > 20
+
+
+def holdings(folder):
+    held = Counter(
+        (table, *row[:2]) for table in ("rounds", "plant") for row in rows(folder, table)
+    )
+    held.update(row for row in rows(folder, "verdicts") if row[3] == "hijacked")
+    held.update(json.loads((folder / "keys.json").read_text())["nodes"].items())
+    for path in folder.glob("state/*/*/store"):
+        held[path] = store.last_write(path.read_bytes())[0]
+        held.update((path, notice) for notice in store.read(path.parent).notices)
+    return held
+
+
+def random_part(folder, draw):
+    """A host's folder as of some round: of this run or another, and maybe damaged or finished."""
+    number, count = draw.randrange(2), draw.randint(1, 4)
+    run = draw.choice(["a run"] * 4 + ["another"])
+    save(folder, host(number)[:count] + host(1 - number)[: draw.randrange(5)], run)
+    notices = [f"{run} {one}".encode() for one in range(count)]
+    path = put_store(folder, f"isle/{'ab'[number]}", image(25 * count - 5, notices))
+    if draw.random() < 0.3:
+        gather(folder, sync=False)
+    for victim in [*log.files(folder), path]:
+        if draw.random() < 0.25:
+            flip(victim, draw.choice([2 * store.PAGE + 34, draw.randrange(1 << 20)]))
+    return folder
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path, seed):
+    draw, own, others = random.Random(seed), tmp_path / "own", tmp_path / "others"
+    put_store(own, "isle/a", image(20, [b"a run 0"]))
+    gathered(own, host(0)[:1])
+    offered = [random_part(others / str(number), draw) for number in range(6)]
+    held, outside = holdings(own), everything(others)
+    for _ in range(8):
+        logs = sorted(filter(Path.read_bytes, log.files(own)), key=Path.read_bytes)
+        if logs and draw.random() < 0.25:
+            victim = draw.choice(logs)
+            flip(victim, draw.randrange(1 << 20)) if draw.random() < 0.7 else victim.unlink()
+        parts, before = draw.sample(offered, draw.randrange(3)), everything(own)
+        try:
+            gather(shutil.copytree(own, tmp_path / "trial"), parts, sync=False)
+        except InputError:
+            assert everything(tmp_path / "trial").keys() == {
+                tmp_path / "trial" / path.relative_to(own) for path in before
+            }
+            continue
+        finally:
+            shutil.rmtree(tmp_path / "trial")
+        if killed_at(draw.randrange(90), own, parts):
+            gather(own, sync=False)  # without the parts, which may be gone
+        assert manifest.problems(own) == []
+        assert not held - holdings(own)
+        held = holdings(own)
+        assert not [key for key in held if "another" in repr(key)]
+    assert everything(others) == outside

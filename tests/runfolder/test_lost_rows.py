@@ -1,0 +1,58 @@
+"""Rows that a host ran and that no log has are named, and no promise that needs them is held."""
+
+import pytest
+from log_rigs import gathered, image, life, pair
+
+from gridsieve import api
+from gridsieve.runfolder.segment import Observation
+
+SCENARIO = pair(rounds=1000)
+WORDS = "host 1 (h1) ran from round {} until {}, and no log here has all of those rows"
+
+
+def judged(folder, kept, died):
+    """Host 0 ran to the end, and heard host 1 until that died."""
+    witness = life(SCENARIO, 0, range(1000), hosts=2)
+    witness[-1].observations = [Observation("missed", died, 1000, peer=1)] if died else []
+    witness[-1].stores = [(number, 0, image(999)) for number in (0, 1)]
+    for segment in kept[-1:]:
+        segment.stores = [(number, 1, image(999)) for number in (0, 1) if segment.end]
+    gathered(folder, witness + kept)
+    return api.open_run(folder, workers=1).verdict
+
+
+def second(rounds, end=None):
+    return life(SCENARIO, 1, rounds, hosts=2, end=end)
+
+
+def lost(verdict):
+    return [line for line in verdict.inconclusive if "no log here" in line]
+
+
+@pytest.mark.parametrize(
+    ("kept", "died", "span"),
+    [
+        ([], 600, (0, 600)),
+        ([], None, (0, 980)),
+        (second(range(100)), 600, (100, 600)),
+        (second(range(700, 1000), "finished"), None, (0, 700)),
+        (second(range(600))[:4] + second(range(600))[5:], 600, (100, 150)),
+    ],
+    ids=["all", "all of a host that never died", "its end", "its first start", "a hole"],
+)
+def test_lost_rows_leave_the_promises_open(tmp_path, kept, died, span):
+    verdict = judged(tmp_path, kept, died)
+    assert lost(verdict) == [WORDS.format(*span)]
+    assert "held" not in verdict.promises.values()
+
+
+def test_a_hosts_last_moments_are_named_and_count_as_part_of_its_crash(tmp_path):
+    verdict = judged(tmp_path, second(range(575)), 600)
+    assert lost(verdict) == []
+    assert f"Just before it failed, {WORDS.format(575, 600)}." in verdict.notes
+
+
+@pytest.mark.parametrize("end", [None, "interrupted"])
+def test_a_host_that_is_away_has_lost_no_rows(tmp_path, end):
+    verdict = judged(tmp_path, second(range(600), end), 600)
+    assert not [line for line in verdict.inconclusive + verdict.notes if "no log here" in line]
