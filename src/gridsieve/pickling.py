@@ -1,5 +1,6 @@
 """A plug-in's class as a file: the one form that reaches other processes and machines."""
 
+import functools
 import hashlib
 import io
 import pickle
@@ -18,6 +19,7 @@ from gridsieve import imports
 from gridsieve.errors import InputError
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
+_CACHED = type(functools.cache(print))
 
 
 class Source(NamedTuple):
@@ -73,13 +75,16 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self) -> None:
         self.file = io.BytesIO()
         self.imported: set[str] = set()  # the local modules that are not copied
-        self._named = imports.local_modules().keys() - cloudpickle.list_registry_pickle_by_value()
+        self._copied = {"__main__", *cloudpickle.list_registry_pickle_by_value()}
+        self._named = imports.local_modules().keys() - self._copied
         super().__init__(self.file)
 
     def reducer_override(self, value: object) -> Any:
         if isinstance(value, type | FunctionType | ModuleType):
             module = value.__name__ if isinstance(value, ModuleType) else value.__module__
             self.imported |= {module} & self._named
+        if isinstance(value, _CACHED) and value.__module__ in self._copied:  # else sent by name
+            return _make_cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
         if not isinstance(value, type) or reduced is NotImplemented:
             return reduced
@@ -106,6 +111,10 @@ class _Canonical(_Copier):
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names
         return None
+
+
+def _make_cached(function: FunctionType, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
 
 
 def _reduce_struct(struct: type[msgspec.Struct]) -> tuple[Any, ...]:

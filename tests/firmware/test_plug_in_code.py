@@ -106,6 +106,60 @@ def test_each_instance_has_options_of_its_own(script, engine):
     assert script(DETECTOR, body, engine=engine) == "[4.0]"
 
 
+@pytest.mark.serial
+def test_a_cells_cached_helper_reaches_a_live_run(script):
+    body = """
+        import functools
+
+        @functools.cache
+        def tripled(value):
+            return 3 * value
+
+        class Cached(Mine):
+            FACTOR = property(lambda self: tripled(2))
+
+        print(used(Cached))
+    """
+    assert script(DETECTOR, body, engine="live") == "[6.0]"
+
+
+def test_a_class_may_be_assigned_to_a_scenario(script):
+    body = """
+        scenario = gridsieve.build(TABLES)
+        scenario.control.policy = Mine
+        print(gridsieve.run(scenario, engine=ENGINE).table("scores")["value"][0])
+    """
+    assert script(DETECTOR, body) == "1.0"
+
+
+def test_a_policys_fields_are_in_every_message_that_a_plug_in_sees(script):
+    body = """
+        from gridsieve.attacks import Attack
+
+        class Steps(Screened):
+            def fields(self):
+                return ("mark",)
+
+            def prepare(self, own, message):
+                super().prepare(own, message)
+                message["mark"] = 1
+
+            def judge(self, own, neighbor):
+                step = neighbor.message["mark"] - neighbor.previous["mark"]
+                if not neighbor.previous.flags:
+                    own.record("step", step)
+
+        class Field(Attack):
+            def tamper(self, slot, packet):
+                packet.message["mark"] += 4
+
+        crash = dict(at=15, until=20, do="crash", nodes=["isle/0"])
+        lie = dict(at=70, do="hijack", nodes=["isle/1"], attack=Field)
+        print(sorted(used(Steps, rounds=90, event=[crash, lie])))
+    """
+    assert script(DETECTOR, body) == "[0.0, 4.0]"
+
+
 ATTACK = """
 from __future__ import annotations
 from typing import Literal

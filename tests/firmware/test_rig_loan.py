@@ -97,6 +97,16 @@ def test_no_signal_hides_a_failed_restore(shell, bench, gateway, number):
     assert "Set them by hand: a 385 V" in (shell.folder / "result.xml").read_text()
 
 
+@pytest.mark.serial
+def test_a_rig_that_refuses_every_write_lacks_no_setpoint(shell, bench, gateway):
+    no_such_address = b"\xff\x00"
+    gateway.alter = lambda request: (
+        request[:8] + no_such_address + request[10:] if request[7] == WRITE else request
+    )
+    said = shell.start(*gateway.drive, "--rounds", 100).communicate()[1]
+    assert "Modbus exception 2" in said and "could not put back" not in said
+
+
 FORKS = """
 import multiprocessing, sys, threading, gridsieve
 

@@ -14,6 +14,7 @@ from gridsieve import sweep
 from gridsieve.attacks.attack import Attack
 from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import SUSPECT, Finding
+from gridsieve.control.screened import Screened
 
 NOTEBOOK = Path(__file__).parents[2] / "examples" / "study.ipynb"
 LIE = {"at": 100, "do": "hijack", "nodes": ["i/0"], "attack": "offset", "share": 0.03}
@@ -56,7 +57,9 @@ def studied():
         since = run.frame("events").first_lie[0]
         scores = run.frame("scores").query("name == 'gap' and (observer != 'i/0' or round < 100)")
         lying = (scores.subject == "i/0") & (scores["round"] >= since)
-        frames.append(scores.assign(seed=seed, lying=lying, delay=scores["round"] - since))
+        delivered = scores.observer.map(run.frame("lies").set_index("to").delivered)
+        scores = scores.assign(seed=seed, lying=lying, delay=scores["round"] - since)
+        frames.append(scores[~lying | (scores["round"] > delivered)])  # the rest saw no lie
     return result, pd.concat(frames)
 
 
@@ -177,3 +180,26 @@ def test_the_liars_of_a_run_without_scores_count_as_missed():
     curve = curve_of(Picky, 2)
     assert curve.detected.max() == 0.5
     assert set(curve.runs) == {2}
+
+
+def test_a_detector_that_saw_no_lie_gets_no_rate_of_true_positives():
+    class Late(Screened):  # the screen isolates a plain liar before the policy is asked
+        def judge(self, own, neighbor):
+            own.record("alarm", neighbor.message.est_share, neighbor)
+
+    curve = curve_of(Late, 2)
+    assert curve.true_positive_rate.isna().all() and curve.auc.isna().all()
+    assert curve.detected.max() == 0
+
+
+def test_two_classes_with_one_name_have_two_labels():
+    policies = [type("Same", (Average,), {"limit": limit}) for limit in (1, 2)]
+    result = sweep.run(RING, seeds=1, vary={"control.policy": policies}, workers=1)
+    assert len(set(result.table["control.policy"].to_pylist())) == 2
+
+
+def test_figures_keep_up_with_their_tables(tmp_path):
+    sweep.run(RING, tmp_path / "out", seeds=1, workers=1)
+    before = (tmp_path / "out/figures/index.html").read_text()
+    sweep.run(RING, tmp_path / "out", seeds=2, workers=1, figures=False)
+    assert (tmp_path / "out/figures/index.html").read_text() != before

@@ -87,6 +87,9 @@ class Neighbor:
         return last
 
     def note_previous(self, message: Message) -> None:
+        if message.round == NEVER:  # none came before, so it offers no estimates
+            message.flags = JOINING
+            message.name_fields(tuple(self.message.field_places))
         self.previous = message
 
     def forget(self) -> None:

@@ -22,7 +22,7 @@ from gridsieve.engine.live.group import environment, python
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.operator import is_own_user
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
+from gridsieve.firmware.modbus import Codec, Device, Lost, Refused, Words, blocks
 from gridsieve.scenario import rigs
 from gridsieve.scenario.model import Register, Rig, Scenario
 
@@ -162,7 +162,8 @@ def _put_back(rig: Rig, found: Words, in_doubt: bool) -> str:
 def _restore(device: Device, register: Register, found: Words) -> bool:
     """Each converter has requests of its own, so that one that is offline stops no other."""
     with suppress(Lost):
-        device.write([register.cells], found)
+        with suppress(Refused):  # a rig that takes no write may have it all the same
+            device.write([register.cells], found)
         return device.read([register.cells]).items() <= found.items()
     return False
 

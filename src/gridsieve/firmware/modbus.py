@@ -27,6 +27,10 @@ class Lost(Exception):
     """A request had no good answer."""
 
 
+class Refused(Lost):
+    """The answer was a Modbus exception."""
+
+
 class _Session(NamedTuple):
     portal: BlockingPortal  # to the thread in which the client runs
     client: AsyncModbusTcpClient
@@ -75,11 +79,12 @@ class Device:
                 self._session = _Session(portal, portal.call(_connect, self._rig))
                 self._exits.callback(portal.call, self._session.client.close)
             yield self._session
-        except (ModbusException, OSError, ValueError) as error:
+        except (ModbusException, OSError, ValueError, Refused) as error:
             self.close()
             unit, table, first = block[0]
             where = f"unit {unit}, {table} registers {first} to {block[-1].address}"
-            raise Lost(f"{self.name} ({where}): {error}") from None
+            kind = Refused if isinstance(error, Refused) else Lost
+            raise kind(f"{self.name} ({where}): {error}") from None
 
 
 async def _connect(rig: Rig) -> AsyncModbusTcpClient:
@@ -106,7 +111,7 @@ async def _connect(rig: Rig) -> AsyncModbusTcpClient:
 
 def _accepted(answer: ModbusPdu) -> ModbusPdu:
     if isinstance(answer, PDUexception):
-        raise ValueError(f"refused with Modbus exception {answer.exception_code}")
+        raise Refused(f"refused with Modbus exception {answer.exception_code}")
     return answer
 
 

@@ -9,6 +9,7 @@ from typing import Any, TypedDict, Unpack
 
 import msgspec
 
+from gridsieve import notebook
 from gridsieve.scenario import series
 from gridsieve.scenario.model import Bus, Event, Scenario, without_defaults
 from gridsieve.scenario.place import Place, parse_toml, read_text
@@ -98,7 +99,7 @@ def read_event(text: str, scenario: Scenario, at: int) -> Event:
 def to_dict(scenario: Scenario) -> dict[str, Any]:
     """The tables that `from_dict` turns back into this scenario. Series stay as they are."""
     bare = msgspec.structs.replace(scenario, series=[])
-    data: dict[str, Any] = msgspec.to_builtins(bare, enc_hook=_scalar)
+    data: dict[str, Any] = msgspec.to_builtins(bare, enc_hook=notebook.plain)
     for island in data["island"]:
         island["buses"] = [without_defaults(bus, Bus) for bus in island["buses"]]
         if not island["meters"]:
@@ -141,11 +142,7 @@ def _plain(value: Any) -> Any:
         return {_plain(key): _plain(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
         return [_plain(item) for item in value]
-    return _scalar(value) if hasattr(value, "dtype") or isinstance(value, Path) else value
-
-
-def _scalar(value: Any) -> Any:
-    return os.fspath(value) if isinstance(value, Path) else value.tolist()
+    return notebook.plain(value) if hasattr(value, "dtype") or isinstance(value, Path) else value
 
 
 def _resolve(data: Mapping[str, Any], base: Path, place: Place, options: Options) -> Scenario:

@@ -114,7 +114,8 @@ def _finish(
     for name, one in {"sweep": table, "means": means, "roc": roc, "confusion": confusion}.items():
         tables.save(one, folder / name)
     drawn = figures.build(figures.Arrangement(means, list(plan.vary), plan.name), roc, confusion)
-    files = figures.save(drawn, folder / "figures", plan.name) if draw else []
+    stale = (folder / "figures").exists()  # of an earlier attempt, with fewer runs
+    files = figures.save(drawn, folder / "figures", plan.name) if draw or stale else []
     return Sweep(folder, list(plan.vary), table, means, roc, confusion, files, reused, drawn)
 
 

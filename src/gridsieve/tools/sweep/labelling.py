@@ -2,6 +2,7 @@
 
 A sample is one round of one link whose observer is healthy and running. It is positive if its
 subject's hijack has begun to lie and not yet ended, and negative if its subject is healthy.
+A score is about a message, so it counts as positive only once a lie has come over that link.
 """
 
 from collections import Counter, defaultdict
@@ -45,8 +46,9 @@ def measure(run: Run) -> Detection:
     samples: dict[str, _Samples] = defaultdict(_Samples)
     for case in archive.cases([]):
         setting = Setting(case)
-        scores = _scores(run, case.island.name, setting.graph.names)
-        _add_island(found, samples, setting, archive.dossier(case.island.name).hits, scores)
+        island, nodes = case.island.name, setting.graph.names
+        scores, delivered = _scores(run, island, nodes), _delivered(run, island, nodes)
+        _add_island(found, samples, setting, archive.dossier(island).hits, scores, delivered)
     found.scores = {name: own.score() for name, own in samples.items()}
     return found
 
@@ -64,12 +66,21 @@ def _scores(run: Run, island: str, nodes: list[str]) -> dict[str, list[Array]]:
     return found
 
 
+def _delivered(run: Run, island: str, nodes: list[str]) -> dict[tuple[str, int], Array]:
+    """By liar and event: for each observer, the round after which it has had a lie."""
+    found: dict[tuple[str, int], Array] = defaultdict(lambda: np.full(len(nodes), np.inf))
+    for lie in run.table("lies", island=island).drop_null().to_pylist():
+        found[lie["node"], lie["event"]][nodes.index(lie["to"])] = lie["delivered"]
+    return found
+
+
 def _add_island(
     found: Detection,
     samples: dict[str, _Samples],
     setting: Setting,
     by_node: dict[str, list[DossierHit]],
     scores: dict[str, list[Array]],
+    delivered: dict[tuple[str, int], Array],
 ) -> None:
     graph = setting.graph
     hits = [(node, hit) for node, name in enumerate(graph.names) for hit in by_node.get(name, [])]
@@ -104,11 +115,14 @@ def _add_island(
             round, observer, subject, value = (column[part] for column in columns)
             row, own = round - chunk.start, samples[name]
             valid = observing[row, observer]
-            own.positive.append(value[valid & positive[row, subject]])
+            lied_to = np.zeros_like(valid)
             own.negative.append(value[valid & negative[row, subject]])
             for (node, hit, first), span in zip(lies, spans, strict=True):
-                about = valid & (subject == node) & span[row]
-                own.liars[graph.names[node], hit.event].append((round[about] - first, value[about]))
+                liar = graph.names[node], hit.event
+                about = valid & (subject == node) & span[row] & (round > delivered[liar][observer])
+                own.liars[liar].append((round[about] - first, value[about]))
+                lied_to |= about
+            own.positive.append(value[lied_to])
     found.delays += delays
     for word, verdicts in zip(CAUSES, worst, strict=True):
         if counts := Counter(VERDICT_NAMES[bit] for bit in verdicts.tolist() if bit):

@@ -86,7 +86,7 @@ class SweepPlan:
         self.name = scenario.name
         first = self._first_seed
         self.seeds = range(first, first + seeds)
-        spelled = [(key, list(map(_spell, values))) for key, values in self.vary.items()]
+        spelled = [(key, _spell(values)) for key, values in self.vary.items()]
         self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256)
 
     @property
@@ -107,7 +107,10 @@ class SweepPlan:
         for key in self.vary:
             values: list[Any] = [variant[key] for variant in self.variants]
             numeric = all(type(value) in (int, float) and abs(value) < 2**53 for value in values)
-            columns[key] = values if numeric else list(map(_spell, values))
+            names = dict(
+                zip(map(settings.spell, self.vary[key]), _spell(self.vary[key]), strict=True)
+            )
+            columns[key] = values if numeric else [names[settings.spell(one)] for one in values]
         return columns
 
     def job(self, cell: Cell) -> SweepJob:
@@ -215,8 +218,11 @@ def _words(value: object) -> Iterator[str]:
             yield from _words(item)
 
 
-def _spell(value: object) -> str:
-    return notebook.without_file(settings.spell(value))
+def _spell(values: list[object]) -> list[str]:
+    """A class goes by its name, unless that would not tell the values apart."""
+    whole = list(map(settings.spell, values))
+    short = list(map(notebook.without_file, whole))
+    return short if len(set(short)) == len(short) else list(map(notebook.without_folder, whole))
 
 
 def _plain(key: str, value: object) -> Any:
