@@ -57,6 +57,7 @@ class Run:
         import pyarrow.compute as pc
         import pyarrow.dataset as ds
 
+        from gridsieve.runfolder.manifest import table_files
         from gridsieve.runfolder.tables import batch
 
         stored = {path.stem for path in self.folder.glob("*.parquet")}
@@ -70,7 +71,9 @@ class Run:
             node = _NODE_COLUMNS.get(name, "node")
             rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
         path = self.folder.absolute() / f"{name}.parquet"
-        dataset = ds.dataset(path if name in stored else batch(name, []))
+        dataset = ds.dataset(
+            list(map(str, table_files(path))) if name in stored else batch(name, [])
+        )
         known = dataset.schema.names
         wanted = known if columns is None else [columns] if isinstance(columns, str) else columns
         chosen = [Place(name).choose("column", column, known) for column in wanted]

@@ -72,6 +72,19 @@ def test_a_disk_that_was_wiped_after_the_logs_end_is_no_sign_of_tampering(tmp_pa
     assert explained(run).exit_code == 0
 
 
+def test_a_store_that_is_still_blank_after_such_a_wipe_has_lost_no_setpoint(tmp_path):
+    run = killed(tmp_path, 200, 201, event(205, "crash", OBSERVER, until=210, disk="empty"))
+    run.store(OBSERVER).write_bytes(bytes(8 * store.PAGE))
+    assert broken(run.judge()) == set()
+
+
+def test_an_isolation_that_was_logged_after_the_last_whole_round_is_not_false(tmp_path):
+    run = killed(tmp_path, 60, 70, HIJACK)
+    shutil.copy(tmp_path / "70" / "verdicts.parquet", run.path)
+    found = explained(run)
+    assert found.isolations and found.exit_code == 0
+
+
 @pytest.mark.parametrize("stored", [290, 300, 420])
 def test_a_store_that_lacks_an_isolation_of_its_own_time_is_still_broken(tmp_path, stored):
     later = event(440, "crash", OBSERVER, until=450, disk="empty")

@@ -276,6 +276,16 @@ def test_injected_events_join_the_scenario_once_and_the_virtual_engine_runs_it(t
     ]
 
 
+def test_two_events_under_one_number_are_a_failure_of_the_run(tmp_path):
+    scenario = pair()
+    segments = life(scenario, 0, range(100))
+    for segment, at in zip(segments[1:], (60, 40), strict=False):
+        event = scenarios.read_event('{do = "reinstate", nodes = ["isle/a"]}', scenario, at)
+        segment.injected = [Injected(0, event)]
+    info = gathered(tmp_path, segments)
+    assert "two events were injected as number 0" in info.failures[0] and info.failed_round == 40
+
+
 def test_memory_does_not_grow_with_the_length_of_the_run(tmp_path):
     def peak(rounds):
         folder = save(tmp_path / str(rounds), life(pair(rounds=rounds), 0, range(rounds), step=500))

@@ -8,8 +8,9 @@ from hashlib import sha256
 
 import pytest
 
-from gridsieve import api, recording
+from gridsieve import api, recording, workers
 from gridsieve.runfolder import folders, log, manifest
+from gridsieve.tools.export import export
 
 DERIVED = {"summary.json", "report.html"}
 SCENARIO = {
@@ -150,6 +151,31 @@ def test_no_command_reads_through_a_link(shell, folder, command):
     (folder / "state/i-0").symlink_to(shell.folder / "elsewhere")
     done = shell(command, "run", *["i-0/3"] * (command == "explain"), expect=3)
     assert "state/i-0: this is a link" in done.stderr
+
+
+def test_a_file_managers_own_file_is_no_part_of_a_table(folder):
+    (folder / "rounds.parquet" / "Thumbs.db").write_text("pictures")
+    run = api.open_run(folder, workers=1)
+    assert (run.verdict.exit_code, run.table("rounds").num_rows) == (0, 8 * 260)
+
+
+def test_an_export_that_was_interrupted_can_be_repeated(folder, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(workers, "each", interrupt)
+        export(folder, folder / "export")
+    assert folder / "export" / "rounds.csv" in export(folder, folder / "export")
+
+
+def test_outside_faults_are_not_kept_unchecked(shell, folder):
+    (folder / "run.json").write_text('{"engine": "virtual"}')
+    (folder / manifest.FILE_NAME).unlink()
+    (shell.folder / "f.toml").write_text('[[fault]]\ndo = "pause"\nnodes = ["nobody"]\nat = 5\n')
+    before = shell.files()
+    assert "not kept" in shell("verify", "run", "--outside", "f.toml", expect=3).stdout
+    assert shell.files() == before
 
 
 def test_a_pipe_in_a_files_place_is_not_waited_for(folder):

@@ -223,7 +223,9 @@ def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     """Judge a run folder again, from its files alone."""
     result = api.open_run(folder, outside=outside, workers=workers)
     closing = [_comparison(result)]
-    if outside is not None:
+    if outside is not None and not result.verdict.islands:
+        closing.append("No island could be judged, so these outside faults were not kept.")
+    elif outside is not None:
         result.save()
         closing.append("The folder now holds these outside faults, and this verdict.")
     return _answer(result, *closing)

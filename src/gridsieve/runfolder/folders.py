@@ -106,7 +106,7 @@ def claim(
     """Make the folder of ``mark`` ours by putting that file into it, and then those ``beside`` it.
 
     The folder must be new or empty. A ``shared`` one may hold anything but a different mark.
-    If the block turns the input down before it has written anything, no trace is left.
+    If the block is refused or cut short, and leaves nothing of its own, no trace is left.
     """
     folder = mark.parent
     require_utf8(folder.absolute())
@@ -122,7 +122,7 @@ def claim(
         publish(folder / name, content, sync=sync)
     try:
         yield
-    except InputError:
+    except (InputError, OSError, KeyboardInterrupt):
         if first and set(_contents(folder)) == {mark.name, *beside}:
             for name in (*beside, mark.name):
                 (folder / name).unlink()

@@ -102,9 +102,15 @@ class History:
             self.keys.operators |= segment.start.keys.operators
         for injected in segment.injected:
             if self._stop is None or injected.event.at < self._stop:
-                self.injected.setdefault(injected.number, injected.event)
+                self._inject(injected.number, injected.event)
         self._paces.update(segment.paces)
         self._failures += segment.failures
+
+    def _inject(self, number: int, event: Event) -> None:
+        """A host 0 that came back cut off from the others may have given a number out again."""
+        if (other := self.injected.setdefault(number, event)) != event:
+            self._failures.append(f"two events were injected as number {number}; one is not listed")
+            self._failed_rounds.append(min(event.at, other.at))
 
     @property
     def rounds(self) -> int:

@@ -28,11 +28,14 @@ T = TypeVar("T")
 
 
 def table_files(table: Path) -> list[Path]:
-    """A table's files. Like PyArrow, it leaves out whatever starts with a dot or a bar."""
+    """A table's files. Like PyArrow, it leaves out whatever starts with a dot or a bar.
+
+    It also leaves out what is no Parquet file, such as a file manager's ``Thumbs.db``.
+    """
     if not table.is_dir():
         return [table]
     shown = sorted(path for path in table.iterdir() if not path.name.startswith((".", "_")))
-    return [file for path in shown for file in table_files(path)]
+    return [file for path in shown for file in table_files(path) if file.suffix == ".parquet"]
 
 
 def scenario_files(folder: Path) -> list[Path]:

@@ -217,7 +217,9 @@ class Audit:
         loss = self._disk_loss(observer, since)
         known = accusation.since if accusation else when
         unheard = any(known < round <= when for round in self._reinstated(subject))
-        excused = slander or unheard or self._dossier.hijacked(accused, when)
+        # A killed run's last reports can be of rounds whose events the log did not get to list.
+        excused = slander or unheard or when > self._dossier.logged
+        excused = excused or self._dossier.hijacked(accused, when)
         isolation = AuditedIsolation(
             observer=name,
             subject=accused,
