@@ -11,4 +11,8 @@ the hardest stages. `radius` is now the measured decay per round.
 **Test.** `test_the_loop_is_called_stable_only_if_the_run_comes_to_rest` in `tests/check/test_check_agrees.py`.
 
 **Rejected.** Adding the sag's gain as one more corner would have mended this case, but a copy goes stale with each change of the
-law. **Cost.** On 2 cores, `check tarnvale` takes 5.8 s, where it took 1.5.
+law. **Cost.** On 2 cores, `check tarnvale` takes 9.6 s, where it took 1.5.
+
+**What failed.** The trials at fixed loads were not enough. Of 339 event-free scenarios from the wide fuzzer that they passed, 22 broke
+`agreement` in the run, mostly with estimates a little apart over a grid at rest. Testing the estimates too would have been a copy of the
+judge. So `check` also runs the island without attacks and faults, as far as a budget allows, and reports the judge's own verdict.

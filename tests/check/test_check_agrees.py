@@ -148,3 +148,14 @@ def test_the_loop_is_tried_at_the_hardest_loads_too():
     slow = {"island": {"droop": 0.9}, "converters": {"lag_ms": 0}}
     found, text = analysed(site(*buses, event=[rise], **slow))
     assert found.stability.round == 30 and "The loop is stable" not in text
+
+
+def test_a_promise_that_breaks_without_attacks_or_faults_is_named(tmp_path):
+    """Each level is fine by itself, but the steps between them are too many."""
+    steps = series("load_kw", 3, [0, 105] * 30)
+    crash = {"at": 50, "do": "crash", "nodes": ["s/0"]}
+    tables = site(*THREE, {"load_kw": 1}, rounds=600, series=[steps], island={"droop": 0.1})
+    found, text = analysed(tables | {"event": [crash]})
+    run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
+    assert run.verdict.promises["safe"] == "broken" and found.rehearsal.broken == ["safe"]
+    assert not found.departures and "600 rounds break safe" in text and "stays inside" not in text

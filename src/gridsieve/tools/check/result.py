@@ -87,6 +87,13 @@ class Stability(Struct, kw_only=True):
     amiss: str | None = None  # in words, what is wrong with where it comes to rest
 
 
+class Rehearsal(Struct, kw_only=True):
+    """The verdict on the island's first rounds, without its attacks and faults."""
+
+    rounds: int
+    broken: list[str]  # promises
+
+
 class Mend(Struct, kw_only=True):
     """Links to add. They are the fewest possible if there are `at_least` of them."""
 
@@ -122,6 +129,7 @@ class IslandAnalysis(Struct, kw_only=True):
     robustness: Robustness
     naming: list[Naming]  # empty, like `stability`, under a baseline policy
     stability: Stability | None  # None above 64 controllers, too
+    rehearsal: Rehearsal | None = None  # only if it is stable, with safe steady states
     unchecked: list[str]  # converters with no line to another node's bus
     stages: list[Stage]  # the first, those that events begin, and those with an extreme
     departures: list[ForeseenDeparture]

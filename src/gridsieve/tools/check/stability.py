@@ -17,6 +17,7 @@ from gridsieve.plant.circuit import BROWNOUT, CURTAIL
 from gridsieve.runfolder.raw import Notes
 from gridsieve.scenario.conditions import conditions
 from gridsieve.scenario.model import Event, Scenario
+from gridsieve.tools.check.rehearsal import peaceful
 from gridsieve.tools.check.result import Stability, Stage
 
 _LONGEST_ROUNDS = 10 * QUIET
@@ -50,8 +51,8 @@ def _frozen(part: Scenario, round: int) -> Scenario:
         if not closed:
             ends = f"{island.name}/{line.start}", f"{island.name}/{line.end}"
             events.append(Event(at=0, do="line", lines=[ends]))
-    alone = replace(part, events=events, series=[], programs=[], rig=None, rounds=_LONGEST_ROUNDS)
-    return replace(alone, islands=[replace(island, buses=buses)])
+    fixed = replace(part, islands=[replace(island, buses=buses)], events=events, series=[])
+    return peaceful(fixed, _LONGEST_ROUNDS)
 
 
 def _trial(part: Scenario, stage: Stage) -> Stability:

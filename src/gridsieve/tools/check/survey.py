@@ -1,5 +1,7 @@
 """Put every question to every island."""
 
+from functools import partial
+
 from gridsieve import workers
 from gridsieve.scenario import graph, split
 from gridsieve.scenario.model import Scenario, Settings
@@ -8,6 +10,7 @@ from gridsieve.tools.check import (
     liars,
     margins,
     mending,
+    rehearsal,
     robustness,
     span,
     stability,
@@ -24,7 +27,7 @@ from gridsieve.tools.check.result import (
     Stage,
 )
 
-BATCH = 256  # controllers handed to a worker at a time
+BATCH = 64  # controllers handed to a worker at a time
 
 
 def _mends(
@@ -107,8 +110,13 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
     return found
 
 
-def _analyse_batch(batch: list[Scenario]) -> list[IslandAnalysis]:
-    return [analyse_island(part) for part in batch]
+def _analyse_batch(rounds: int, batch: list[Scenario]) -> list[IslandAnalysis]:
+    found = [analyse_island(part) for part in batch]
+    for part, island in zip(batch, found, strict=True):
+        hopeless = any(one.assumption == "steady_state" for one in island.departures)
+        if island.stability and island.stability.radius < 1 and not hopeless:
+            island.rehearsal = rehearsal.rehearse(part, rounds)
+    return found
 
 
 def analyse(scenario: Scenario) -> Analysis:
@@ -121,7 +129,7 @@ def analyse(scenario: Scenario) -> Analysis:
             room = BATCH
         batches[-1].append(part)
         room -= part.islands[0].size
-    done = workers.each(_analyse_batch, batches)
+    done = workers.each(partial(_analyse_batch, rehearsal.affordable_rounds(scenario)), batches)
     return Analysis(
         scenario=scenario.name,
         policy=scenario.control.policy,

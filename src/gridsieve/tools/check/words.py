@@ -168,13 +168,15 @@ def _trouble(island: IslandAnalysis) -> str | None:
     loads = f"the loads of round {trial.round}" if trial.round else "the starting loads"
     if trial.settling_rounds is None:
         return f"The loop is NOT stable at {loads}: without any event, it swings or collapses."
+    if island.rehearsal and island.rehearsal.broken:
+        return (
+            f"Without any attack or fault, its first {island.rehearsal.rounds} rounds break "
+            f"{listing(island.rehearsal.broken)}. A run says where and why."
+        )
     if trial.amiss:
         return f"The controllers come to rest at {loads} where {trial.amiss}."
     if trial.settling_rounds > QUIET:
-        return (
-            f"The loop is slow at {loads}: it takes {trial.settling_rounds} rounds to settle, "
-            f"and agreement allows {QUIET}."
-        )
+        return f"The loop is slow at {loads}: it takes {trial.settling_rounds} rounds to settle."
     return None
 
 
@@ -187,6 +189,9 @@ def _details(island: IslandAnalysis) -> Iterator[str]:
     if island.stability and not _trouble(island):
         rounds = _count(island.stability.settling_rounds or 0, "round")
         yield f"The loop is stable: at fixed loads, it settles within {rounds} of start-up."
+    if island.rehearsal and not island.rehearsal.broken:
+        rounds = _count(island.rehearsal.rounds, "round")
+        yield f"No promise breaks in its first {rounds} without attacks and faults."
     yield from _stages(island)
 
 
@@ -273,7 +278,7 @@ def _summary(analysis: Analysis) -> Iterator[str]:
     if small:
         yield f"Too small for {_count(max(analysis.f, 1), 'hijack')}: {listing(small)}."
     if troubled := [island.name for island in islands if _trouble(island)]:
-        yield f"Would break a promise even without an attack or a fault: {listing(troubled)}."
+        yield f"In trouble even without an attack or a fault: {listing(troubled)}."
     if outside:
         yield f"Outside an assumption of the promises at some time: {listing(outside)}."
     elif not small and not troubled:

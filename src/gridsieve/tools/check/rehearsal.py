@@ -1,0 +1,36 @@
+"""An island's own run without attacks and faults, or its start, on the virtual engine."""
+
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from msgspec.structs import replace
+
+from gridsieve.judge.terms import QUIET
+from gridsieve.scenario import events, series
+from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.place import Place
+from gridsieve.tools.check.result import Rehearsal
+from gridsieve.tools.scratch import scratch_run
+
+_BUDGET = 250_000  # controller-rounds for the whole fleet: a few seconds
+
+
+def affordable_rounds(scenario: Scenario) -> int:
+    controllers = sum(island.size for island in scenario.islands)
+    return min(scenario.rounds, max(2 * QUIET, _BUDGET // controllers))
+
+
+def peaceful(part: Scenario, rounds: int) -> Scenario:
+    """One island with only what moves its loads, limits and lines, and no program or rig."""
+    (island,) = part.islands
+    moves = [event for event in part.events if event.kind.moves_grid and event.named]
+    driven = series.read(part.series, {island.name: island}, rounds, Path(), Place(part.name))
+    alone = replace(part, programs=[], rig=None, expect=None, open_ended=False, rounds=rounds)
+    return replace(alone, events=events.fitting(moves, rounds), series=driven)
+
+
+def rehearse(part: Scenario, rounds: int) -> Rehearsal:
+    with TemporaryDirectory(prefix="gridsieve-check-") as folder:
+        verdict = scratch_run(peaceful(part, rounds), folder).verdict
+    broken = [name for name, status in verdict.promises.items() if status == "broken"]
+    return Rehearsal(rounds=rounds, broken=broken)
