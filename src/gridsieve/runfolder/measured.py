@@ -109,6 +109,12 @@ class _Host:
             rounds, _, core = seen.detail.partition(" ")
             yield _Stall(*_span(seen), int(rounds), core)
 
+    def slow_from(self, sender: int) -> Mask:
+        """When the way from that host was slow for longer than a spike, and the monitor ran."""
+        told = (_span(one) for one in self.seen["slow"] if one.peer == sender)
+        spans = _spans(_mask(told, self._rounds) & self.beating)
+        return _mask((one for one in spans if one[1] - one[0] > TIMELY_ROUNDS), self._rounds)
+
     def missed(self, sender: int) -> Mask:
         """The rounds whose heartbeat from that host did not come in time."""
         return _mask(
@@ -250,13 +256,18 @@ class _Run:
             unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
             absent = ~self.hosts[plant].logged | self._without_rig(plant)
             unlogged &= _widened(absent, TIMELY_ROUNDS, TIMELY_ROUNDS)
+            slow = {at: self.hosts[at].slow_from(plant) for at in self._hosts_of(island.nodes)}
             for node in island.nodes:
+                yield from _faults(slow[self._host_of[node]], node, None, "no_plant", "slow")
                 # A controller runs on without its plant, so this excuses no gap of its own.
                 gaps = self.hosts[self._host_of[node]].unexplained[node]
                 ran = ~_mask(gaps, self._rounds)
                 yield from _faults(unlogged & ran, node, None, "no_plant", "rows")
                 if (apart := self._without_plant(island.name, node, plant)) is not None:
                     yield from _faults(apart & ~unlogged & ran, node, None, "no_plant")
+
+    def _hosts_of(self, nodes: list[str]) -> set[int]:
+        return {self._host_of[node] for node in nodes}
 
     def _without_rig(self, plant: int) -> Mask:
         """When a rig could not be read. Unlike a simulated plant, it does not catch up."""

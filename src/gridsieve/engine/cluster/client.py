@@ -51,6 +51,7 @@ class Client:
 
     def __init__(self, caller: Caller, host: int) -> None:
         self.host = host
+        self.trip_s = 0.0  # of the answer that ``timed`` last gave
         self._caller = caller
         self._channel: Channel | None = None
 
@@ -84,8 +85,8 @@ class Client:
             sent = time.monotonic()
             answer = self.ask(request, expected)
             trips.append((time.monotonic() - sent, sent, answer))
-        trip_s, sent, answer = min(trips, key=lambda trip: trip[0])
-        return answer, sent + trip_s / 2
+        self.trip_s, sent, answer = min(trips, key=lambda trip: trip[0])
+        return answer, sent + self.trip_s / 2
 
     def repeat(self, step: Callable[[], object], going: Callable[[], object]) -> None:
         """Take the step for as long as there is a point, with a rest after each failure."""

@@ -149,6 +149,14 @@ class Cluster(Peers):
                 raise SimulatorError(f"roll call: {self._hosts.label(0)} has stopped answering")
         return met[0]
 
+    def round_trip_s(self) -> float:
+        routes, longest_s = self._part.layout.routes, 0.0
+        for host in {route.plant.host for route in routes if route.host == self._part.host}:
+            with suppress(OSError), Client(self._caller, host) as client:  # the roll call will tell
+                client.timed(self._caller.hello(), Welcome)
+                longest_s = max(longest_s, client.trip_s)
+        return longest_s
+
     def abandon(self, reason: str) -> None:
         if self._roll_call is not None:
             self._roll_call.abandon(0, reason)

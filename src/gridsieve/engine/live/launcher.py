@@ -61,6 +61,10 @@ class Peers:
         """Wait until every host has come this far in the start."""
         return Met([values], time.monotonic())
 
+    def round_trip_s(self) -> float:
+        """The longest to a host that runs the plant of a controller here."""
+        return 0.0
+
     def abandon(self, reason: str) -> None:
         """There will be no round 0."""
 
@@ -293,7 +297,11 @@ class Launcher:
             for count in (cores, usable)
         )
         self._least = least
-        slowdown, moment = self._agree(part.slowdown or pacing.first_slowdown(least, crowded))
+        far = pacing.network_slowdown(self._peers.round_trip_s(), scenario.round_ms)
+        wanted = max(pacing.first_slowdown(least, crowded), far)
+        slowdown, moment = self._agree(part.slowdown or wanted)
+        if slowdown < far and far > 1:
+            self._progress.note(f"the way to a plant on another host needs --slowdown {far:g}")
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, moment + lead_s + part.period(slowdown)

@@ -131,7 +131,8 @@ class Monitor:
                 self._deliver(end, datagram)
             elif number == heartbeats.LINK and beats is not None:
                 # A heartbeat cannot arrive before it was sent, so this never overshoots.
-                behind = beats.hear(datagram) - clock.position()
+                now = clock.position()
+                behind = beats.hear(datagram, now) - now
                 if behind > _NOTICEABLE_ROUNDS:
                     clock.set(clock.epoch - behind * clock.period, clock.period)
 

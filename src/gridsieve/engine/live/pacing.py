@@ -53,6 +53,11 @@ def least_slowdown(
     return rounded_up(max(calm / _CALM_LOAD, start / _START_LOAD))
 
 
+def network_slowdown(round_trip_s: float, round_ms: float) -> float:
+    """A controller steers once in each round trip to its plant, so the way must fit in a round."""
+    return max(1.0, rounded_up(round_trip_s / 2 * 1000 / round_ms)) if round_trip_s else 1.0
+
+
 def usable_cores(cores: float, idle: float) -> float:
     """What a start-up can count on. A pacer can only follow, and would come too late for it."""
     return cores if idle >= _CROWDED_IDLE * cores else max(idle, _CROWDED_SHARE * cores)
