@@ -150,6 +150,7 @@ def test_a_machine_that_is_too_small_is_told_the_fix(monkeypatch, tmp_path, file
         {"names": ["a", ""]},
         {"names": ["a"], "index": 1},
         {"names": ["a"], "port": 70000},
+        {"names": ["a"], "ssh": "ssh -i 'my key"},
         {"names": ["a"], "wait_s": float("nan")},
     ],
 )

@@ -1,0 +1,169 @@
+"""Orders and logs reach the other hosts through cuts, slow disks and slow networks."""
+
+import shutil
+import signal
+import sys
+
+import pytest
+from live_rigs import ENDLESS, NAMES, scenario, wait_for
+from machine_share import free_port
+
+from gridsieve.engine.live import operator
+from gridsieve.errors import InputError
+from gridsieve.runfolder import log
+
+pytestmark = pytest.mark.serial
+
+PACE = "--slowdown", 1
+OPEN_ENDED = "open_ended = true\n" + scenario(ENDLESS, islands=3)  # host K runs isle-K
+
+# Each acts on the host that loads it, while the file "amiss" exists.
+CUT_OFF = """
+from gridsieve.engine.cluster.channel import Channel
+send = Channel.send
+def or_lose(self, message):
+    if os.path.exists("amiss"):
+        raise ConnectionError("cut off")
+    send(self, message)
+Channel.send = or_lose
+"""
+SLOW_DISK = """
+from gridsieve.runfolder.log import Log
+append = Log.append
+def slowly(self, *frames):
+    while os.path.exists("amiss"):
+        time.sleep(0.01)
+    return append(self, *frames)
+Log.append = slowly
+"""
+FAR_AWAY = """
+from gridsieve.engine.cluster.server import Server
+answer = Server._answer
+Server._answer = lambda *arguments: (time.sleep(0.1), answer(*arguments))[1]
+"""
+
+
+@pytest.fixture
+def amiss(tmp_path):
+    return tmp_path / "amiss"
+
+
+@pytest.fixture
+def three(part, write, tmp_path):
+    """Starts three hosts, one of them with a mishap."""
+
+    def three(victim, mishap):
+        write(OPEN_ENDED)
+        (tmp_path / "sitecustomize.py").write_text("import os, time\n" + mishap)
+        envs = {victim: {"PYTHONPATH": str(tmp_path)}}
+        hosts = [part(index, 3, *PACE, env=envs.get(index)) for index in range(3)]
+        hosts[0].reach(20)
+        return hosts
+
+    return three
+
+
+def logged(command, host: int) -> int:
+    """How far a host's log goes without a hole, in that command's folder."""
+    index = log.index([command.out, *command.out.glob("host-*")])
+    own = sorted(key for key in index if (key.host, key.incarnation) == (host, 0))
+    whole = [key for number, key in enumerate(own) if key.number == number]
+    return index[whole[-1]].outline().rounds if whole else 0
+
+
+def test_a_stop_that_no_host_has_heard_is_not_confirmed_and_still_ends_the_run(three, amiss):
+    hosts = three(1, CUT_OFF)
+    amiss.touch()
+    with pytest.raises(InputError, match="no other has answered"):
+        operator.stop(hosts[1].out)
+    wait_for(lambda: not hosts[1].family())  # its last round is over
+    amiss.unlink()
+    for command in hosts:
+        command.ends(0)
+
+
+def test_a_stop_is_passed_on_when_the_host_that_gave_it_has_died(three, amiss):
+    first, second, third = three(0, CUT_OFF)
+    amiss.touch()
+    operator.stop(second.out)
+    wait_for(lambda: not third.family())
+    second.kill(first)
+    amiss.unlink()
+    wait_for(lambda: not first.family(), 15)
+
+
+def test_a_replacement_for_host_0_gives_no_number_twice(three, part, amiss):
+    first, second, third = three(2, CUT_OFF)
+    amiss.touch()
+    early = operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1})
+    first.reach(early.event.at)
+    first.kill()
+    shutil.rmtree(first.out)
+    second.signal_all(signal.SIGSTOP)  # it alone knows of the event
+    amiss.unlink()
+    first = part(0, 3, *PACE)
+    first.says("started")
+    event = {"do": "load", "island": "isle-2", "scale": 0.9}
+    with pytest.raises(InputError, match=r"host 1 \(127.0.0.2\) may know of events"):
+        operator.inject(first.out, event)
+    second.signal_all(signal.SIGCONT)
+    late = operator.inject(first.out, event)
+    assert (early.number, late.number) == (0, 1)
+    first.reach(late.event.at)
+    operator.stop(first.out)
+    for command in (first, second, third):
+        command.ends(0)
+    hit = {(row["event"], row["node"][:6]) for row in first.rows("events")}
+    assert hit == {(0, "isle-1"), (1, "isle-2")}
+
+
+def test_host_0_on_its_own_disk_injects_at_once_without_a_lost_host(three, part):
+    first, _, third = three(0, "")
+    third.kill(first)
+    first.kill()
+    first = part(0, 3, *PACE)
+    first.says("started")
+    assert operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1}).number == 0
+
+
+@pytest.mark.parametrize("mishap", [SLOW_DISK, CUT_OFF], ids=["slow disk", "only heartbeats"])
+def test_a_destroyed_host_loses_little_while_its_backup_is_amiss(three, amiss, mishap):
+    first, second, third = three(2, mishap)
+    amiss.touch()
+    first.wait(250)
+    killed = second.kill(first)
+    shutil.rmtree(second.out)
+    amiss.unlink()
+    wait_for(lambda: max(logged(first, 1), logged(third, 1)) >= killed - 50, 5)
+
+
+def test_a_wiped_host_fetches_its_log_from_every_backup(three, part):
+    first, second, third = three(0, "")
+    third.kill(first)
+    first.wait(150)
+    killed = second.kill(first)
+    shutil.rmtree(second.out)
+    part(2, 3, *PACE).says("started")
+    second = part(1, 3, *PACE)
+    second.says("started")
+    wait_for(lambda: logged(second, 1) >= killed - 50, 10)
+
+
+def test_the_pace_leaves_a_round_for_the_way_to_a_plant(part, write, tmp_path):
+    write(scenario(20))
+    (tmp_path / "sitecustomize.py").write_text("import time\n" + FAR_AWAY)
+    first = part(0, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
+    second = part(1, 2, "--spread")
+    for command in (first, second):
+        command.ends(0)
+    assert first.manifest["slowdown"] * 0.02 >= 0.1 / 2
+
+
+def test_a_remote_python_may_lie_in_the_home_folder(start, write, tmp_path):
+    """In place of ssh, a shell here runs the command that ssh would send."""
+    write(scenario(20))
+    (tmp_path / "my python").write_text(f'#!/bin/sh\nexec "{sys.executable}" "$@"\n')
+    (tmp_path / "my python").chmod(0o700)
+    ssh = """sh -c 'for last; do :; done; exec sh -c "$last"' ssh"""
+    hosts = ["--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread", "--ssh", ssh]
+    start("out", *hosts, "--remote-python", "~/my python", env={"HOME": str(tmp_path)}).ends(0)

@@ -1,0 +1,213 @@
+"""A host joins its own run and no other, and nothing that failed before bars it."""
+
+import shutil
+import signal
+
+import pytest
+from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
+from machine_share import free_port
+from processes import alive
+
+from gridsieve import recording
+from gridsieve import scenario as scenarios
+from gridsieve.engine.cluster import commands
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.live import operator
+from gridsieve.runfolder import log
+
+pytestmark = pytest.mark.serial
+
+SPREAD = "--spread", "--slowdown", 1
+OPEN_ENDED = "open_ended = true\n" + scenario(ENDLESS, hijack(20, "isle-0/2"))
+POLICY = "from gridsieve.control.{} import {} as Base\nclass Mine(Base): pass\n"
+SCREENED, AVERAGE = POLICY.format("screened", "Screened"), POLICY.format("baselines", "Average")
+
+
+def files(folder) -> dict:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def two_hosts() -> list:
+    return ["--hosts", ",".join(NAMES[:2]), "--port", free_port()]
+
+
+def run_on_and_stop(clock, *hosts) -> None:
+    """The first of the hosts has just been started again. All must reach the end."""
+    hosts[0].says("started")
+    back = clock.round()
+    wait_for(lambda: clock.round() > back + 30)
+    end = operator.stop(hosts[0].out)
+    for command in hosts:
+        command.ends(0)
+    assert clock.summary["rounds_run"] == end
+    assert all(max(clock.rounds_of(f"isle-0/{place}")) > back + 30 for place in range(4))
+
+
+@pytest.mark.parametrize("what", ["secret", "version of the plug-in"])
+def test_a_rejoin_with_another_secret_or_plug_in_is_refused_by_name(part, write, tmp_path, what):
+    write(OPEN_ENDED)
+    plug_in, options = tmp_path / "mine.py", (*SPREAD, "--policy", "mine.py:Mine")
+    plug_in.write_text(SCREENED)
+    first, second = (part(index, 2, *options) for index in range(2))
+    first.reach(50)
+    second.kill(first)
+    before = files(second.out)
+    other = {"secret": "the secret of somebody else"} if what == "secret" else {}
+    plug_in.write_text(SCREENED if other else AVERAGE)
+    for out in (second.out.name, "empty"):
+        refused = part(1, 2, *options, out=out, **other)
+        assert refused.process.wait(20) == 2 and f"another {what}" in refused.text
+    assert files(second.out) == before
+    plug_in.write_text(SCREENED)
+    run_on_and_stop(first, part(1, 2, *options), first)
+
+
+@pytest.mark.parametrize("other", ["--hosts", "--out"])
+def test_a_second_run_of_the_scenario_does_not_join_the_first(start, write, tmp_path, other):
+    write(OPEN_ENDED)
+    hosts = two_hosts()
+    first, second = (start(f"host{at}", *hosts, *SPREAD, "--host-index", at) for at in range(2))
+    first.reach(20)
+    first.kill()
+    first.out.rename(tmp_path / "kept")
+    if other == "--hosts":
+        stranger = start("host0", *hosts, *SPREAD, "--hosts", f"{NAMES[2]},{NAMES[1]}")
+    else:
+        stranger = start("another", *hosts, *SPREAD, "--host-index", 0)
+    assert stranger.process.wait(20) == 2 and other in stranger.text
+    assert not files(stranger.out)
+    shutil.rmtree(stranger.out, ignore_errors=True)
+    run_on_and_stop(first, start("host0", *hosts, *SPREAD, "--host-index", 0), second)
+
+
+def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, write, tmp_path):
+    write(scenario(100, hijack(40, "isle-0/1")))
+    hosts = [*two_hosts(), "--data", "parts", "--wait", 9]
+    old = start("old", *hosts, *SPREAD)
+    old.reach(20)
+    family = old.family()
+    old.process.kill()
+    wait_for(lambda: not alive(family))
+    shutil.copytree(old.out, tmp_path / "copy")
+    early = start("new", *hosts, *SPREAD)
+    assert early.process.wait(20) == 2 and str(old.out) in early.text
+
+    start("old", *hosts, verb=["gather"]).ends(0)
+    new = start("new", *hosts, *SPREAD)
+    new.ends(0)
+    assert new.manifest["run"] != old.manifest["run"] and not new.faults("restart")
+    copy = start("copy", *hosts, verb=["gather"])  # its part has been set aside by now
+    copy.ends(0)
+    assert copy.rounds_of("isle-0/1") == old.rounds_of("isle-0/1")
+
+
+def test_gather_copies_nothing_of_a_later_run_into_a_finished_folder(start, write, tmp_path):
+    write(scenario(40))
+    hosts = [*two_hosts(), "--data", "parts", "--wait", 6]
+    for name in "ab":
+        start(name, *hosts, *SPREAD).ends(0)
+    (earlier,) = (tmp_path / "parts").glob("earlier-*")
+    shutil.rmtree(earlier)
+    again = start("a", *hosts, verb=["gather"])
+    again.ends(0)
+    assert not log.files(again.out)
+
+
+def test_the_part_of_an_earlier_run_with_another_order_of_hosts_is_set_aside(part, write):
+    write(scenario(40))
+    for outs in (["a", "b"], ["b", "c"]):
+        for command in [part(index, 2, *SPREAD, out=out) for index, out in enumerate(outs)]:
+            command.ends(0)
+    assert len(list(command.out.with_name("b").glob("earlier-*-host-1/records/*.log"))) == 1
+
+
+def test_hosts_leave_the_folder_of_a_killed_run_on_one_machine_alone(start, part, write):
+    write(scenario(ENDLESS))
+    killed = start("out", "--slowdown", 1)
+    killed.reach(30)
+    killed.kill()
+    before = files(killed.out)
+    for command in [part(index, 2, *SPREAD, out="out") for index in range(2)]:
+        assert command.process.wait(20) == 2 and "gridsieve gather" in command.text
+    assert files(killed.out) == before
+
+
+def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatch):
+    out, dumps, ran = tmp_path / "new", scenarios.dumps, []
+    may_use = Hosts.may_use
+
+    def and_the_guest_comes(*arguments):
+        answer = may_use(*arguments)
+        (out / "host-1").mkdir(parents=True)
+        return answer
+
+    monkeypatch.setattr(Hosts, "may_use", and_the_guest_comes)
+    monkeypatch.setattr(commands, "run", lambda *_, **__: ran.append(True))
+    model = scenarios.loads(scenario(10))
+    recording.record(model, out, hosts=Hosts(NAMES, index=0))
+    assert ran and (out / "scenario.toml").read_text() == dumps(model)
+
+
+def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(50)
+    first.kill()
+    shutil.rmtree(first.out)
+    second.signal_all(signal.SIGSTOP)
+    part(0, 2, *SPREAD, "--wait", 1).ends(3)
+    second.signal_all(signal.SIGCONT)
+    run_on_and_stop(first, part(0, 2, *SPREAD), second)
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+@pytest.mark.parametrize("source", ["its folder", "the hosts"])
+def test_a_host_rejoins_after_a_gather(part, start, write, victim, source):
+    write(OPEN_ENDED)
+    hosts = [part(index, 2, *SPREAD) for index in range(2)]
+    clock = hosts[0]
+    clock.reach(50)
+    hosts.pop(victim).kill(clock)
+    if source == "the hosts":
+        gather = part(victim, 2, "--wait", 1, verb=["gather"])
+    else:
+        gather = start(f"host{victim}", verb=["gather"])
+    gather.ends(0, 3)
+    assert (gather.out / "summary.json").exists()
+    run_on_and_stop(clock, part(victim, 2, *SPREAD), *hosts)
+
+
+def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
+    write(scenario(ENDLESS))
+    hosts = [part(index, 2, *SPREAD) for index in range(2)]
+    hosts[0].reach(30)
+    for command in hosts:
+        command.kill(hosts[0])
+    start("host0", verb=["gather"]).ends(3)
+    before = files(hosts[0].out)
+    assert part(0, 2, *SPREAD).process.wait(20) == 2
+    assert files(hosts[0].out) == before
+
+
+@pytest.mark.parametrize("old", ["a machine that is put back", "a snapshot"])
+def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path, old):
+    write("open_ended = true\n" + scenario(ENDLESS))
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(30)
+    if old == "a snapshot":
+        second.signal_all(signal.SIGSTOP)
+        shutil.copytree(second.out, tmp_path / "old")
+        second.signal_all(signal.SIGCONT)
+    else:
+        second.kill(first)
+        second.out.rename(tmp_path / "old")
+        second = part(1, 2, *SPREAD)
+        second.says("started")
+    lie = {key: value for key, value in hijack(0, "isle-0/2").items() if key != "at"}
+    first.reach(operator.inject(first.out, lie).event.at + 80)
+    second.kill(first)
+    shutil.rmtree(second.out)
+    (tmp_path / "old").rename(second.out)
+    run_on_and_stop(first, part(1, 2, *SPREAD), first)
+    assert "disk=old" in first.faults("restart", node="isle-0/1")[-1]["detail"]
+    assert first.summary["promises"]["durable"] == "held"
