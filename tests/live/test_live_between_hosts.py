@@ -7,6 +7,7 @@ import sys
 import pytest
 from live_rigs import ENDLESS, NAMES, scenario, wait_for
 from machine_share import free_port
+from processes import alive
 
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
@@ -36,10 +37,38 @@ def slowly(self, *frames):
     return append(self, *frames)
 Log.append = slowly
 """
+FULL_DISK = """
+from gridsieve.runfolder import folders, log
+def unless_full(write):
+    def guarded(*arguments, **keywords):
+        if os.path.exists("amiss"):
+            raise OSError(28, os.strerror(28))
+        return write(*arguments, **keywords)
+    return guarded
+log.Log.append, folders.replace = unless_full(log.Log.append), unless_full(folders.replace)
+"""
+NO_LAST_SEGMENT = """
+from gridsieve.engine.live.recorder import Recorder
+Recorder.close = lambda *arguments, **keywords: os._exit(3)
+"""
+CHATTY = """
+from gridsieve.control.screened import Screened
+class Chatty(Screened):
+    def steer(self, own, message):
+        print(own.round, flush=True)
+        return super().steer(own, message)
+"""
+PIPING_SSH = """
+import subprocess, sys
+subprocess.run(sys.argv[-1], shell=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+"""
 FAR_AWAY = """
-from gridsieve.engine.cluster.server import Server
-answer = Server._answer
-Server._answer = lambda *arguments: (time.sleep(0.1), answer(*arguments))[1]
+from gridsieve.engine.cluster import messages, server
+answer = server.Server._answer
+def late(self, host, request):
+    time.sleep(0.1 * isinstance(request, messages.Hello))
+    return answer(self, host, request)
+server.Server._answer = late
 """
 
 
@@ -52,11 +81,11 @@ def amiss(tmp_path):
 def three(part, write, tmp_path):
     """Starts three hosts, one of them with a mishap."""
 
-    def three(victim, mishap):
+    def three(victim, mishap, *options):
         write(OPEN_ENDED)
         (tmp_path / "sitecustomize.py").write_text("import os, time\n" + mishap)
         envs = {victim: {"PYTHONPATH": str(tmp_path)}}
-        hosts = [part(index, 3, *PACE, env=envs.get(index)) for index in range(3)]
+        hosts = [part(index, 3, *PACE, *options, env=envs.get(index)) for index in range(3)]
         hosts[0].reach(20)
         return hosts
 
@@ -167,3 +196,55 @@ def test_a_remote_python_may_lie_in_the_home_folder(start, write, tmp_path):
     ssh = """sh -c 'for last; do :; done; exec sh -c "$last"' ssh"""
     hosts = ["--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread", "--ssh", ssh]
     start("out", *hosts, "--remote-python", "~/my python", env={"HOME": str(tmp_path)}).ends(0)
+
+
+def test_a_plug_in_may_print_after_host_0_has_died(start, write, tmp_path):
+    """As with ssh, the far end's output is a pipe that closes with host 0's end."""
+    write("open_ended = true\n" + scenario(ENDLESS))
+    (tmp_path / "chatty.py").write_text(CHATTY)
+    (tmp_path / "ssh.py").write_text(PIPING_SSH)
+    hosts = ["--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--wait", 3, "--spread"]
+    options = ["--ssh", f"{sys.executable} -P ssh.py", "--policy", "chatty.py:Chatty", *PACE]
+    run = start("out", *hosts, *options)
+    run.reach(20)
+    (ssh,) = [one for one in run.family() if "ssh.py" in one.cmdline() and "-T" in one.cmdline()]
+    far = ssh.children()
+    run.process.kill()
+    ssh.kill()
+    later = run.round() + 60
+    try:
+        wait_for(lambda: logged(run, 1) > later or not alive(far))
+        assert operator.stop(run.out) > later + 40
+    finally:
+        wait_for(lambda: not alive(far))
+
+
+def test_hosts_that_are_all_told_to_end_leave_their_logs_with_host_0(three):
+    first, second, third = three(0, "")
+    for command in (third, second):  # so host 1 leaves just after its backup
+        command.process.terminate()
+    for command in (third, second):
+        command.ends(0)
+    first.process.terminate()
+    first.ends(0)
+    assert not any(host["lost"] for host in first.manifest["hosts"])
+    assert first.rounds_of("isle-1/0")
+
+
+def test_a_host_that_leaves_does_not_say_that_host_0_has_what_it_has_not(three):
+    first, second, _ = three(0, "")
+    first.kill()
+    second.process.terminate()
+    second.ends(3)
+    assert "has not taken the records" in second.text
+
+
+@pytest.mark.parametrize("its_log", ["collected", "lost"])
+def test_a_full_disk_on_another_host_is_a_failure_in_the_folder(three, amiss, its_log):
+    first, _, _ = three(1, FULL_DISK + NO_LAST_SEGMENT * (its_log == "lost"), "--wait", 9)
+    amiss.touch()
+    first.ends(3)
+    (failure,) = first.manifest["failures"]
+    assert "host 1" in failure and "No space left" in failure
+    assert first.summary["status"] == "inconclusive"
+    assert first.manifest["hosts"][1]["lost"] == (its_log == "lost")

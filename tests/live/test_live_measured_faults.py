@@ -200,3 +200,35 @@ def test_an_injected_event_hits_when_its_host_obeyed(obeyed, rounds):
     seen = [Observation("obeyed", round, detail="0") for round in obeyed]
     found = derive(life(1, *seen), events=[hijack(500, B)], injected=[0])
     assert [hit.round for hit in found.hits] == rounds
+
+
+def slow(*rounds):
+    return [Observation("slow", start, until, peer=0) for start, until in rounds]
+
+
+@pytest.mark.parametrize(
+    ("seen", "expected"),
+    [
+        (slow((100, 110), (110, 120)), [(100, 120)]),
+        (slow((100, 110), (300, 310)), []),  # spikes
+        ([*slow((100, 110), (110, 120)), out(100, 120, waited=20)], []),  # it only read them late
+    ],
+)
+def test_a_steadily_slow_way_from_the_plant_is_measured(seen, expected):
+    found = derive(life(1, *seen))
+    assert spans(found, "no_plant") == expected and not spans(found, "no_plant", A)
+    assert all(fault.detail == "slow" for fault in found.faults)
+
+
+@pytest.mark.parametrize(
+    ("start", "segments", "disk"),
+    [(300, 40, "keep"), (300, 37, "keep"), (300, 20, "old"), (0, 40, "old")],
+)
+def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, segments, disk):
+    seen = (
+        Observation("disk", 0, detail="keep"),
+        Observation("resumed", start, detail=str(segments)),
+    )
+    earlier = life(1, rounds=250, segments=40), life(1, first=300, rounds=550, segments=40)
+    found = derive(*earlier, life(1, *seen, first=600))
+    assert [one.detail for one in found.faults if one.until == 600] == [f"disk={disk}"] * 2

@@ -133,8 +133,7 @@ def test_hosts_leave_the_folder_of_a_killed_run_on_one_machine_alone(start, part
 
 
 def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatch):
-    out, dumps, ran = tmp_path / "new", scenarios.dumps, []
-    may_use = Hosts.may_use
+    out, may_use, ran = tmp_path / "new", Hosts.may_use, []
 
     def and_the_guest_comes(*arguments):
         answer = may_use(*arguments)
@@ -145,7 +144,7 @@ def test_a_guest_may_make_the_folder_while_host_0_claims_it(tmp_path, monkeypatc
     monkeypatch.setattr(commands, "run", lambda *_, **__: ran.append(True))
     model = scenarios.loads(scenario(10))
     recording.record(model, out, hosts=Hosts(NAMES, index=0))
-    assert ran and (out / "scenario.toml").read_text() == dumps(model)
+    assert ran and (out / "scenario.toml").read_text() == scenarios.dumps(model)
 
 
 def test_a_replacement_for_host_0_that_got_no_answer_can_try_again(part, write):

@@ -107,9 +107,8 @@ class Backup:
 
     def _send(self, client: Client, copy: _Copy, keys: list[SegmentKey]) -> None:
         """Old segments go no faster than the backup's disk takes them, lest its memory fill."""
-        while frames := self._held.frames(keys):
-            client.ask(Put(frames, synced=not self._is_recent(keys[0])), Done)
-            copy.owed_since, keys = None, keys[len(frames) :]
+        for _ in send(client, self._held, keys, synced=not self._is_recent(keys[0])):
+            copy.owed_since = None
 
     def _compare(self, client: Client, copy: _Copy) -> None:
         held = self._held
@@ -153,6 +152,14 @@ class Backup:
                 bisect.insort(chosen.lacking, key)
         self._seen = held.count
         self._newest = max([self._newest, *chosen.lacking[-1:]])
+
+
+def send(client: Client, held: HostLog, keys: list[SegmentKey], synced: bool) -> Iterator[None]:
+    """Copy these segments to the other host. It yields after each batch."""
+    while frames := held.frames(keys):
+        client.ask(Put(frames, synced), Done)
+        keys = keys[len(frames) :]
+        yield
 
 
 def fetch(client: Client, held: HostLog, wanted: list[SegmentKey]) -> Iterator[None]:

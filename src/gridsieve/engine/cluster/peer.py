@@ -7,13 +7,13 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from hashlib import blake2b
 from pathlib import Path
-from threading import Condition, Lock, Thread
+from threading import Condition, Event, Lock, Thread
 
 import msgspec
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import saved as parts
-from gridsieve.engine.cluster.backup import Backup
+from gridsieve.engine.cluster.backup import Backup, send
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Expected, Refusal
 from gridsieve.engine.cluster.collector import SILENT_SHARE, Collector
 from gridsieve.engine.cluster.hosts import Hosts
@@ -286,10 +286,8 @@ class Cluster(Peers):
         """Host 0 collects every log. The others serve theirs until it has, and keep them."""
         part, server, interrupts = self._part, self._server, self._interrupts
         if leaving:
-            backup, deadline = self._backup, time.monotonic() + ASKING_S
-            interrupts.linger(
-                lambda: not backup or backup.idle() or time.monotonic() > deadline, float
-            )
+            if not self._leave() and interrupts.interrupted:
+                raise SimulatorError(self._not_collected())
             return
         if self._file.saved is not None:
             parts.log_stores(self._held, part.folder, part.host, self._file.saved)
@@ -305,12 +303,37 @@ class Cluster(Peers):
             return
         if server.await_release({0}, interrupts):
             self._save(collected=True)
-        elif not interrupts.interrupted:
-            raise SimulatorError(
-                f"{self._hosts.label(0)} has not asked for the records in {part.wait_s:g} s. They "
-                f"are kept in {part.folder}. The same command offers them again, to host 0's "
-                "command or to `gridsieve gather --hosts`"
-            )
+        else:
+            raise SimulatorError(self._not_collected())
+
+    def _leave(self) -> bool:
+        """Whether host 0 has taken all that this host holds. Its backup may be leaving too."""
+        held, backup, headway, taken = self._held, self._backup, [time.monotonic()], Event()
+
+        def hand_over() -> None:
+            with suppress(OSError), Client(self._caller, 0) as client:
+                lacking = {*held.keys} - {*client.ask(List(), Listing).keys()}
+                for _ in send(client, held, sorted(lacking), synced=True):
+                    headway[0] = time.monotonic()
+                taken.set()
+
+        thread, deadline = Thread(target=hand_over, daemon=True), time.monotonic() + ASKING_S
+        if self._part.host:
+            thread.start()
+
+        def done() -> bool:
+            copied = not backup or backup.idle() or time.monotonic() > deadline
+            return copied and not thread.is_alive()
+
+        self._interrupts.linger(done, lambda: headway[0])
+        return taken.is_set() or not self._part.host
+
+    def _not_collected(self) -> str:
+        return (
+            f"{self._hosts.label(0)} has not taken the records. They are kept in "
+            f"{self._part.folder}. The same command offers them again, to host 0's command or to "
+            "`gridsieve gather --hosts`"
+        )
 
     def close(self) -> None:
         with self._saving:

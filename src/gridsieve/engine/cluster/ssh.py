@@ -12,10 +12,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from threading import Thread
+from typing import IO
 
 import msgspec
 
@@ -27,6 +29,7 @@ from gridsieve.scenario.model import Scenario
 
 RETRY_S = 2.0
 _ENDING_S = 2.0
+_TOLD_BYTES = 2000
 _HOME = re.compile(r"~[\w.-]*", re.ASCII)
 _SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
 _ALIVE_OPTIONS = ["-o", "ServerAliveInterval=2", "-o", "ServerAliveCountMax=3"]
@@ -79,8 +82,7 @@ class _Remote:
                 line = line[self.process.stdin.write(line) :]
 
     def complaint(self) -> str:
-        self._output.seek(0)
-        text = self._output.read()[-2000:].decode(errors="replace").strip()
+        text = _tail(self._output).decode(errors="replace").strip()
         return f"{self.label} ended with status {self.process.returncode}: {text}"
 
     def hang_up(self) -> None:
@@ -139,6 +141,26 @@ class _Start(Silent):
         self.done = True
 
 
+@contextmanager
+def _output_kept() -> Iterator[None]:
+    """Pass on only the end of what is printed, so that no print depends on the connection."""
+    with tempfile.TemporaryFile() as kept, open(os.dup(2), "wb", buffering=0) as far:
+        for descriptor in (1, 2):
+            os.dup2(kept.fileno(), descriptor)
+        try:
+            yield
+        finally:
+            os.dup2(far.fileno(), 2)
+            with suppress(OSError):
+                far.write(_tail(kept))
+
+
+def _tail(file: IO[bytes]) -> bytes:
+    return os.pread(
+        file.fileno(), _TOLD_BYTES, max(0, os.fstat(file.fileno()).st_size - _TOLD_BYTES)
+    )
+
+
 def main() -> None:
     """The far end: do what the first line of standard input says."""
     from gridsieve.engine.cluster import commands
@@ -159,13 +181,14 @@ def main() -> None:
     Thread(target=end_with_input, daemon=True).start()
     out, hosts, secret = config.out, config.hosts, config.secret
     try:
-        if config.scenario is None:
-            commands.collect(out, hosts, secret, fetch=False, run=config.run)
-        else:
-            slowdown = config.slowdown
-            commands.run(
-                config.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
-            )
+        with _output_kept():
+            if config.scenario is None:
+                commands.collect(out, hosts, secret, fetch=False, run=config.run)
+            else:
+                slowdown = config.slowdown
+                commands.run(
+                    config.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
+                )
     except (InputError, SimulatorError, OSError) as error:
         with suppress(OSError):
             print(error, file=sys.stderr, flush=True)

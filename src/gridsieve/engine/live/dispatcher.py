@@ -74,12 +74,12 @@ class Dispatcher:
             self.merge(Orders([*self.orders.events, injected.event]), own=True)
             return injected
 
-    def stop(self, end: End, failure: str | None = None) -> int:
+    def stop(self, end: End, failure: str | None = None, failed_round: int = 0) -> int:
         """Returns the first round that will not be run."""
         with self._lock:
             at, last = self._ahead()
             if at < last:
-                self.merge(Orders(stop=Stop(at, end, failure)), own=True)
+                self.merge(Orders(stop=Stop(at, end, failure, failed_round)), own=True)
             return min(at, last)
 
     def _ahead(self) -> tuple[int, int]:

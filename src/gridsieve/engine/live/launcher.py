@@ -370,7 +370,7 @@ class Launcher:
         end = self._end(group)
         early = end is None
         if early and self._failure is not None and not self._superseded:
-            self._dispatcher.stop("interrupted", f"{self._label()}{self._failure}")
+            self._dispatcher.stop("interrupted", f"{self._label()}{self._failure}", self._sound)
         if early:
             group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.position(), 0))))
             deadline = time.monotonic() + _ENDING_S
@@ -379,7 +379,12 @@ class Launcher:
         self._dispatcher.detach()
         rounds = min(max(group.slowest()[0], group.clock.first), group.clock.end)
         group.end()
-        self._look(running)
+        try:
+            self._look(running)
+        except OSError as error:  # the last segment is served from memory, whatever the disk does
+            self._fail(recorder, str(error))
+        if (stop := self._dispatcher.orders.stop) and stop.failure and self._failure is None:
+            recorder.fail(stop.failure, stop.failed_round)  # that host's own log may be lost
         recorder.take(group.spool)
         stores, stopped = read_stores(part.folder, self._nodes), end not in (None, "finished")
         recorder.close(rounds, end or "interrupted", stores, stopped=stopped)

@@ -16,6 +16,7 @@ class Stop(Struct, frozen=True):
     round: int  # the first that is not to be run
     end: End
     failure: str | None = None
+    failed_round: int = 0  # the first that the failure may have affected
 
 
 class Orders(Struct, frozen=True):
