@@ -232,3 +232,10 @@ def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, segments, 
     earlier = life(1, rounds=250, segments=40), life(1, first=300, rounds=550, segments=40)
     found = derive(*earlier, life(1, *seen, first=600))
     assert [one.detail for one in found.faults if one.until == 600] == [f"disk={disk}"] * 2
+
+
+@pytest.mark.parametrize(("first_row", "back"), [(610, 610), (604, 604), (700, 610)])
+def test_a_restart_ends_no_later_than_the_nodes_first_row(first_row, back):
+    """A crash event that ends between the host's start and the node's turn starts it at once."""
+    lives = life(1, rounds=500, end=None), life(1, Observation("turn", 600, 610, B), first=600)
+    assert spans(derive(*lives, rows={B: [(500, first_row)]}), "restart") == [(500, back)]

@@ -194,8 +194,7 @@ class _Host:
                 if before is not None and _missed_some_of(before, own):
                     found = ["disk=old"]
                 found += [seen.detail for seen in own if seen.what == "found"]
-                turns = [_span(seen)[1] for seen in own if seen.what == "turn"]
-                until = self._within(max([life.first_round, *turns]))
+                until = self._within(self._back(node, life.first_round, own))
                 if hole is not None:
                     yield Fault(hole, until, node, None, "lost", "records")
                 yield Fault(start, until, node, None, "restart", " ".join(found))
@@ -205,6 +204,12 @@ class _Host:
             yield Fault(hole, None, node, None, "lost", "records")
         if not self._lives or self._lives[-1].end is None or logged < self._rounds:
             yield Fault(self._after_last_row(node, logged, None), None, node, None, "lost", "host")
+
+    def _back(self, node: str, first: int, seen: list[Observation]) -> int:
+        """A node starts at its turn after its host; or before it, if a crash event ends then."""
+        turn = max([first, *(_span(one)[1] for one in seen if one.what == "turn")])
+        gaps = self._gaps.rows.get(node, [])
+        return min([turn, *(until for start, until in gaps if start < first <= until)])
 
     def _after_last_row(self, node: str, logged: int, until: int | None) -> int:
         """A gap that began well before the log ended needs a witness of its own."""
