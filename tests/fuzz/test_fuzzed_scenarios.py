@@ -11,7 +11,6 @@ from gridsieve.tools.fuzz.trial import attempt
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
 KNOWN_MISSES = {
-    "a-forgery-that-is-nearly-true": "it is far only from an estimate that a stale board clips",
     "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
     "a-hijack-as-two-nodes-restart": "a node cannot tell that its piece is still a majority",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",

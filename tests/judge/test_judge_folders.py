@@ -57,11 +57,7 @@ def test_the_seams_between_chunks_change_nothing(run, monkeypatch, rounds):
         "safe",
     }
     monkeypatch.setattr(chunks, "CELLS", 8 * rounds)
-    pieces = run.judge()
-    for verdict in (whole, pieces):
-        for finding in verdict.findings.values():
-            finding.violations = sorted({(one.clause, one.round) for one in finding.violations})[:1]
-    assert pieces == whole
+    assert run.judge() == whole
 
 
 def test_workers_change_nothing(sound, monkeypatch):
@@ -253,17 +249,19 @@ def test_so_is_a_hijack_that_never_lied(run):
     inconclusive(run, "never sent a false value")
 
 
-@pytest.mark.parametrize(("until", "status"), [(150, 0), (200, 3)])
-def test_a_hijack_of_a_node_that_is_down_throughout_never_happened(tmp_path, until, status):
+@pytest.mark.parametrize(("until", "caught"), [(150, "held"), (200, "not_exercised")])
+def test_a_hijack_of_a_node_that_is_down_throughout_tests_nothing(tmp_path, until, caught):
     events = [
         event(10, "crash", "i/0", until=until),
         event(50, "hijack", "i/0", until=200, attack="random"),
     ]
     run = record(tmp_path / "run", {"rounds": 250, "island": [island("i", 4)], "event": events})
-    assert run.judge().exit_code == status
+    verdict = run.judge()
+    assert (verdict.exit_code, verdict.promises["caught"]) == (0, caught)
+    assert any("event 1 (i/0)" in note for note in verdict.notes) == (caught != "held")
 
 
-def test_so_is_a_pause_that_stopped_nothing(run):
+def test_a_pause_that_stopped_nothing_is_inconclusive(run):
     frame = run.read("rounds")
     stand_in = frame.query("node == 'holm/7' and round == 779")
     run.write("rounds", pd.concat([frame, *(stand_in.assign(round=r) for r in range(780, 820))]))

@@ -213,15 +213,16 @@ def test_controllers_whose_records_are_gone_leave_judged(run, count, assuming):
     assert (isle["safe"], holm["hold"]) == (before["safe"], 1)
 
 
-def test_a_hosts_error_is_shown_and_is_no_broken_promise(run):
+def test_a_hosts_error_is_shown_and_may_explain_what_is_not_grave(run):
     error = "state/isle/6/store: Input/output error"
-    run.info(failures=[f"{error}\nwith a traceback"], failed_round=451)
-    run.set("verdicts", ISOLATION, synced_round=999)
-    run.set("plant", rows("isle/5", 1100), voltage=0.94)
+    run.info(engine="live", failures=[f"{error}\nwith a traceback"], failed_round=451)
+    run.set("rounds", rows("isle/5", 451), est_share=0.9)
     assert inconclusive(run, error).errors == [error]
     run.set("rounds", rows("isle/5", 450), est_share=0.9)
     run.mark(800, "isle/5", "isle/6", "hijacked")
-    assert {promise for promise, _ in broken(run.judge())} == {"range", "stale"}
+    run.set("verdicts", ISOLATION, synced_round=999)
+    run.set("plant", rows("isle/5", 1100), voltage=0.94)
+    assert {promise for promise, _ in broken(run.judge())} == {"range", "stale", "durable", "safe"}
 
 
 @pytest.fixture

@@ -145,3 +145,24 @@ def test_a_wrong_file_is_bad_input(run, fault, words):
 def test_a_file_may_begin_with_a_byte_order_mark(tmp_path):
     (tmp_path / "faults.toml").write_text("[[fault]]\ndo = 'pause'", encoding="utf-8-sig")
     assert [fault.do for fault in outside.read(tmp_path / "faults.toml")] == ["pause"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "counts"),
+    [
+        ("do = 'pause'; until = 1010", False),
+        ("do = 'pause'; until = 1011", True),
+        ("do = 'pause'; until = 1001; slack_s = 0.2", False),
+        ("do = 'partition'; until = 1010", False),
+        ("do = 'network'; until = 1001; delay_ms = 200", False),
+        ("do = 'network'; until = 1050; delay_ms = 50; loss = 0.1", False),
+        ("do = 'network'; until = 1050; delay_ms = 60", True),
+        ("do = 'disk'; until = 1050; delay_ms = 100", False),
+        ("do = 'disk'; until = 1001; delay_ms = 110", True),
+    ],
+)
+def test_what_no_host_would_record_as_a_fault_excuses_nothing(run, fault, counts):
+    run.set("rounds", "node == 'isle/5' and round == 1100", est_share=lambda old: old + 0.01)
+    verdict = told(run, f"nodes = ['isle/4']; at = 1000; {fault}")
+    assert (verdict.promises["agreement"] == "broken") != counts
+    assert ("too slight" in verdict.outside_faults[0]) != counts

@@ -227,13 +227,14 @@ def test_nor_hold_it_stale_however_silent_it_is(run):
     holds(run)
 
 
-@pytest.mark.parametrize("lapse", [470, 471])
-def test_an_earlier_isolation_counts_only_if_it_lasts_until_the_deadline(run, lapse):
+@pytest.mark.parametrize("lapse", [470, 471, 700])
+def test_an_earlier_isolation_counts_only_while_it_lasts(run, lapse):
     run.drop("verdicts", f"{pair('isle/6', 'isle/0')} and round >= 440")
     run.mark(440, "isle/6", "isle/0", "hijacked")
     run.mark(lapse, "isle/6", "isle/0", "suspect")
-    clauses = [one.clause for one in run.judge().findings["caught"].violations]
-    assert (CLAUSE in clauses) == (lapse == 470)
+    verdict = run.judge()
+    found = [(one.clause, one.round) for one in verdict.findings["caught"].violations]
+    assert ((CLAUSE, lapse + 20) in found, verdict.uncaught) == (True, 1)
 
 
 def spoof(run, **options):

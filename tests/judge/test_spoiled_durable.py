@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from judge_rigs import broken, calm, event
 from judge_spoiling import ISOLATION, fails, holds, pair, rows
 
 from gridsieve.engine.node import store
@@ -125,3 +126,26 @@ def test_the_store_holds_what_was_reported(run, lacks):
     rewritten.write(1199, setpoint, notices)
     rewritten.sync()
     assert fails(run, "durable", "the store holds it").node == "isle/6"
+
+
+@pytest.mark.parametrize(("loss", "connected"), [(0.0, 3), (0.1, 11)])
+@pytest.mark.parametrize("short", [False, True])
+def test_a_neighbor_has_heard_once_a_message_has_surely_got_through(
+    tmp_path, loss, connected, short
+):
+    lie = event(20, "hijack", "i/0", until=25, attack="offset", share=0.01)
+    wipe = event(60, "crash", "i/1", until=70, disk="empty")
+    run = calm(tmp_path / "run", lie, wipe, rounds=200, network={"loss": loss})
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 20")
+    run.mark(20, "i/1", "i/0", "suspect")
+    run.mark(60 - connected + short, "i/1", "i/0", "hijacked")
+    assert (("durable", "isolations come back") in broken(run.judge())) != short
+
+
+def test_an_isolation_made_just_after_an_order_must_last_like_any_other(tmp_path):
+    lies = [event(at, "hijack", "i/0", until=at + 5, attack="random") for at in (20, 60)]
+    order, crash = event(50, "reinstate", "i/0"), event(150, "crash", "i/1", until=160)
+    run = calm(tmp_path / "run", *lies, order, crash, rounds=200)
+    holds(run)
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 160")
+    assert ("durable", "a restart reloads isolations") in broken(run.judge())

@@ -1,6 +1,9 @@
 """Whole runs whose harm a verdict could hide, and what the terminal says of them."""
 
 import io
+import shlex
+import subprocess
+import sys
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -171,3 +174,64 @@ def test_no_crash_pause_or_wobble_hides_a_limit_passed(
     verdict = run.judge()
     assert verdict.promises["safe"] == "broken" or passed <= 20
     assert sum(one.until - one.round for one in verdict.incidents) == sum(map(sum, outside))
+
+
+def test_a_promise_that_was_judged_in_no_round_is_not_held(tmp_path):
+    steps = [event(at, "load", "i/0", scale=1 + at % 200 / 1000) for at in (100, 200, 300)]
+    verdict = calm(tmp_path / "run", *steps, rounds=400).judge()
+    assert (verdict.promises["agreement"], verdict.judged["agreement"]) == ("not_exercised", 0)
+
+
+def test_the_only_healthy_converter_must_hold_if_it_is_alone(tmp_path):
+    events = [
+        event(20, "cut", "i/1"),
+        event(40, "sensor", "i/1", sensor="voltage", fault="dead"),
+        event(60, "load", "i/0", "i/1", scale=1.8),
+    ]
+    pair = island("i", 2, reach=1) | {"lines": [{"from": "0", "to": "1", "ohm": 0.05}]}
+    verdict = calm(tmp_path / "run", *events, rounds=300, isle=pair).judge()
+    assert broken(verdict) == set()
+    assert {one.excuse for one in verdict.findings["agreement"].excused} == {"must_hold"}
+
+
+@pytest.mark.parametrize("by", ["limit", "profile"])
+def test_a_load_step_is_watched_only_until_the_grid_is_next_changed(tmp_path, by):
+    (tmp_path / "step.csv").write_text("time,4\n0,1\n3,2\n")
+    events, profile = [event(100, "load", "i/0", "i/1", scale=1.2)], []
+    if by == "limit":
+        events.append(event(300, "limit", "i/4", max_kw=2.0))
+    else:
+        profile.append({"file": str(tmp_path / "step.csv")})
+    (step,) = calm(tmp_path / "run", *events, rounds=400, profile=profile).judge().settling.steps
+    assert step.watched == 200
+    assert max(step.estimates_agree, step.grid_right) < 100
+
+
+@pytest.mark.parametrize(
+    ("policies", "named"), [(["trim"], "trim"), (["trim", None], "trim, screened")]
+)
+def test_the_verdict_names_the_policies_that_ran(tmp_path, policies, named):
+    islands = [
+        island(name, 4) | ({"policy": policy} if policy else {})
+        for name, policy in zip("ab", policies, strict=False)
+    ]
+    run = record(tmp_path / "run", {"rounds": 10, "island": islands})
+    assert f"policy {named}, seed" in shown(run)
+    assert run.judge().islands[0].policy == "trim"
+
+
+def test_liars_and_those_not_isolated_are_counted_alike(tmp_path):
+    events = [
+        event(20, "hijack", "i/2", until=40, attack="stealth"),
+        event(50, "reinstate", "i/2"),
+        event(80, "hijack", "i/2", attack="stealth"),
+    ]
+    assert "Liars: 1, of which 1 not isolated." in shown(
+        calm(tmp_path / "run", *events, rounds=150)
+    )
+
+
+@pytest.mark.parametrize("closed", [">&-", "2>&-", "<&- >&- 2>&-"])
+def test_a_closed_standard_stream_changes_no_exit_status(uneventful, closed):
+    command = shlex.join([sys.executable, "-m", "gridsieve", "verify", str(uneventful.path)])
+    assert subprocess.run(f"{command} {closed}", shell=True, check=False).returncode == 0

@@ -127,7 +127,9 @@ def agreement(isle: Island) -> Iterator[str]:
     healthy = np.pad(isle.healthy, ((0, 0), (0, len(isle.buses) - n)))
     hidden = (~grid.near(healthy)[:, :n])[:, grid.converts].mean(axis=1)
     off = abs(isle.column["voltage"][:, grid.converts].mean(axis=1) - 1)
-    steers = isle.commits & (n > 1) & grid.converts  # promises 3 and 5 forbid the others to move
+    steers = (
+        isle.commits & (isle.size > 1) & grid.converts
+    )  # promises 3 and 5 forbid the others to move
     wrong = judged & (steers & isle.healthy).any(axis=1) & (off > 0.01 + 0.1 * hidden + slack)
     yield from first(isle, wrong, "mean voltage off", off)
     limit = 2 * isle.scenario["sensors"]["current_error"] + 0.01
@@ -374,7 +376,10 @@ def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
 
 def caught(isle: Island) -> Iterator[str]:
     proven = np.zeros(isle.ran.shape, bool)  # it has done more than give false readings
-    for event in isle.of("hijack"):
+    for event in isle.of("hijack", "reinstate"):
+        if event["do"] == "reinstate":
+            proven[event["round"] :, event["i"]] = False
+            continue
         options = set(event["spec"].get("options", {}))
         harmless = event["kind"] == "drive" or (event["kind"] == "spoof" and options <= {"flip"})
         proven[event["round"] :, event["i"]] |= not harmless

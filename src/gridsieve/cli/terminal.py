@@ -44,6 +44,15 @@ class _Unheard(io.FileIO):
             return len(data)
 
 
+def open_closed_streams() -> None:
+    """Give each closed standard stream the null device, so that no file gets its number."""
+    for name in ("stdin", "stdout", "stderr"):
+        if getattr(sys, name) is None:
+            descriptor = os.open(os.devnull, os.O_RDWR)  # the lowest that is free
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, "r" if name == "stdin" else "w"))
+
+
 def forgive_errors() -> None:
     """Let no failure to write to standard error end the command."""
     raw = _Unheard(2, "w", closefd=False)

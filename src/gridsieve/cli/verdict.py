@@ -41,7 +41,7 @@ def describe(verdict: Verdict, folder: Path, *closing: str) -> Group:
     return Group(
         text(f"{verdict.name}: policy {verdict.policy}, seed {verdict.seed}", "bold"),
         f"{counted(verdict.controllers, 'controller')} "
-        f"in {counted(len(verdict.islands), 'island')}, "
+        f"in {counted(len(verdict.islands) + len(verdict.islands_not_run), 'island')}, "
         f"{counted(verdict.rounds_run, 'round')}, {_pace(verdict)}",
         *verdict.notes,
         "",
@@ -83,8 +83,11 @@ def _margin(margin: Margin | None) -> str:
 
 
 def _figures(verdict: Verdict) -> Iterator[str]:
+    liars = {liar.node for liar in verdict.liars}  # by node, as `uncaught` is
+    afar = len(liars - {liar.node for liar in verdict.liars if liar.neighbors})
+    unreached = f" and {afar} out of reach" * (afar > 0)
     yield (
-        f"Liars: {len(verdict.liars)}, of which {verdict.uncaught} not isolated. "
+        f"Liars: {len(liars)}, of which {verdict.uncaught} not isolated{unreached}. "
         f"False isolations: {verdict.false_isolations}. False alarms: {verdict.false_alarms}."
     )
     took = verdict.isolation_rounds

@@ -35,6 +35,10 @@ class Turnout:
         self.bins.update(other.bins)
 
     @property
+    def skipped_fraction(self) -> float:
+        return (self.due - self.present) / max(self.due, 1)
+
+    @property
     def missed_fraction(self) -> float:
         return (self.due - self.present + self.overrun) / max(self.due, 1)
 
@@ -77,7 +81,7 @@ class Attendance:
             processes = [f"the controller {name}" for name in setting.graph.names]
             # A measured fault in the middle of a gap does not make two short gaps of it.
             down = (setting.timeline.stopped | setting.timeline.unrecorded)[chunk.stretch]
-            lasted = windows.accrued(skipped, ~chunk.present & ~down)
+            lasted = chunk.accrued("skipped", skipped, ~chunk.present & ~down)
             self._note_gaps(chunk, lasted, processes, TIMELY * setting.case.live)
         present = chunk.bus_present if "buses" in setting.case.groups else chunk.plant_present
         if not present.all():

@@ -54,6 +54,7 @@ class Case:
     hits: list[CaseHit] = field(default_factory=list)
     lies: dict[tuple[int, str], dict[str, Lie]] = field(default_factory=dict)
     problems: list[str] = field(default_factory=list)  # lost rows; events that never happened
+    unrun: set[int] = field(default_factory=set)  # events with no row for a node, for any reason
 
     @property
     def island(self) -> Island:
@@ -72,8 +73,9 @@ def split(
     keyed = {"rounds": "node", "plant": "node", "verdicts": "observer"}
     if run.format > 1 and any(island.plain_buses for island in scenario.islands):
         keyed["buses"] = "bus"
-    if (folder / "left_out.parquet").exists():
-        keyed["left_out"] = "observer"
+    for table, key in (("left_out", "observer"), ("claims", "node")):
+        if (folder / f"{table}.parquet").exists():
+            keyed[table] = key
     groups = {
         table: tables.locate(folder / f"{table}.parquet", key, damage)
         for table, key in keyed.items()
@@ -149,8 +151,11 @@ def _unrecorded(case: Case) -> Iterator[CaseHit]:
             away[fault.node].append(fault)
     for number, event in enumerate(case.settings.events):
         missed = []
-        for node in dict.fromkeys(event.named) if event.at < case.rounds else ():
+        for node in dict.fromkeys(event.named):
             if (number, node) in recorded:
+                continue
+            case.unrun.add(number)
+            if event.at >= case.rounds:
                 continue
             own = away[node if node in case.island.nodes else case.island.nodes[0]]
             if not any(fault.start <= event.at < fault.until for fault in own):

@@ -1,7 +1,7 @@
 """An island's records as arrays of rounds by nodes, or rounds by edges, a chunk at a time.
 
 Each chunk repeats the last ``HISTORY`` rounds of the one before. Few clauses look back
-further, so most checks need no state of their own to see across the seam.
+further, and those count with ``Chunk.streak`` and ``Chunk.accrued``, which carry across the seam.
 """
 
 from collections.abc import Iterator
@@ -38,9 +38,14 @@ class Chunk:
     held: Array  # each edge's verdict at the end of each round
     changes: Rows  # the new rounds' rows of verdicts.parquet
     left_out: Rows  # and of left_out.parquet
+    claims: Rows  # and of claims.parquet
 
-    def __init__(self, setting: Setting, start: int, stop: int, cursors: dict[str, Cursor]) -> None:
+    def __init__(
+        self, setting: Setting, start: int, stop: int, cursors: dict[str, Cursor], carried: Rows
+    ) -> None:
         self.setting = setting
+        self.carries: Rows = {}  # the last row of each count, for the next chunk
+        self._carried = carried
         self.first, self.start, self.stop = max(start - HISTORY, 0), start, stop
         self.rounds = np.arange(self.first, stop, dtype=np.int32)
         self.new = slice(start - self.first, None)
@@ -77,6 +82,21 @@ class Chunk:
         result: Array = self.rounds - marks[np.searchsorted(marks, self.rounds, side="right") - 1]
         return result
 
+    def accrued(self, name: str, counts: Array, lasts: Array) -> Array:
+        """``windows.accrued``, going on from the count of this name in the chunk before."""
+        return self._carry(name, windows.accrued(counts, lasts), lasts)
+
+    def streak(self, name: str, mask: Array) -> Array:
+        """The same for ``windows.streak``."""
+        return self._carry(name, windows.streak(mask), mask)
+
+    def _carry(self, name: str, count: Array, lasts: Array) -> Array:
+        if name in self._carried:
+            earlier = self._carried[name] - count[self.new.start - 1]
+            count[self.new] += earlier * np.logical_and.accumulate(lasts[self.new])
+        self.carries[name] = count[-1].copy()
+        return count
+
     @cached_property
     def quiet(self) -> Array:
         return self.since(self.setting.faults.marks) >= QUIET
@@ -107,7 +127,7 @@ class Chunk:
     @cached_property
     def awake(self) -> Array:
         """For how many rounds before this one each node has run without a gap; -1 if absent."""
-        return windows.streak(self.active) - 1
+        return self.streak("awake", self.active) - 1
 
     @cached_property
     def silence(self) -> Array:
@@ -118,7 +138,7 @@ class Chunk:
         graph, timeline = self.setting.graph, self.setting.timeline
         silence: Array = self.rounds[:, None] - timeline.heard_until[self.stretch]
         if (deaf := self.heard == 0).any():
-            run = windows.streak(deaf)[:, graph.observer]
+            run = self.streak("deaf", deaf)[:, graph.observer]
             under_way = np.minimum(1 + timeline.flight.max(axis=0) + self.setting.case.live, TIMELY)
             silence = np.maximum(silence, np.where(run > 0, run + TIMELY - under_way, -NEVER))
         np.maximum(silence, -1, out=silence)
@@ -157,6 +177,7 @@ def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
         "buses": (("voltage",), buses),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),
         "left_out": (("left_out",), pairs),
+        "claims": (("event",), nodes | {"to": graph.index}),
     }
     cursors = {
         table: Cursor(case.folder, case.groups.get(table, []), *columns)
@@ -164,8 +185,11 @@ def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
     }
     held = np.full((1, graph.edges), TRUSTED, np.int8)
     length = max(CELLS // len(setting.grid.names), HISTORY)
+    carried: Rows = {}
     for start in range(0, case.rounds, length):
-        chunk = Chunk(setting, start, min(start + length, case.rounds), cursors)
+        chunk = Chunk(setting, start, min(start + length, case.rounds), cursors, carried)
+        carried = chunk.carries
+        chunk.claims = cursors["claims"].between(start, chunk.stop)
         chunk.changes = cursors["verdicts"].between(start, chunk.stop)
         chunk.left_out = cursors["left_out"].between(start, chunk.stop)
         if (chunk.changes["verdict"] == UNKNOWN).any():

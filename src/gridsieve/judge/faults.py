@@ -72,6 +72,10 @@ class Faults:
         # Start-up, and each start or end of something that ends the quiet.
         self.marks = np.array(sorted(max(mark, 0) for mark in self._marks if mark < case.rounds))
 
+    def cleaned(self, node: int, hijacked: int) -> int:
+        """The round of the reinstatement that undoes a hijack of this round."""
+        return min((at for at in self.reinstated[node] if at > hijacked), default=NEVER)
+
     def _add(
         self, what: str, start: int, until: int, where: Array | int, amount: float = 0
     ) -> None:
@@ -81,8 +85,7 @@ class Faults:
         event, start, until = hit.event, hit.start, hit.until
         match event.do:
             case "hijack":
-                cleaned = min((at for at in self.reinstated[node] if at > start), default=NEVER)
-                self._add("hijacked", start, cleaned, node)
+                self._add("hijacked", start, self.cleaned(node, start), node)
             case "sensor":
                 self._add("broken", start, until, node)
                 self._add("mending", start, until + MENDING, node)

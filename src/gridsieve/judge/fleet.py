@@ -13,8 +13,6 @@ from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import IslandOutcome, judge_island
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
-from gridsieve.judge.promises.stale import FALSE_ISOLATION
-from gridsieve.judge.terms import NEVER
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
@@ -34,6 +32,7 @@ from gridsieve.workers import cores, each
 
 _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
 _REASONS = 20
+_NAMES = 8
 _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _MOST_MISSED = 0.01  # in a run that is called real time
 _RIG = (
@@ -88,12 +87,15 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     problems = [*damage, *(f"the simulator failed: {error}" for error in errors)]
     if stopped and not (run.asked_to_stop or scenario.open_ended) and (cases or not damage):
         problems.append(f"the run stopped {how_far}")
-    if (skipped := 1 - turnout.present / turnout.due if turnout.due else 0.0) > _MOST_SKIPPED:
+    ran = {one.island.name for one in cases}
+    not_run = [] if damage else [one.name for one in scenario.islands if one.name not in ran]
+    if not_run and (cases or not problems):
+        problems.append(f"no round was run on {_some(not_run)}")
+    if (skipped := turnout.skipped_fraction) > _MOST_SKIPPED:
         problems.append(f"{skipped:.1%} of the controllers' rounds are missing, over 5%")
     doubts: list[str] = []
     for outcome in outcomes:
-        gap = 0 if skipped > _MOST_SKIPPED else outcome.first_gap
-        doubts += _settle(outcome, run, gap, damaged=bool(damage), is_open=bool(problems))
+        doubts += _settle(outcome, run, damaged=bool(damage), is_open=bool(problems))
     problems += [] if damage else [line for outcome in outcomes for line in outcome.problems]
     findings = {name: _finding([one.findings[name] for one in outcomes]) for name in PROMISES}
     for finding in findings.values():
@@ -106,12 +108,18 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     notes = [_FORMAT_1] * (run.format == 1) + [_RIG] * bool(scenario.rig)
     if stopped and cases:
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
+        if (least := min(cases, key=lambda one: one.rounds)).rounds < run.rounds_run:
+            notes.append(f"Not all islands got that far: {least.island.name} ran {least.rounds}.")
     notes += [f"Just before it failed, {line}." for line in hosts.gone(run, last_moments=True)]
+    if idle := [hijack for outcome in outcomes for hijack in outcome.idle_hijacks]:
+        named = _some([f"event {hit.number} ({hit.node})" for hit in idle])
+        notes.append(f"These hijacks never came to tell a lie, and tested nothing: {named}.")
+    policies = (scenario.control_of(island).policy for island in scenario.islands)
     missed = turnout.missed_fraction
     verdict = Verdict(
         name=scenario.name,
         seed=scenario.seed,
-        policy=scenario.control.policy,
+        policy=", ".join(dict.fromkeys(policies)) or scenario.control.policy,
         engine=run.engine,
         controllers=sum(island.size for island in scenario.islands),
         rounds=scenario.rounds,
@@ -152,9 +160,11 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         attacks=_tallies(liars),
         liars=liars,
         islands=islands,
+        islands_not_run=not_run,
     )
     if scenario.expect:
-        verdict.gate = gate.judge(scenario.expect, scenario, verdict)
+        unrun = {hit.number for hit in idle}.union(*(one.unrun for one in cases))
+        verdict.gate = gate.judge(scenario.expect, scenario, verdict, unrun)
     return verdict
 
 
@@ -174,24 +184,21 @@ def _scenario(folder: Path, damage: list[str]) -> Scenario:
         return Scenario(islands=[])
 
 
-def _settle(
-    outcome: IslandOutcome, run: RunInfo, gap: int, *, damaged: bool, is_open: bool
-) -> list[str]:
+def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: bool) -> list[str]:
     """Strike out the failures that the records cannot prove, and give them in words.
 
-    Damaged files prove nothing. A host's error may explain any later failure but a false
-    isolation, and a gap in the rows any later one that is not grave.
+    Damaged files prove nothing. A gap in the island's rows, or a live host's error, may explain any
+    later failure that is not grave. In a virtual run, an error only ends the run.
     """
-    error = (run.failed_round or 0) if run.failures else NEVER
+    doubtful = 0 if outcome.turnout.skipped_fraction > _MOST_SKIPPED else outcome.first_gap
+    if run.failures and run.engine != "virtual":
+        doubtful = min(doubtful, run.failed_round or 0)
     doubts = []
     for promise, finding in outcome.findings.items():
         grave = outcome.grave[promise]
         seen = earliest([*finding.violations, *grave])
         finding.violations = [
-            one
-            for one in ([] if damaged else seen)
-            if one.round < min(error, NEVER if one in grave else gap)
-            or one.clause == FALSE_ISOLATION
+            one for one in ([] if damaged else seen) if one.round < doubtful or one in grave
         ]
         if not finding.violations:
             finding.violation_count = finding.unattacked_count = 0
@@ -205,6 +212,11 @@ def _settle(
         outcome.verdict.promises[promise] = finding.status
     outcome.verdict.status = worst(outcome.verdict.promises.values())
     return doubts
+
+
+def _some(names: list[str]) -> str:
+    more = len(names) - _NAMES
+    return ", ".join(names[:_NAMES]) + f" and {more} more" * (more > 0)
 
 
 def _few(reasons: list[str]) -> list[str]:

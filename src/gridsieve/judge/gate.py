@@ -43,8 +43,11 @@ def _check_figure(name: str, place: Place) -> None:
         raise (place / name).error("in summary.json this is neither a number nor a list")
 
 
-def judge(expect: Expect, scenario: Scenario, verdict: Verdict) -> GateResult:
-    """A run that the records cannot settle fails only by a promise that surely broke."""
+def judge(expect: Expect, scenario: Scenario, verdict: Verdict, unrun: set[int]) -> GateResult:
+    """A run that the records cannot settle fails only by a promise that surely broke.
+
+    ``unrun`` has the events that missed a node, and the hijacks that never came to lie.
+    """
     promises = list(_promises(expect, verdict))
     expectations = [*promises, *_bounds(expect, verdict)]
     if expect.dropped_events:
@@ -52,6 +55,9 @@ def judge(expect: Expect, scenario: Scenario, verdict: Verdict) -> GateResult:
         expectations.append(Expectation("every event is run", found, False))
     elif (last := _last_change(scenario)) >= verdict.rounds_run:
         found = f"the run ended after {verdict.rounds_run} rounds, and one is due in round {last}"
+        expectations.append(Expectation("every event is run", found, False))
+    elif unrun:
+        found = f"{len(unrun)} not run in full, the first being event {min(unrun)}"
         expectations.append(Expectation("every event is run", found, False))
     if verdict.inconclusive:
         failed = any(one.found == "broken" and not one.met for one in promises)

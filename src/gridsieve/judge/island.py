@@ -7,7 +7,7 @@ import numpy as np
 from gridsieve.judge import chunks
 from gridsieve.judge.assumptions import Coverage
 from gridsieve.judge.attendance import Attendance, Turnout
-from gridsieve.judge.case import Case
+from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.promises.agreement import Agreement
 from gridsieve.judge.promises.caught import Caught
 from gridsieve.judge.promises.durable import Durable
@@ -35,6 +35,7 @@ class IslandOutcome:
     first_gap: int  # the first round from which rows are missing for no known reason
     turnout: Turnout
     liars: list[Liar]
+    idle_hijacks: list[CaseHit]
     isolation_rounds: list[int]
     incidents: list[Incident]
     steps: list[LoadStep]
@@ -58,11 +59,14 @@ def judge_island(case: Case) -> IslandOutcome:
         durable.close(damage)
         safe.close()
 
+    for check in checks:
+        check.ledger.exercised &= coverage.judged[check.promise] > 0
     findings = {check.promise: check.ledger.close() for check in checks}
     promises = {promise: finding.status for promise, finding in findings.items()}
     liars, isolation_rounds = caught.liars.figures()
     verdict = IslandVerdict(
         name=case.island.name,
+        policy=case.settings.control.policy,
         status=worst(promises.values()),
         controllers=setting.graph.size,
         promises=promises,
@@ -87,6 +91,7 @@ def judge_island(case: Case) -> IslandOutcome:
         first_gap=attendance.first_gap,
         turnout=attendance.turnout,
         liars=liars,
+        idle_hijacks=caught.liars.idle(),
         isolation_rounds=isolation_rounds,
         incidents=safe.incidents,
         steps=steps,

@@ -67,17 +67,10 @@ class Ledger:
         times: int = 1,
     ) -> None:
         """``grave`` is for what no gap in a controller's rows explains, as a lost isolation."""
-        setting, finding = self._setting, self.finding
-        attacked = bool(round >= setting.first_attack)
-        if excuse:
-            finding.excused_count += times
-        else:
-            finding.violation_count += times
-            finding.unattacked_count += times * (not attacked)
-        kind = node, clause, attacked, excuse, grave
-        if self._firsts.get(kind, NEVER) <= round:
+        setting, finding, attacked = self._setting, self.finding, self._attacked(round)
+        self._count(round, excuse, times)
+        if not self._is_first((node, clause, attacked, excuse, grave), round):
             return
-        self._firsts[kind] = round
         if not culprit and self._promise in _HARMED_BY_LIARS:
             culprit = setting.culprit(node, round)
         violation = Violation(
@@ -166,12 +159,31 @@ class Ledger:
         return finding
 
     def _book(self, chunk: Chunk, clause: str, bad: Array, describe: Describe, excuse: str) -> None:
+        """Only a column's first failure is put into words, whichever chunk it falls in."""
         columns = np.flatnonzero(bad.any(axis=0))
         firsts = sorted(zip(bad[:, columns].argmax(axis=0).tolist(), columns.tolist(), strict=True))
-        times = int(bad.sum()) - len(firsts[1:KEPT])
-        for row, column in firsts[:KEPT]:
-            self.fail(clause, chunk.first + row, *describe(row, column), excuse=excuse, times=times)
-            times = 1
+        for row, column in firsts:
+            round, times = chunk.first + row, int(bad[:, column].sum())
+            if self._is_first((column, clause, excuse or self._attacked(round)), round):
+                self.fail(clause, round, *describe(row, column), excuse=excuse, times=times)
+            else:
+                self._count(round, excuse, times)
+
+    def _is_first(self, kind: object, round: int) -> bool:
+        earlier = round < self._firsts.get(kind, NEVER)
+        if earlier:
+            self._firsts[kind] = round
+        return earlier
+
+    def _count(self, round: int, excuse: str, times: int) -> None:
+        if excuse:
+            self.finding.excused_count += times
+        else:
+            self.finding.violation_count += times
+            self.finding.unattacked_count += times * (not self._attacked(round))
+
+    def _attacked(self, round: int) -> bool:
+        return bool(round >= self._setting.first_attack)
 
 
 def _cells(mask: Array) -> Array:

@@ -1,5 +1,6 @@
 """The liars of an island, what each neighbor was told, and how soon it shut them out."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -8,7 +9,18 @@ import numpy as np
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, HIJACKED, LEFT_OUT, NOTICE, OK, PHYSICS, TIMELY
+from gridsieve.judge.tables import Rows
+from gridsieve.judge.terms import (
+    DEGRADED,
+    HIJACKED,
+    LEFT_OUT,
+    NEVER,
+    NOTICE,
+    OK,
+    PHYSICS,
+    TIMELY,
+    Array,
+)
 from gridsieve.judge.verdict import Fate, Liar
 from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
@@ -32,6 +44,7 @@ class Told(NamedTuple):
 class Hijack:
     node: int
     hit: CaseHit
+    cleaned: int  # the round of the node's next reinstatement
     limit: int  # the rounds that its kind of lie may go unnoticed
     told: list[Told]
     untold: list[Told]  # neighbors to which the network dropped every lie
@@ -44,7 +57,11 @@ class Liars:
     def __init__(self, setting: Setting) -> None:
         self._setting = setting
         self._watch = Watch()
-        self.hijacks = [self._hijack(node, hit) for node, hit in setting.hits("hijack")]
+        hits = setting.hits("hijack")
+        self._first_lies: dict[int, list[int]] = defaultdict(list)  # by node
+        for node, hit in hits:
+            self._first_lies[node] += [] if hit.first_lie is None else [hit.first_lie]
+        self.hijacks = [self._hijack(node, hit) for node, hit in hits]
 
     def see(self, chunk: Chunk) -> None:
         self._watch.see(chunk)
@@ -54,17 +71,24 @@ class Liars:
                 rounds, status = chunk.rounds[chunk.new], chunk.status[chunk.new, hijack.node]
                 due = (rounds >= hit.start) & (rounds < hit.until)
                 due &= (rounds - hit.event.at) % hit.event.every == 0
+                # Another hijack of the node may have told the very same lie first.
+                due &= ~np.isin(rounds, chunk.claims["round"][_others(chunk.claims, hijack)])
                 hijack.chances += int((due & np.isin(status, (OK, DEGRADED))).sum())
 
     def problems(self) -> list[str]:
         return [
             f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
             for hijack in self.hijacks
-            if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
+            if hijack.chances >= _CHANCES
             and hijack.hit.event.attack not in _NEED_NOT_LIE
             and self._setting.graph.degree[hijack.node]
             and not self._unrecorded(hijack)
         ]
+
+    def idle(self) -> list[CaseHit]:
+        """The hijacks that hardly had a chance to lie, and so tested nothing."""
+        silent = (hijack for hijack in self.hijacks if hijack.hit.first_lie is None)
+        return [hijack.hit for hijack in silent if hijack.chances < _CHANCES]
 
     def figures(self) -> tuple[list[Liar], list[int]]:
         """Each liar, and the rounds to isolation of those that were not isolated already."""
@@ -81,7 +105,7 @@ class Liars:
                 for met in (isolated, left_out)
             )
             if took is not None and not all(told.isolated.already for told in counted):
-                times.append(took)
+                times.append(self._reaction(counted) - hit.first_lie)
             fates: dict[Fate, object] = {
                 "isolated": took is not None,
                 "left_out": until_left_out is not None,
@@ -114,20 +138,18 @@ class Liars:
             timeline.away[timeline.during(hit.start, hit.start + TIMELY), hijack.node].any()
         )
 
-    def _down_throughout(self, hijack: Hijack) -> bool:
-        timeline, hit = self._setting.timeline, hijack.hit
-        during = timeline.during(hit.start, min(hit.until, timeline.rounds) - 1)
-        return hit.first_lie is None and not timeline.running[during, hijack.node].any()
-
     def _hijack(self, node: int, hit: CaseHit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
         plainly_told = self._plainly_told(node, hit.event)
         limit = NOTICE if plainly_told else PHYSICS
         if hit.event.every > 1 and hit.event.attack != "forge":
             limit += _PER_GAP * hit.event.every
-        hijack = Hijack(node, hit, limit, [], [], plainly_told, bool(plainly_told))
+        cleaned = self._setting.faults.cleaned(node, hit.start)
+        hijack = Hijack(node, hit, cleaned, limit, [], [], plainly_told, bool(plainly_told))
         if hit.first_lie is None:
             return hijack
+        # A mark that comes after this hijack's time, and after a new one's first lie, is for that.
+        renewed = min((at for at in self._first_lies[node] if at > hit.first_lie), default=NEVER)
         lies = case.lies.get((hit.number, hit.node))
         for edge in graph.watching(node):
             delay, group = 1, hijack.told
@@ -137,11 +159,16 @@ class Liars:
                     group = hijack.untold
                 else:
                     delay += lie.delivered - min(other.sent for other in lies.values())
-            waits = (
-                self._watch.add(edge, hit.first_lie, wanted) for wanted in (HIJACKED, LEFT_OUT)
-            )
-            group.append(Told(edge, delay, *waits))
+            until = min(cleaned, max(renewed, self._written(edge, hit.first_lie, limit)))
+            waits = (Wait(edge, hit.first_lie, until, wanted) for wanted in (HIJACKED, LEFT_OUT))
+            group.append(Told(edge, delay, *map(self._watch.add, waits)))
         return hijack
+
+    def _written(self, edge: int, since: int, limit: int) -> int:
+        """The round after a neighbor has had this long on a sound disk."""
+        timeline, observer = self._setting.timeline, self._setting.graph.observer[edge]
+        start = timeline.first_spell(timeline.disk[:, observer] == 0, since, limit)
+        return NEVER if start is None else start + limit + 1
 
     def _plainly_told(self, node: int, event: Event) -> set[int]:
         graph = self._setting.graph
@@ -150,17 +177,38 @@ class Liars:
             return set([one for one in neighbors if graph.names[one] not in event.nodes][spare:])
         return set(neighbors) if event.attack in PLAIN else set()
 
-    def _in_reach(self, hijack: Hijack, told: Told) -> bool:
-        """Whether a neighbor that is honest, running and in reach counts for or against a liar.
+    def _there(self, told: Told) -> Array:
+        """By stretch: whether this neighbor is honest, running and in reach."""
+        timeline, observer = self._setting.timeline, self._setting.graph.observer[told.edge]
+        result: Array = timeline.honest[:, observer] & timeline.in_reach[:, told.edge]
+        return result
 
-        One that isolated it counts if it was so from the first lie until then. One that never did
-        counts if it was so at any time while the lies went on, unless it was soon hijacked too.
+    def _reaction(self, counted: list[Told]) -> int:
+        """When the last neighbor that stayed in reach isolated a liar; or the last, if none did."""
+        during, rounds = self._setting.timeline.during, []
+        for told in counted:
+            met = told.isolated.met or 0
+            rounds.append((bool(self._there(told)[during(told.isolated.start, met)].all()), met))
+        return max(rounds)[1]
+
+    def _in_reach(self, hijack: Hijack, told: Told) -> bool:
+        """Whether a neighbor counts for or against a liar.
+
+        An honest one that isolated it does. One that never did counts if it was in reach at some
+        time while the lies went on, unless it was hijacked or gone for good before its time was up.
         """
-        timeline, first_lie = self._setting.timeline, told.isolated.start
+        timeline, wait = self._setting.timeline, told.isolated
         observer = self._setting.graph.observer[told.edge]
-        there = timeline.honest[:, observer] & timeline.in_reach[:, told.edge]
-        if told.isolated.met is not None:
-            return bool(there[timeline.during(first_lie, told.isolated.met)].all())
-        last = min(hijack.hit.until, timeline.rounds) - 1
-        honest = timeline.is_honest(observer, min(first_lie + hijack.limit, timeline.rounds - 1))
-        return honest and bool(there[timeline.during(first_lie, last)].any())
+        if wait.met is not None and not wait.already:
+            return timeline.is_honest(observer, wait.met)
+        last = min(hijack.hit.until, wait.until) - 1
+        reached = timeline.first_spell(self._there(told), wait.start, 0, last)
+        if reached is None:
+            return False
+        due = int(timeline.at(reached + hijack.limit))
+        return bool(timeline.honest[due, observer] and timeline.running[due:, observer].any())
+
+
+def _others(claims: Rows, hijack: Hijack) -> Array:
+    result: Array = (claims["node"] == hijack.node) & (claims["event"] != hijack.hit.number)
+    return result

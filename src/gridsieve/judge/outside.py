@@ -10,7 +10,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.judge import hosts, measured
 from gridsieve.judge.measured import FaultSpan
-from gridsieve.judge.terms import CONNECTS_DELAY, CONNECTS_LOSS, NEVER
+from gridsieve.judge.terms import CONNECTS_DELAY, CONNECTS_LOSS, NEVER, TIMELY
 from gridsieve.judge.verdict import OutsideFault
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
@@ -88,20 +88,35 @@ def _place(fault: OutsideFault, scenario: Scenario, run: RunInfo) -> Placed:
     sync_rounds = math.inf if delay is None else delay
     rows = [
         FaultSpan(kind, *span, node, peer, margin=2 * slack, sync_rounds=sync_rounds)
-        for kind, node, peer in _struck(fault, named, scenario, delay or 0.0, exact=not slack)
+        for kind, node, peer in _struck(fault, named, scenario, exact=not slack)
     ]
+    too_slight = not _is_fault(fault, NEVER if until is None else until - start, delay, scenario)
     who = ", ".join([host.name for host in named] or fault.nodes)
     end = "to the end" if until is None else f"until {until}"
-    return Placed(f"{fault.do} of {who} from round {max(start, 0)} {end}", rows)
+    words = f"{fault.do} of {who} from round {max(start, 0)} {end}"
+    return Placed(f"{words}: too slight to count", []) if too_slight else Placed(words, rows)
+
+
+def _is_fault(fault: OutsideFault, rounds: int, delay: float | None, scenario: Scenario) -> bool:
+    """Whether a host that saw this would have recorded it as a measured fault."""
+    match fault.do:
+        case "pause" | "partition":
+            return rounds > TIMELY
+        case "network":
+            return rounds > TIMELY and _severs(fault, delay or 0.0, scenario)
+        case "disk":
+            return (rounds if delay is None else delay) > TIMELY
+    return True
+
+
+def _severs(fault: OutsideFault, delay: float, scenario: Scenario) -> bool:
+    """Whether a link no longer connects, with this fault on top of the scenario's loss."""
+    loss = 1 - (1 - scenario.network.loss) * (1 - fault.loss)
+    return round(loss, 9) > CONNECTS_LOSS or delay > CONNECTS_DELAY
 
 
 def _struck(
-    fault: OutsideFault,
-    named: list[hosts.HostRecord],
-    scenario: Scenario,
-    delay: float,
-    *,
-    exact: bool,
+    fault: OutsideFault, named: list[hosts.HostRecord], scenario: Scenario, *, exact: bool
 ) -> Iterator[tuple[str, str, str]]:
     """The kind, node and peer of each row that an engine would have measured."""
     side = {node: host.name for host in named for node in host.nodes} | {n: n for n in fault.nodes}
@@ -113,9 +128,7 @@ def _struck(
     def severed(node: str, peer: str) -> bool:
         if fault.do == "partition":
             return (node in side) != (peer in side) and (peer in side or not fault.one_way)
-        loss = 1 - (1 - scenario.network.loss) * (1 - fault.loss)
-        too_bad = round(loss, 9) > CONNECTS_LOSS or delay > CONNECTS_DELAY
-        return fault.do == "network" and too_bad and side.get(node) != side.get(peer)
+        return fault.do == "network" and side.get(node) != side.get(peer)
 
     yield from (("silence", *pair) for pair in measured.links(scenario, severed))
     for island in scenario.islands if named else []:

@@ -4,7 +4,6 @@ Each attribute is an array with a row for each stretch, and a column for each no
 It follows from the events and measured faults alone, never from what a controller recorded.
 """
 
-import math
 from functools import cached_property
 
 import numpy as np
@@ -53,7 +52,7 @@ class Timeline:
     def _link_states(self, case: Case) -> None:
         graph, network = self._graph, case.settings.network
         named = self._total("loss", graph.edges, np.maximum, -1.0)
-        loss = np.where(named < 0, network.loss, named)
+        self.loss = loss = np.where(named < 0, network.loss, named)
         spike = network.spike_ms / case.settings.round_ms
         spike *= network.spike_rate > 0 and network.spike_rounds > 0
         ordered = self._total("delay", graph.edges, np.add, 0.0)
@@ -111,11 +110,6 @@ class Timeline:
             elif start + length < self.ends[stretch]:
                 return start
         return None
-
-    def sync_rounds(self, node: int, start: int, last: int) -> int:
-        """The rounds that a disk fault may add to a write, one being under way already."""
-        slowest = float(self.disk[self.during(start, last), node].max())
-        return math.ceil(min(2 * slowest, NEVER))
 
     def _any(self, what: str, width: int) -> Array:
         found = np.zeros((len(self.starts), width), bool)

@@ -134,7 +134,7 @@ class Liar(Struct, kw_only=True):
     attack: str
     first_lie: int
     must_catch: bool  # whether promise 6 names this attack at this size
-    neighbors: int  # honest ones that were running and in reach
+    neighbors: int  # honest ones that isolated it, or were running and in reach
     isolated_by: int  # how many of those marked it `hijacked`
     left_out_by: int  # how many marked it `hijacked`, `faulty` or `suspect`
     rounds_to_isolation: int | None  # until the last of them; None if one never did
@@ -204,6 +204,7 @@ class IslandVerdict(Struct, kw_only=True):
     missed_round_fraction: float
     judged: dict[str, float] = {}  # by promise: the fraction of the run's rounds
     false_alarms: int = 0
+    policy: str = ""
 
 
 class Expectation(Struct):
@@ -223,7 +224,7 @@ class Verdict(Struct, kw_only=True):
     format: int = FORMAT
     name: str
     seed: int
-    policy: str
+    policy: str  # if islands differ, each of theirs, with commas between
     engine: str
     controllers: int
     rounds: int  # as planned
@@ -250,7 +251,8 @@ class Verdict(Struct, kw_only=True):
     outside: list[OutsideFault] = []  # the same, as told
     attacks: dict[str, Tally]
     liars: list[Liar]
-    islands: list[IslandVerdict]
+    islands: list[IslandVerdict]  # those that ran
+    islands_not_run: list[str] = []
     rounds_run: int = 0
     judged: dict[str, float] = {}  # by promise: the fraction of island-rounds
     false_alarms: int = 0  # times that a healthy node left a healthy one out

@@ -1,48 +1,71 @@
 """Wait for observers to come to a verdict, however many chunks that takes."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.terms import TRUSTED, Array
+
+# For each round of a chunk: how far a wait's clock advances, and how far it may have got.
+Clock = Callable[[Chunk], tuple[Array, Array | int]]
 
 
 @dataclass
 class Wait:
+    """A mark that is older than the wait counts only while it lasts, and stops the clock."""
+
     edge: int
     start: int
+    until: int
     wanted: int  # a mask of verdicts
-    due: int  # a verdict from before `start` counts only if it lasts until this round
+    clock: Clock | None = None
     met: int | None = None  # the first round from `start` with such a verdict
-    already: bool = False  # whether that verdict was held before `start`
+    already: bool = False  # whether that verdict is older than `start`
+    waited: int = 0  # on the clock
+    limit: int = 0  # when it was met, or first overdue
+    overdue: int | None = None  # the round in which the clock passed its limit
+    seen: int = 0  # rounds from `start`
+
+    def see(self, chunk: Chunk) -> bool:
+        """Go on from the last round that was seen, and say whether the wait is over."""
+        first, stop = self.start + self.seen, min(self.until, chunk.stop)
+        if first >= stop:
+            return first >= self.until
+        rows = slice(first - chunk.first, stop - chunk.first)
+        marked = chunk.held[:, self.edge] & self.wanted != 0
+        held = marked[rows]
+        if not self.seen:
+            self.already = self.wanted != TRUSTED and first > 0 and marked[rows.start - 1]
+        old = np.logical_and.accumulate(held) & self.already
+        fresh = np.flatnonzero(held & ~old)
+        self.seen, self.already = stop - self.start, bool(old[-1])
+        self.met = first + int(fresh[0]) if len(fresh) else self.start if self.already else None
+        if self.clock:
+            ticks, limits = self.clock(chunk)
+            rows = slice(rows.start, rows.start + fresh[0] + 1) if len(fresh) else rows
+            limits = np.broadcast_to(limits, ticks.shape)
+            self._count(first, ticks[rows] * ~marked[rows], limits[rows])
+        return len(fresh) > 0
+
+    def _count(self, first: int, ticks: Array, limits: Array) -> None:
+        waited = self.waited + np.cumsum(ticks)
+        self.waited = int(waited[-1])
+        if self.overdue is None:
+            late = np.flatnonzero(waited > limits)
+            self.overdue = first + int(late[0]) if len(late) else None
+            self.limit = int(limits[late[0] if len(late) else -1])
 
 
 class Watch:
     def __init__(self) -> None:
         self._open: list[Wait] = []
 
-    def add(self, edge: int, start: int, wanted: int, within: int = 0) -> Wait:
-        """``start`` must not lie before the next chunk that is seen, its history included."""
-        self._open.append(wait := Wait(edge, start, wanted, start + within))
+    def add(self, wait: Wait) -> Wait:
+        """It must start after the first round of the next chunk that is seen, or in round 0."""
+        self._open.append(wait)
         return wait
 
     def see(self, chunk: Chunk) -> None:
-        self._open = [
-            wait for wait in self._open if wait.start >= chunk.stop or not _settled(wait, chunk)
-        ]
-
-
-def _settled(wait: Wait, chunk: Chunk) -> bool:
-    held = chunk.held[:, wait.edge] & wait.wanted != 0
-    row = max(wait.start - chunk.first, 0)
-    if row and held[row - 1] and held[row]:
-        wait.met, wait.already = wait.start, True
-    if wait.already:
-        lapses = np.flatnonzero(~held[row : wait.due - chunk.first + 1])
-        if not len(lapses):
-            return wait.due < chunk.stop
-        row += int(lapses[0])
-        wait.met, wait.already = None, False
-    if held[row:].any():
-        wait.met = chunk.first + row + int(held[row:].argmax())
-    return wait.met is not None
+        self._open = [wait for wait in self._open if not wait.see(chunk)]

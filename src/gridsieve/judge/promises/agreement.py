@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridsieve.judge import windows
+from gridsieve.judge import assumptions, windows
 from gridsieve.judge.causes import Causes, near_a_limit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import together
@@ -11,6 +11,7 @@ from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
 from gridsieve.judge.terms import (
+    CALM,
     FAULTY,
     NEAR_LIMIT,
     OK,
@@ -104,7 +105,8 @@ class Agreement(Check):
             yield from self._beyond_help(chunk, off[:, 0] > limit)
             # Promises 3 and 5 forbid a node to move without a neighbor, or without its disk.
             able = chunk.healthy & self.timeline.can_commit[chunk.stretch] & is_converter
-            yield "must_hold", np.asarray(~able.any(axis=1) | (self.graph.size == 1))
+            able &= self.timeline.piece_size[chunk.stretch] > 1
+            yield "must_hold", np.asarray(~able.any(axis=1))
 
         return self._gauge(chunk, "mean", "mean voltage off", off, limit, describe, exceptions())
 
@@ -176,9 +178,11 @@ class Agreement(Check):
         worst = np.fmax.reduce(judged[chunk.new], None, initial=self.worst.get(figure, -1.0))
         if worst >= 0:
             self.worst[figure] = finite(worst)
-        self.ledger.exercised |= self.ledger.gauge(
-            chunk, clause, judged, (_widened(chunk, limit), "pu"), describe, exceptions
-        )
+        widened = _widened(chunk, limit), "pu"
+        self.ledger.gauge(chunk, clause, judged, widened, describe, exceptions)
+        # Moving loads can widen a tolerance until anything passes, which tests nothing.
+        tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)
+        self.ledger.exercised |= bool((judged[chunk.new][tested[chunk.new]] >= 0).any())
         return np.asarray(np.fmax.reduce(values, axis=1) > limit)
 
     def _trust(self, chunk: Chunk) -> None:

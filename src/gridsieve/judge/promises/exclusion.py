@@ -54,7 +54,10 @@ class Exclusion:
             return
         rounds = windows.lately(lagging[::-1], _LONGEST)[::-1] & enough
         bound, limit = self._bound(chunk, isolated, np.flatnonzero(rounds))
-        due = np.minimum(windows.streak(bound), _LONGEST + 1)
+        # A reinstatement voids an accuser's word, so the clock goes by the f + 1 that stand.
+        ages = np.sort(windows.streak(own == HIJACKED) * isolated, axis=1)
+        oldest = ages[:, [-1 - setting.case.settings.control.f]]
+        due = np.minimum(windows.streak(bound), oldest).clip(max=_LONGEST + 1)
 
         def describe(row: int, node: int) -> tuple[str, str, str]:
             names = setting.graph.names

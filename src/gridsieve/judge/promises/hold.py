@@ -5,7 +5,17 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.terms import DEGRADED, HIJACKED, JOINING, NOTICE, OK, STALE, TIMELY, Array
+from gridsieve.judge.terms import (
+    DEGRADED,
+    HIJACKED,
+    JOINING,
+    NEVER,
+    NOTICE,
+    OK,
+    STALE,
+    TIMELY,
+    Array,
+)
 
 
 def moved(chunk: Chunk, still: Array) -> tuple[Array, Array]:
@@ -48,10 +58,11 @@ class Hold(Check):
         shunned = chunk.held & (STALE | HIJACKED) != 0
         lost = (shunned.any(axis=0) | (chunk.silence.max(axis=0) >= 0))[None]
         alone = np.full(chunk.present.shape, -1, np.int32)
+        shunned_for = chunk.streak("shunned", shunned) - 1
         for node in np.flatnonzero(self.graph.by_observer(np.logical_and, lost, True)).tolist():
             edges = self.graph.listening(node)
-            unusable = np.maximum(chunk.silence[:, edges], windows.streak(shunned[:, edges]) - 1)
-            least = unusable.min(axis=1, initial=len(chunk.rounds))
+            unusable = np.maximum(chunk.silence[:, edges], shunned_for[:, edges])
+            least = unusable.min(axis=1, initial=NEVER)
             alone[:, node] = np.minimum(least, chunk.awake[:, node])
         return alone
 

@@ -12,9 +12,10 @@ from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.commits import FirstRow
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED
+from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
 
-TOLD = 50  # rounds of connection after which a neighbor has heard of an isolation
+STORED = 50  # rounds of connection after which a neighbor has an isolation on its disk
+_UNLUCKY = 1e-9  # a run of losses that is less likely than this does not happen
 HANDED_BACK = 100  # rounds of connection in which it must hand that back
 
 
@@ -67,7 +68,12 @@ class Isolations:
     def must_hold(self, edge: int, round: int, last: int) -> bool:
         """Whether the subject was isolated in this round, and no order lifts that by ``last``."""
         spell = self._spell(edge, round)
-        if spell is None or self._orders(edge, spell.start - ORDER, last):
+        if spell is None or self._orders(edge, spell.start, last):
+            return False
+        # An order from just before it may lift it too, until the observer has had time to obey.
+        if self._orders(edge, spell.start - ORDER, spell.start) and not self._obeyed(
+            edge, spell.start, round
+        ):
             return False
         subject = int(self._graph.subject[edge])
         return not (self._orders(edge, -1, round) and self._timeline.is_honest(subject, round))
@@ -79,10 +85,14 @@ class Isolations:
             return False
         since = self._timeline.during(ends[-1], self._timeline.rounds)
         clean = self._timeline.honest[since, self._graph.subject[edge]].all()
+        stored = self._obeyed(edge, ends[-1], round)
+        return bool(clean) and stored and self._orders(edge, -1, ends[-1])
+
+    def _obeyed(self, edge: int, since: int, last: int) -> bool:
+        """Whether in these rounds the observer had the time and the disk to carry out an order."""
         timeline, observer = self._timeline, self._graph.observer[edge]
         able = timeline.running[:, observer] & (timeline.disk[:, observer] == 0)
-        stored = timeline.first_spell(able, ends[-1], ORDER, round - ORDER) is not None
-        return bool(clean) and stored and self._orders(edge, -1, ends[-1])
+        return timeline.first_spell(able, since, ORDER, last - ORDER) is not None
 
     def _synced(self, chunk: Chunk) -> None:
         rows = chunk.changes
@@ -128,7 +138,7 @@ class Isolations:
         self._ledger.gauge(
             chunk,
             "rounds until a reinstatement",
-            np.where(overdue, windows.streak(overdue), -1),
+            np.where(overdue, chunk.streak("order overdue", overdue), -1),
             (ORDER, "rounds"),
             describe,
         )
@@ -170,19 +180,42 @@ class Isolations:
             hasty = [at for one, at in self._trusting if one == edge and since <= at <= deadline]
             if back and not (hasty and since == start.round):
                 continue
-            restarts = self._setting.faults.restarts
-            wiped = [one.round for one in restarts if one.node == witness and not one.intact]
-            remembers = max((round for round in wiped if round <= deadline), default=0)
             for spell in spells:
-                told = timeline.first_spell(joined, max(spell.start, remembers), TOLD)
-                if (
-                    told is not None
-                    and told + TOLD < min(spell.until, start.reset)
-                    and timeline.honest[timeline.during(told, deadline), witness].all()
-                    and self.must_hold(edge, spell.start, deadline)
-                ):
+                heard = self._heard(link, joined, spell, start.reset, deadline)
+                if heard is not None and self.must_hold(edge, heard, deadline):
                     self._forgot(start, edge, witness, min(hasty) if back else None, deadline)
                     return
+
+    def _heard(
+        self, link: int, joined: Array, spell: IsolationSpan, reset: int, deadline: int
+    ) -> int | None:
+        """When the link's far end had heard of an isolation, if it still knew at the deadline.
+
+        It has heard once a message has surely got through. That outlasts a restart only if there
+        was time to store it, and the disk is kept.
+        """
+        timeline, witness = self._timeline, self._graph.subject[link]
+        during, sent = timeline.during(spell.start, reset), self._graph.back[link]
+        usable = joined[during]
+        loss = timeline.loss[during, sent].max(initial=_UNLUCKY, where=usable)
+        flight = timeline.flight[during, sent].max(initial=0, where=usable)
+        delivery = math.ceil(math.log(_UNLUCKY, loss)) + int(flight) + 1 + self._setting.start_up
+        restarts = [
+            one
+            for one in self._setting.faults.restarts
+            if one.node == witness and one.round <= deadline
+        ]
+        wipes = [one for one in restarts if not one.intact]
+        for rounds, forgets in ((delivery, restarts), (STORED, wipes)):
+            since = max([spell.start, *(one.round for one in forgets)])
+            told = timeline.first_spell(joined, since, rounds)
+            if (
+                told is not None
+                and told + rounds < min(spell.until, reset)
+                and timeline.honest[timeline.during(told, deadline), witness].all()
+            ):
+                return told + rounds
+        return None
 
     def _forgot(
         self, start: FirstRow, edge: int, witness: int, ok: int | None, deadline: int

@@ -19,7 +19,7 @@ from gridsieve.judge.terms import (
     VERDICT_NAMES,
 )
 
-FALSE_ISOLATION = "no honest node is isolated"
+_FALSE_ISOLATION = "no honest node is isolated"
 
 
 class Stale(Check):
@@ -57,7 +57,7 @@ class Stale(Check):
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
-            self.ledger.fail(FALSE_ISOLATION, round, self.names[observer], words, name, grave=True)
+            self.ledger.fail(_FALSE_ISOLATION, round, self.names[observer], words, name, grave=True)
 
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held

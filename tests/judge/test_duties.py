@@ -1,0 +1,147 @@
+"""When a duty of `caught` begins and ends, and what becomes of each liar in the figures."""
+
+import pytest
+from judge_rigs import broken, calm, event, island
+from judge_spoiling import holds, pair
+
+from gridsieve.judge import chunks
+
+ISOLATED = ("caught", "rounds until a liar is isolated")
+BLIND = {"policy": "trim"}  # it never marks anybody
+
+
+def lie(at, **keys):
+    return event(at, "hijack", "i/0", attack="offset", share=0.001, **keys)
+
+
+def glitch(at, node):
+    return event(at, "sensor", node, until=at + 1, sensor="line", fault="bias", size=0.001)
+
+
+def pauses(node, first, every):
+    return [event(at, "pause", node, until=at + 1) for at in range(first, 400, every)]
+
+
+def first_break(verdict):
+    return verdict.findings["caught"].violations[0].round
+
+
+@pytest.mark.parametrize("until", [{}, {"until": 55}], ids=["for good", "briefly"])
+@pytest.mark.parametrize(
+    "gap",
+    [event(51, "pause", "i/0", until=52), event(60, "cut", "i/0", until=61), glitch(60, "i/3")],
+    ids=["a pause", "a cut", "outside the assumptions"],
+)
+def test_a_gap_of_one_round_stops_the_clock_for_one_round(tmp_path, gap, until):
+    verdict = calm(tmp_path / "run", lie(50, **until), gap, rounds=100, control=BLIND).judge()
+    assert first_break(verdict) == 71
+
+
+def test_a_liar_that_restarts_is_due_for_the_lies_that_follow(tmp_path):
+    events = lie(50), event(51, "crash", "i/0", until=80)
+    assert ISOLATED in broken(calm(tmp_path / "run", *events, rounds=200, control=BLIND).judge())
+
+
+@pytest.mark.parametrize(
+    ("fault", "clause"),
+    [
+        (lie(50), ISOLATED[1]),
+        (
+            event(50, "hijack", "i/0", attack="forge", share=0.9),
+            "rounds until a forger is left out",
+        ),
+        (
+            event(50, "sensor", "i/0", sensor="voltage", fault="dead"),
+            "rounds until a sensor is faulty",
+        ),
+    ],
+)
+def test_pauses_that_come_again_and_again_switch_nothing_off(tmp_path, fault, clause):
+    run = calm(tmp_path / "run", fault, *pauses("i/0", 50, 45), rounds=400)
+    assert run.judge().promises["caught"] == "held"
+    run.drop("verdicts", "subject == 'i/0' and round >= 50")
+    assert ("caught", clause) in broken(run.judge())
+
+
+def test_an_isolation_that_a_full_disk_holds_up_is_due_once_it_has_room(tmp_path):
+    full = event(40, "disk", "i/1", until=100, fault="full")
+    run = calm(tmp_path / "run", full, lie(50, until=55), rounds=200)
+    holds(run)
+    run.set("verdicts", f"{pair('i/1', 'i/0')} and verdict == 'hijacked'", verdict="suspect")
+    assert first_break(run.judge()) == 120
+
+
+def test_a_duty_that_never_falls_due_inside_the_assumptions_is_a_named_excuse(tmp_path):
+    second = event(55, "sensor", "i/3", sensor="line", fault="bias", size=0.001)
+    verdict = calm(tmp_path / "run", lie(50), second, rounds=100, control=BLIND).judge()
+    assert verdict.promises["caught"] == "not_exercised"
+    assert {one.excuse for one in verdict.findings["caught"].excused} == {"neighbors"}
+
+
+@pytest.mark.parametrize("pause", [[], [event(500, "pause", "i/2", until=501)]])
+def test_a_fault_that_the_stated_errors_can_hide_need_be_named_only_once(
+    tmp_path, monkeypatch, pause
+):
+    fault = event(210, "sensor", "i/2", sensor="current", fault="bias", size=0.16)
+    run = calm(tmp_path / "run", fault, *pause, rounds=600, isle=island("i") | {"droop": 0.01})
+    run.drop("verdicts", "subject == 'i/2' and round >= 210")
+    for observer in ("i/0", "i/1", "i/3", "i/4"):
+        run.mark(220, observer, "i/2", "faulty")
+        run.mark(230, observer, "i/2", "trusted")
+    monkeypatch.setattr(chunks, "CELLS", 1)
+    assert run.judge().promises["caught"] == "held"
+
+
+def test_a_lie_from_before_a_reinstatement_is_no_proof_against_readings(tmp_path):
+    spoof = event(150, "hijack", "i/0", attack="spoof", share=0.3)
+    run = calm(
+        tmp_path / "run", lie(20, until=30), event(50, "reinstate", "i/0"), spoof, rounds=200
+    )
+    holds(run)
+    run.mark(199, "i/1", "i/0", "hijacked")
+    assert ("caught", "readings alone isolate nobody") in broken(run.judge())
+
+
+def test_reinstating_an_honest_accuser_ends_its_duty(tmp_path):
+    events = lie(20, until=22), lie(100, until=102), event(110, "reinstate", "i/1")
+    holds(calm(tmp_path / "run", *events, rounds=200))
+
+
+def test_and_gives_the_island_its_time_to_hear_of_the_next_accuser(tmp_path):
+    run = calm(tmp_path / "run", lie(20, until=22), event(101, "reinstate", "i/1"), rounds=200)
+    run.set("events", "do == 'hijack'", kind="stealth")
+    run.drop("verdicts", "subject == 'i/0' and observer in ['i/6', 'i/7'] and round > 20")
+    for observer in ("i/6", "i/7"):
+        run.mark(21, observer, "i/0", "suspect")
+    run.mark(100, "i/6", "i/0", "hijacked")
+    run.mark(101, "i/7", "i/0", "trusted")
+    assert first_break(run.judge()) == 150
+
+
+def test_a_liar_that_is_isolated_after_a_cut_was_in_reach(tmp_path):
+    events = event(40, "cut", "i/0", until=80), lie(50)
+    verdict = calm(tmp_path / "run", *events, rounds=120).judge()
+    (liar,) = verdict.liars
+    assert (liar.fate, liar.isolated_by, liar.neighbors) == ("isolated", 4, 4)
+    assert verdict.isolation_rounds.max == liar.rounds_to_isolation >= 30
+
+
+@pytest.mark.parametrize("between", [[], [event(60, "reinstate", "i/0")]])
+def test_an_isolation_is_not_credited_to_an_earlier_hijack(tmp_path, between):
+    stealth = event(20, "hijack", "i/0", until=40, attack="stealth")
+    verdict = calm(tmp_path / "run", stealth, *between, lie(150), rounds=180).judge()
+    assert [liar.fate for liar in verdict.liars] == ["unnoticed", "isolated"]
+    assert verdict.isolation_rounds.max <= 20
+
+
+def test_a_neighbor_whose_log_ends_with_its_host_leaves_no_liar_uncaught(tmp_path):
+    run = calm(tmp_path / "run", lie(50), rounds=120)
+    run.drop("verdicts", "observer == 'i/1' and round >= 51")
+    assert run.judge().uncaught == 1
+    run.measure("lost", 51, None, "i/1", detail="host")
+    assert (run.judge().uncaught, run.judge().liars[0].fate) == (0, "isolated")
+
+
+def test_a_hijack_whose_lies_another_has_told_already_leaves_nothing_open(tmp_path):
+    same = [event(at, "hijack", "i/0", attack="constant", share=0.9) for at in (20, 40)]
+    holds(calm(tmp_path / "run", *same, rounds=80))
