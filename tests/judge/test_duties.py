@@ -145,3 +145,8 @@ def test_a_neighbor_whose_log_ends_with_its_host_leaves_no_liar_uncaught(tmp_pat
 def test_a_hijack_whose_lies_another_has_told_already_leaves_nothing_open(tmp_path):
     same = [event(at, "hijack", "i/0", attack="constant", share=0.9) for at in (20, 40)]
     holds(calm(tmp_path / "run", *same, rounds=80))
+
+
+def test_an_earlier_isolation_that_an_order_voids_later_leaves_no_liar_uncaught(tmp_path):
+    events = lie(20, until=22), lie(100, until=102), event(160, "reinstate", "i/1")
+    assert calm(tmp_path / "run", *events, rounds=200).judge().uncaught == 0

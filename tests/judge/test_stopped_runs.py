@@ -1,6 +1,7 @@
 """Runs in which some islands got less far than others, or never began."""
 
 import pyarrow.parquet as pq
+import pytest
 from judge_rigs import broken, calm, event, island, record
 from judge_spoiling import inconclusive, rows
 
@@ -57,3 +58,13 @@ def test_or_if_its_liar_was_down(tmp_path):
     events = event(5, "crash", "i/0"), event(10, "hijack", "i/0", attack="random")
     run = calm(tmp_path / "run", *events, rounds=40, expect={"at_most": {"uncaught": 0}})
     assert run.judge().exit_code == 4
+
+
+@pytest.mark.parametrize(("nodes", "real_time"), [(8, False), (1, True)])
+def test_rounds_in_which_controllers_were_frozen_are_not_judged(still, nodes, real_time):
+    frozen = [f"i/{at}" for at in range(nodes)]
+    still.info(engine="live")
+    still.drop("rounds", f"node in {frozen} and round >= 200")
+    still.measure("skipped", 200, None, *frozen)
+    verdict = still.judge()
+    assert (verdict.judged["range"], verdict.real_time) == (1 - 0.75 * nodes / 8, real_time)

@@ -235,3 +235,12 @@ def test_liars_and_those_not_isolated_are_counted_alike(tmp_path):
 def test_a_closed_standard_stream_changes_no_exit_status(uneventful, closed):
     command = shlex.join([sys.executable, "-m", "gridsieve", "verify", str(uneventful.path)])
     assert subprocess.run(f"{command} {closed}", shell=True, check=False).returncode == 0
+
+
+@pytest.mark.parametrize(("delay_ms", "long"), [(30, False), (50, True), (60, False)])
+def test_a_spike_is_long_if_a_connecting_links_own_delay_makes_it_so(tmp_path, delay_ms, long):
+    slow = event(0, "link", "i/0", delay_ms=delay_ms)
+    run = calm(tmp_path / "run", slow, rounds=100, network={"spike_rate": 0.05, "spike_ms": 60})
+    faults = run.read("faults").query("kind == 'long_spike'")
+    assert (len(faults) > 0) == long
+    assert ((faults.node == "i/0") | (faults.peer == "i/0")).all()

@@ -86,17 +86,30 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
         sure = (isle.connects[:, :, j] & near)[start : lie["until"]].all(axis=0)
         may = (isle.audible[:, j] & isle.alive & near)[start:].any(axis=0)
         holds = isle.holds[start:, :, j] == HIJACKED
+        # What follows a reinstatement is for another hijack, and what follows a new lie may be.
+        stop, renewed = (
+            min([isle.rounds, *(at for at in rounds if at and at > start)]) - start
+            for rounds in (
+                [row["round"] for row in isle.of("reinstate") if row["i"] == j],
+                [row["first_lie"] for row in isle.of("hijack") if row["i"] == j],
+            )
+        )
+        holds[stop:] = False
         never = ~holds.any(axis=0)
-        sure &= near[start : start + 51].all(axis=0)  # not about to be hijacked itself
+        unsure = ~holds[:renewed].any(axis=0) | (holds[0] & ~holds[:stop].all(axis=0))
+        due = start + 50 + 5 * lie["spec"].get("every", 0)
+        sure &= near[start : due + 1].all(axis=0)  # not about to be hijacked itself
+        sure &= isle.running[min(due, isle.rounds - 1) :].any(axis=0)  # nor gone for good
         figures["uncaught"] += [lie["node"]] * bool((never & sure).any())
-        figures["maybe uncaught"] += [lie["node"]] * bool((never & may).any() or never.all())
+        figures["maybe uncaught"] += [lie["node"]] * bool((unsure & may).any() or never.all())
         took = holds.argmax(axis=0)
         for i in np.flatnonzero(sure):  # it was in reach until it did
             sure[i] = (isle.connects[:, i, j] & near[:, i])[start : start + took[i] + 1].all()
         least = took[sure].max(initial=0) * (
-            not (never & may).any() and took[sure].min(initial=1) > 0
+            not (unsure & may).any() and took[sure].min(initial=1) > 0
         )
-        figures["took"].append([least, took.max()])
+        again = np.diff(holds, axis=0, prepend=True) & holds  # after an earlier one lapsed
+        figures["took"].append([least, max(took.max(), again.argmax(axis=0).max())])
     for what, out in outside_limits(isle).items():
         for k in np.flatnonzero(out.any(axis=0)):
             figures["incidents"] += [(isle.buses[k], what, a) for a, _ in spans(out[:, k])]

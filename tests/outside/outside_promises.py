@@ -385,7 +385,8 @@ def caught(isle: Island) -> Iterator[str]:
         proven[event["round"] :, event["i"]] |= not harmless
         if event["first_lie"] is not None and event["first_lie"] < isle.rounds:
             yield from liar_caught(isle, event)
-    wrong = (isle.holds == HIJACKED) & isle.honest[:, :, None] & (~isle.honest & ~proven)[:, None]
+    isolates = np.diff(isle.holds == HIJACKED, axis=0, prepend=False) & (isle.holds == HIJACKED)
+    wrong = isolates & isle.honest[:, :, None] & (~isle.honest & ~proven)[:, None]
     yield from first(isle, wrong, "hijacked for its readings alone")
     for event in isle.of("sensor"):
         yield from sensor_caught(isle, event)

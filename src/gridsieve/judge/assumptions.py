@@ -52,7 +52,7 @@ class Coverage:
             "safe": chunk.rounds >= QUIET,
         }
         # The other promises are about each controller, so a round counts by those on record.
-        recorded = 1 - chunk.setting.timeline.unrecorded[chunk.stretch].mean(axis=1)
+        recorded = 1 - chunk.setting.timeline.away[chunk.stretch].mean(axis=1)
         for promise in PROMISES:
             judged = inside(chunk, promise) * further.get(promise, recorded)
             self.judged[promise] += float(judged[chunk.new].sum())

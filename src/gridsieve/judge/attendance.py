@@ -24,6 +24,7 @@ class Turnout:
     due: int = 0
     present: int = 0
     overrun: int = 0  # run, but not done when the next round was due
+    stalled: int = 0  # not due, as measured faults kept the whole island from running
     link_rounds: int = 0
     latest_ms: float = 0.0
     bins: Counter[int] = field(default_factory=Counter)
@@ -41,6 +42,12 @@ class Turnout:
     @property
     def missed_fraction(self) -> float:
         return (self.due - self.present + self.overrun) / max(self.due, 1)
+
+    @property
+    def lost_fraction(self) -> float:
+        """With the rounds in which an island stood still."""
+        missed = self.due - self.present + self.overrun
+        return (missed + self.stalled) / max(self.due + self.stalled, 1)
 
     def lateness(self) -> Lateness:
         if not self.bins:
@@ -66,6 +73,8 @@ class Attendance:
         present, stopped = chunk.present[new], timeline.stopped[chunk.stretch[new]]
         turnout.due += int(np.count_nonzero(due[new]))
         turnout.present += int(np.count_nonzero(present))
+        still = timeline.away[chunk.stretch[new]].all(axis=1, keepdims=True)
+        turnout.stalled += int(np.count_nonzero(still & ~present))
         watching = (present & chunk.honest[new]).sum(axis=0)
         turnout.link_rounds += int(watching @ self._setting.graph.degree)
         self._stopped += np.array([stopped.sum(axis=0), (stopped & present).sum(axis=0)])

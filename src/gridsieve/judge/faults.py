@@ -3,6 +3,7 @@
 import math
 import re
 from collections import defaultdict
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -75,6 +76,13 @@ class Faults:
     def cleaned(self, node: int, hijacked: int) -> int:
         """The round of the reinstatement that undoes a hijack of this round."""
         return min((at for at in self.reinstated[node] if at > hijacked), default=NEVER)
+
+    def forgets(self, node: int, after: int) -> int:
+        """When a node next restarts, or is hijacked or reinstated, and so may lose its marks."""
+        restarts = (one.round for one in self.restarts if one.node == node)
+        hijacks = (one.start for one in self.effects["hijacked"] if one.where == node)
+        rounds = chain(restarts, hijacks, self.reinstated[node])
+        return min((at for at in rounds if at > after), default=NEVER)
 
     def _add(
         self, what: str, start: int, until: int, where: Array | int, amount: float = 0

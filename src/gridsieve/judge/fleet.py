@@ -115,7 +115,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         named = _some([f"event {hit.number} ({hit.node})" for hit in idle])
         notes.append(f"These hijacks never came to tell a lie, and tested nothing: {named}.")
     policies = (scenario.control_of(island).policy for island in scenario.islands)
-    missed = turnout.missed_fraction
+    on_time = turnout.lost_fraction <= _MOST_MISSED
     verdict = Verdict(
         name=scenario.name,
         seed=scenario.seed,
@@ -125,7 +125,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         rounds=scenario.rounds,
         rounds_run=run.rounds_run,
         slowdown=run.slowdown,
-        real_time=run.engine == "live" and run.slowdown <= 1 and missed <= _MOST_MISSED,
+        real_time=run.engine == "live" and run.slowdown <= 1 and on_time,
         status=worst(["held", *promises.values()]),
         promises=promises,
         judged={
@@ -136,7 +136,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         false_alarms=sum(island.false_alarms for island in islands),
         uncaught=sum(island.uncaught for island in islands),
         isolation_rounds=_spread(took for one in outcomes for took in one.isolation_rounds),
-        missed_round_fraction=missed,
+        missed_round_fraction=turnout.missed_fraction,
         late_ms=turnout.lateness(),
         cpu_us_per_controller_round=1e6 * run.cpu_seconds / max(turnout.present, 1),
         inconclusive=_few([*problems, *doubts]),

@@ -160,7 +160,11 @@ class Liars:
                 else:
                     delay += lie.delivered - min(other.sent for other in lies.values())
             until = min(cleaned, max(renewed, self._written(edge, hit.first_lie, limit)))
-            waits = (Wait(edge, hit.first_lie, until, wanted) for wanted in (HIJACKED, LEFT_OUT))
+            forgotten = self._setting.faults.forgets(graph.observer[edge], hit.first_lie)
+            waits = (
+                Wait(edge, hit.first_lie, until, wanted, forgotten=forgotten)
+                for wanted in (HIJACKED, LEFT_OUT)
+            )
             group.append(Told(edge, delay, *map(self._watch.add, waits)))
         return hijack
 

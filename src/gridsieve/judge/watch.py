@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from gridsieve.judge.chunks import Chunk
-from gridsieve.judge.terms import TRUSTED, Array
+from gridsieve.judge.terms import NEVER, TRUSTED, Array
 
 # For each round of a chunk: how far a wait's clock advances, and how far it may have got.
 Clock = Callable[[Chunk], tuple[Array, Array | int]]
@@ -21,6 +21,7 @@ class Wait:
     until: int
     wanted: int  # a mask of verdicts
     clock: Clock | None = None
+    forgotten: int = NEVER  # an older mark need last only until this round
     met: int | None = None  # the first round from `start` with such a verdict
     already: bool = False  # whether that verdict is older than `start`
     waited: int = 0  # on the clock
@@ -30,15 +31,19 @@ class Wait:
 
     def see(self, chunk: Chunk) -> bool:
         """Go on from the last round that was seen, and say whether the wait is over."""
-        first, stop = self.start + self.seen, min(self.until, chunk.stop)
-        if first >= stop:
+        first = self.start + self.seen
+        if first >= min(self.until, chunk.stop):
             return first >= self.until
-        rows = slice(first - chunk.first, stop - chunk.first)
         marked = chunk.held[:, self.edge] & self.wanted != 0
+        if not self.seen and first and self.wanted != TRUSTED and marked[first - chunk.first - 1]:
+            self.already = True
+        stop = min(self.until, chunk.stop)
+        rows = slice(first - chunk.first, stop - chunk.first)
         held = marked[rows]
-        if not self.seen:
-            self.already = self.wanted != TRUSTED and first > 0 and marked[rows.start - 1]
         old = np.logical_and.accumulate(held) & self.already
+        if first < self.forgotten <= stop and old[self.forgotten - first - 1]:
+            self.met = self.start
+            return True
         fresh = np.flatnonzero(held & ~old)
         self.seen, self.already = stop - self.start, bool(old[-1])
         self.met = first + int(fresh[0]) if len(fresh) else self.start if self.already else None

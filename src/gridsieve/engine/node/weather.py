@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 NO_LIE: Final = -1
 _HARMLESS_ROUNDS: Final = 10  # a delay or gap of up to this is no fault
+_CONNECTS_ROUNDS: Final = 5  # the most steady delay of a link that connects
 _EPOCH: Final = 256  # streams are seeded afresh this often, so that a restart need not replay all
 _NEVER: Final = 1 << 62
 
@@ -75,6 +76,8 @@ class _Direction:
 def can_spike_long(scenario: Scenario) -> bool:
     network = scenario.network
     delay = rounds_of(network.spike_ms, scenario.round_ms)
+    if any(event.do == "link" and event.delay_ms for event in scenario.events):
+        delay += _CONNECTS_ROUNDS
     return network.spike_rate > 0 and network.spike_rounds > 0 and delay >= _HARMLESS_ROUNDS
 
 
@@ -96,8 +99,21 @@ def long_spikes(scenario: Scenario, sender: str, receiver: str, end: i64) -> lis
             spikes[-1][1] = round + network.spike_rounds
         random.random()
         random.random()
-    delay = rounds_of(network.spike_ms, scenario.round_ms)
-    return [(a, b + delay) for a, b in spikes if max(delay, b - a) > _HARMLESS_ROUNDS]
+    links = [one for one in scenario.events if one.do == "link" and _covers(one, sender, receiver)]
+    spans = []
+    for first, stop in spikes:
+        delay = max(_spike_delay(scenario, links, at) for at in range(first, stop))
+        if delay >= _HARMLESS_ROUNDS and max(delay, stop - first) > _HARMLESS_ROUNDS:
+            spans.append((first, stop + delay))
+    return spans
+
+
+def _spike_delay(scenario: Scenario, links: list[Event], round: int) -> int:
+    """With the link's steady delay, unless that alone keeps it from connecting."""
+    steady_ms = math.fsum([event.delay_ms for event in links if event.active(round)])
+    if rounds_of(steady_ms, scenario.round_ms) > _CONNECTS_ROUNDS:
+        steady_ms = 0.0
+    return rounds_of(steady_ms + scenario.network.spike_ms, scenario.round_ms)
 
 
 @final

@@ -167,10 +167,7 @@ class Duties:
             self._bound[sending, told.edge].all() and timeline.running[reading, observer].all()
         ):
             return since
-        restarts = (one.round for one in setting.faults.restarts if one.node == observer)
-        hijacks = (one.start for one in setting.faults.effects["hijacked"] if one.where == observer)
-        orders = (at for at in setting.faults.reinstated[observer] if at > read)  # they void it
-        return min([hijack.cleaned, *orders, *(at for at in (*restarts, *hijacks) if at > since)])
+        return min(hijack.cleaned, setting.faults.forgets(observer, read))
 
     def _connected(self, edge: int, chunk: Chunk) -> Array:
         result: Array = self._bound[chunk.stretch, edge]
