@@ -54,6 +54,7 @@ def drawn(request, tmp_path_factory):
         run.write("verdicts", run.read("verdicts").query("round <= 100"))
         table, values = draw.choice(SPOILS)
         run.set(table, "node >= 'i/3' and 300 <= round < 850", **values)
+        run.set("rounds", "node == 'i/2' and 210 <= round < 800", committed=1.0)
     return run
 
 

@@ -84,11 +84,10 @@ class CommitCheck:
         hindered = ~timeline.can_commit[chunk.stretch]
         settled = fresh | (setpoint == committed) | ~chunk.running | ~chunk.honest
         moves = np.abs(setpoint - windows.last_known(setpoint)) > 0
-        moved_at = windows.latest(moves)
-        owing = windows.streak(moved_at > windows.latest(settled))
-        if hindered.any():  # a node that cannot commit keeps the promise by not moving
-            able = windows.streak(moved_at > windows.latest(settled | hindered))
-            owing = np.where(moves, owing, able)
+        owing = chunk.streak("owing", chunk.accrued("moves", moves, ~settled) > 0)
+        # A node that cannot commit keeps the promise by not moving.
+        able = chunk.accrued("moves while able", moves, ~settled & ~hindered) > 0
+        owing = np.where(moves, owing, chunk.streak("owing while able", able))
 
         def describe_wait(row: int, node: int) -> tuple[str, str]:
             words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"
