@@ -159,6 +159,7 @@ THOUSANDS = ["9.000", "25.000", "12.000", "4.000"]
         (table("time\tshop", HOURS, THOUSANDS, "\t"), {"unit": "w"}, "two ways.*decimal"),
         (table("time,all (%)", HOURS), {}, "multiply = 0.01"),
         (table("time,P (kW)", HOURS), {"columns": {"shop": "P (kW)"}}, 'unit = "kw"'),
+        (table("time,I (A) mean", HOURS), {"columns": {"shop": "I (A) mean"}}, "a unit, and"),
         (table("time,shop\n,W", HOURS), {}, 'unit = "w"'),
         (table("day,shop", "Mon|Tue|Wed|Total"), {"step_s": 3600}, "line 5.*totals"),
         (table("time,shop", "00:00|01:00|02:00|"), {"step_s": 3600}, "line 5.*totals"),
@@ -194,6 +195,10 @@ def test_a_row_without_values_keeps_its_step(site, gap):
 @pytest.mark.parametrize("gap", ["#N/A", '""'])
 def test_a_gap_in_a_table_of_one_column_keeps_its_step(site, gap):
     assert site.day(f"shop\n10\n{gap}\n30\n40\n", **KW, step_s=3600) == [10, 10, 30, 40]
+
+
+def test_an_empty_first_row_keeps_its_step_too(site):
+    assert site.day("shop,mill\n,\n20,2\n30,3\n40,4\n", **KW, step_s=3600) == [10, 20, 30, 40]
 
 
 def test_an_unlabelled_sum_at_the_end_is_pointed_out(site):

@@ -25,7 +25,7 @@ _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
 _THREADS = 8
-_STATED_UNIT = re.compile(r"%|(?<![^\W_])[km]?wh?(?=[)\]]?$)")  # in a heading
+_STATED_UNIT = re.compile(r"%|(?<![^\W_])([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)")  # in a heading
 _FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
 _DAY_S = 86400
 _PICK = (
@@ -373,6 +373,8 @@ class _Reader:
         profile, settings = self._profile, self._settings
         seconds = {id(column.seconds): column.seconds for column in columns}
         self._first = zero = min((found[0] for found in seconds.values()), default=0.0)
+        if self._times is None:
+            zero = 0.0  # the first step, even if its row is empty
         if profile.start is not None:
             if self._times is None:
                 raise (self._place / "start").error("a profile with step_s has no times")
