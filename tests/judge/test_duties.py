@@ -150,3 +150,43 @@ def test_a_hijack_whose_lies_another_has_told_already_leaves_nothing_open(tmp_pa
 def test_an_earlier_isolation_that_an_order_voids_later_leaves_no_liar_uncaught(tmp_path):
     events = lie(20, until=22), lie(100, until=102), event(160, "reinstate", "i/1")
     assert calm(tmp_path / "run", *events, rounds=200).judge().uncaught == 0
+
+
+def metered(tmp_path, fault, **keys):
+    """A meter at the end of one line, whose voltmeter breaks."""
+    isle = island("i", 4) | {"meters": [{"name": "m", "bus": "board"}]}
+    isle["buses"].append({"name": "board", "load_kw": 10})
+    isle["lines"].append({"from": "3", "to": "board", "ohm": 0.05})
+    isle["links"] += [[node, "m"] for node in "123"]
+    broke = event(100, "sensor", "i/m", sensor="voltage", fault=fault, **keys)
+    return calm(tmp_path / "run", broke, rounds=200, isle=isle)
+
+
+def test_a_meter_is_at_no_limit_so_its_broken_sensor_is_due(tmp_path):
+    run = metered(tmp_path, "dead")
+    assert run.judge().promises["caught"] == "held"
+    run.drop("verdicts", "subject == 'i/m' and round >= 100")
+    assert first_break(run.judge()) == 150
+
+
+@pytest.mark.xfail(
+    strict=True, reason="one far end cannot outvote a meter, which has no droop line"
+)
+def test_a_biased_meter_with_one_line_is_marked_faulty(tmp_path):
+    holds(metered(tmp_path, "bias", size=0.1))
+
+
+@pytest.mark.parametrize(
+    ("sensors", "load_kw", "due"),
+    [({"resolution_a": 0.1}, 0, False), ({"resolution_a": 0.1}, 2, True), ({}, 0, True)],
+)
+def test_a_dead_ammeter_is_due_unless_a_healthy_one_could_read_the_same(
+    tmp_path, sensors, load_kw, due
+):
+    isle = island("i", 4)
+    for bus in isle["buses"]:
+        bus["load_kw"] = load_kw
+    dead = event(100, "sensor", "i/2", sensor="current", fault="dead")
+    run = calm(tmp_path / "run", dead, rounds=200, isle=isle, sensors=sensors)
+    run.write("verdicts", run.read("verdicts").query("round < 100"))
+    assert run.judge().promises["caught"] == ("broken" if due else "not_exercised")

@@ -96,3 +96,13 @@ def test_nor_does_silence_with_a_liar_about(run, round, verdict, blamed):
 def test_false_alarms_are_counted(run, round, observer, subject, verdict, alarms):
     run.mark(round, observer, subject, verdict)
     assert run.judge().false_alarms == alarms
+
+
+@pytest.mark.parametrize(("round", "blamed"), [(620, False), (621, False), (640, True)])
+def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still, round, blamed):
+    still.add_event(0, "link", "i/1", loss=0.05)
+    still.add_event(500, "hijack", "i/0", "i/2", until=620, attack="stealth")
+    still.add_event(620, "reinstate", "i/0", "i/2")
+    still.mark(round, "i/3", "i/1", "faulty")
+    still.mark(round + 1, "i/3", "i/1", "trusted")
+    assert still.judge().promises["stale"] == ("broken" if blamed else "held")

@@ -324,7 +324,7 @@ def arrival(isle: Island, hijack: dict, i: int, rounds: int) -> int | None:
 def liar_caught(isle: Island, hijack: dict) -> Iterator[str]:
     j, start, spec, attack = hijack["i"], hijack["first_lie"], hijack["spec"], hijack["kind"]
     every, options = spec.get("every"), spec.get("options", {})
-    if (attack in PLAIN_LIES and not options) or "spare" in options:
+    if attack in PLAIN_LIES or "spare" in options:
         rounds = 20 + 5 * (every or 0)
         told = [i for i in isle.neighbors(j) if arrival(isle, hijack, i, rounds) is not None]
         late = list(deadline(isle, j, start, rounds, [HIJACKED], told))
@@ -345,9 +345,14 @@ def sensor_caught(isle: Island, fault: dict) -> Iterator[str]:
         return
     far = FAR[name] + 3 * isle.scenario["converters"]["droop_error"] * (name == "share")
     off = abs(isle.column[f"sensed_{name}"] - isle.column[name])[:, j] > far
-    off |= fault["kind"] == "dead"
+    sheet = isle.scenario["sensors"]
+    if name == "share" and (sheet.get("resolution_a") or not sheet["current_noise"]):
+        off |= (fault["kind"] == "dead") & (abs(isle.column["share"][:, j]) > 0.05)  # not idle
+    else:
+        off |= fault["kind"] == "dead"
     off |= (fault["kind"] == "bias") & (abs(spec.get("size", 0)) > far) & (isle.breaks[:, j] == 1)
     counts = ~np.any(isle.grid.at_limit(isle.column["share"]), axis=0)[:, j]
+    counts |= not isle.grid.converts[j]  # a meter has no limit to be at
     for i in isle.neighbors(j):
         for a, b in spans((off & isle.connects[:, i, j] & isle.honest[:, j])[start:end]):
             rounds = np.flatnonzero(counts[start + a : start + b])

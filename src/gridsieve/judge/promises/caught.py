@@ -122,7 +122,8 @@ class Caught(Check):
         if not off.any():
             return
         glaring = self._far_off(chunk, unhidable=True) & bound
-        counts = bound & ~(chunk.at_floor | chunk.at_ceiling)[:, graph.subject]
+        limited = (chunk.at_floor | chunk.at_ceiling) & self.setting.grid.is_converter
+        counts = bound & ~limited[:, graph.subject]
         named = held & (FAULTY | HIJACKED) != 0
         unnamed = chunk.streak("sensor unnamed", ~named)
         owed = off & (unnamed >= chunk.streak("sensor off", off))
@@ -168,6 +169,17 @@ class Caught(Check):
         promised = SHARE_OFF + _PER_DROOP_ERROR * settings.converters.droop_error
         return max(promised, unhidable * (2 * voltmeter + ammeter + noise) / droop)
 
+    def _idle(self, event: Event) -> float:
+        """Up to this share, a dead ammeter gives the samples of a healthy one on an idle converter.
+
+        Any other sensor shows that it is dead by repeating itself.
+        """
+        settings, island = self.setting.case.settings, self.setting.case.island
+        sensors, step = settings.sensors, settings.sensors.steps(island)[1]
+        if event.sensor == "voltage" or (sensors.current_noise and not step):
+            return -math.inf
+        return SIGMAS * sensors.current_noise + step / 2 + sensors.voltage_error / island.droop
+
     def _far_off(self, chunk: Chunk, *, unhidable: bool) -> Array:
         """The edges whose subject is honest, and has a sensor dead or far off."""
         off = np.zeros(chunk.present.shape, bool)
@@ -182,7 +194,9 @@ class Caught(Check):
             # By its size, for a sound sensor's noise may take single readings under the limit.
             large = abs(event.size or 0) > limit
             far = (error > limit) | (large and event.fault == "bias") & (error > limit / 2)
-            far |= event.fault == "dead" or (large and event.fault == "noise")
+            far |= large and event.fault == "noise"
+            if event.fault == "dead":
+                far |= ~(error <= self._idle(event))
             off[:, node] |= far & (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
         result: Array = (off & chunk.honest)[:, self.graph.subject]
         return result

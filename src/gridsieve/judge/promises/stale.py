@@ -114,7 +114,9 @@ class Stale(Check):
         clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
         faulty, silent = blamed == FAULTY, chunk.silence > 0
-        groundless = clean[:, None] | (faulty & silent) | (inside & (faulty | silent))
+        # A mark may rest on a message from when the island was still outside the assumptions.
+        settled = ~windows.lately(~inside, NOTICE)
+        groundless = clean[:, None] | (faulty & silent) | (settled & faulty) | (inside & silent)
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
         bad = alarms & groundless & late & chunk.honest[:, graph.observer]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)
