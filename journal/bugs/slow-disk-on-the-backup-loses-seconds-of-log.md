@@ -5,6 +5,4 @@ A model that tested the hosts found it. With syncs of 2 s on the backup, a destr
 Each segment held a connection until the backup had synced it. A new segment is now acknowledged once the backup has it in memory: to lose it then takes the loss of both hosts. After any broken connection
 the sender asks again what the backup has. Old segments still wait for the disk, in batches, so that a long log cannot fill the backup's memory. Batching alone would have left a lag of one sync.
 
-The backup was also chosen by heartbeats alone, so a host whose launcher hung, or whose TCP port was cut off, stayed the backup. One that owes an answer for 0.75 s is now passed over.
-
 The test is `test_a_destroyed_host_loses_little_while_its_backup_is_amiss`. The finder's case now loses 2 rounds. The hosts' protocol has changed, so all hosts need the same release.

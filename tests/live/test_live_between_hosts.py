@@ -179,7 +179,7 @@ def test_a_wiped_host_fetches_its_log_from_every_backup(three, part):
 
 
 def test_the_pace_leaves_a_round_for_the_way_to_a_plant(part, write, tmp_path):
-    write(scenario(20))
+    write(scenario(60))
     (tmp_path / "sitecustomize.py").write_text("import time\n" + FAR_AWAY)
     first = part(0, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
     second = part(1, 2, "--spread")
@@ -190,7 +190,7 @@ def test_the_pace_leaves_a_round_for_the_way_to_a_plant(part, write, tmp_path):
 
 def test_a_remote_python_may_lie_in_the_home_folder(start, write, tmp_path):
     """In place of ssh, a shell here runs the command that ssh would send."""
-    write(scenario(20))
+    write(scenario(60))
     (tmp_path / "my python").write_text(f'#!/bin/sh\nexec "{sys.executable}" "$@"\n')
     (tmp_path / "my python").chmod(0o700)
     ssh = """sh -c 'for last; do :; done; exec sh -c "$last"' ssh"""
@@ -248,3 +248,10 @@ def test_a_full_disk_on_another_host_is_a_failure_in_the_folder(three, amiss, it
     assert "host 1" in failure and "No space left" in failure
     assert first.summary["status"] == "inconclusive"
     assert first.manifest["hosts"][1]["lost"] == (its_log == "lost")
+
+
+def test_the_parts_that_host_0_starts_get_every_value_that_toml_has(start, write, tmp_path):
+    (tmp_path / "chatty.py").write_text(CHATTY)
+    control = '[control]\npolicy = "chatty.py:Chatty"\n'
+    write(scenario(60) + control + "options = { limit = inf, since = 2026-01-01 }")
+    start("out", "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread").ends(0)

@@ -101,6 +101,39 @@ def test_after_gather_the_next_run_is_a_new_one_and_both_can_be_gathered(start, 
     assert copy.rounds_of("isle-0/1") == old.rounds_of("isle-0/1")
 
 
+def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write, tmp_path):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+
+    def leave(command) -> None:
+        command.says("started")
+        first.wait(30)
+        command.process.terminate()
+        command.ends(0)
+
+    leave(second)
+    leave(part(1, 2, *SPREAD))
+    first.process.terminate()
+    first.ends(0)
+    assert "disk=keep" in first.faults("restart", node="isle-0/1")[0]["detail"]
+    old = first.manifest["run"]
+    first.out.rename(tmp_path / "kept")
+    second, first = (part(index, 2, *SPREAD) for index in (1, 0))
+    run_on_and_stop(first, first, second)
+    assert first.manifest["run"] != old and not first.faults("restart")
+
+
+def test_gather_from_hosts_writes_nothing_into_a_folder_of_other_things(part, write, tmp_path):
+    write(scenario(ENDLESS))
+    first, _ = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(20)
+    first.kill()
+    (tmp_path / "mine").mkdir()
+    (tmp_path / "mine/notes.txt").touch()
+    part(0, 2, "--wait", 1, out="mine", verb=["gather"]).ends(2)
+    assert len(files(tmp_path / "mine")) == 1
+
+
 def test_gather_copies_nothing_of_a_later_run_into_a_finished_folder(start, write, tmp_path):
     write(scenario(40))
     hosts = [*two_hosts(), "--data", "parts", "--wait", 6]

@@ -142,7 +142,7 @@ def gather(
 
         for trouble in commands.collect(folder, machines):
             terminal.note(trouble)
-        parts += (machines.folder(folder),) if machines.is_guest else ()
+        parts += (commands.part_of(folder, machines),) if machines.is_guest else ()
     with ExitStack() as lock:
         lock.enter_context(_holding(folder, parts, waits=machines is not None))
         try:

@@ -9,6 +9,7 @@ from gridsieve.engine.cluster import saved as parts
 from gridsieve.engine.cluster.client import Caller
 from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.joining import NewRunCalled
 from gridsieve.engine.cluster.messages import Answer, Hello, Refused, Request, Welcome
 from gridsieve.engine.cluster.peer import Cluster
 from gridsieve.engine.cluster.saved import Out, PartFile, run_in
@@ -45,17 +46,24 @@ def run(
         scenario, hosts.folder(out), slowdown, hosts.here, hosts.names, addresses, hosts.spread
     )
     part.first_port, part.wait_s = hosts.port + 1, hosts.wait_s
-    with ExitStack() as exits:
-        peers = Peers()
-        if not part.alone:
-            part.secret = secret or hosts.secret()
-            parts.check_folder(part, out)
-        exits.enter_context(_guest_folder(part, out) if part.host else gathering(out, workers))
-        if not part.alone:
-            config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
-            remotes = exits.enter_context(closing(Remotes(config, addresses)))
+    if part.alone:
+        with gathering(out, workers):
+            return Launcher(part, Peers(), progress).run()
+    part.secret = secret or hosts.secret()
+    parts.check_folder(part, out)
+    config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
+
+    def take_part() -> None:
+        folder = _guest_folder(part, out) if part.host else gathering(out, workers)
+        with folder, closing(Remotes(config, addresses)) as remotes:
             peers = Cluster(part, out, hosts, remotes.tend, (progress or Silent()).note)
-        Launcher(part, peers, progress).run()
+            Launcher(part, peers, progress).run()
+
+    try:
+        take_part()
+    except NewRunCalled:
+        parts.set_aside(part.folder)
+        take_part()
 
 
 def collect(
@@ -69,6 +77,9 @@ def collect(
     mark = Mark(run=run or run_in(out) or run_in(folder))
     if other := difference(mark, Mark(run=run_in(folder))):
         raise InputError(f"{folder}: this is a part of {other}")
+    unstarted = (out / "scenario.toml").exists() and not (out / "run.json").exists()
+    if not (hosts.is_guest or mark.run or unstarted or hosts.may_use(out, {FOLDER})):
+        raise folders.taken(out)
     caller, interrupts = (
         Caller(hosts, addresses, secret or hosts.secret(), None, mark),
         Interrupts(),

@@ -20,6 +20,10 @@ from gridsieve.runfolder import folders
 ASKING_S = 1.0  # for answers that a host can do without
 
 
+class NewRunCalled(InputError):
+    """The run that this host has left is over, and host 0 is calling the roll of another."""
+
+
 class Found(NamedTuple):
     nonce: str
     origin: Out  # host 0's folder
@@ -90,20 +94,24 @@ class Joiner:
             return found
         if all_tried and self._past.judged:
             raise folders.taken(self._out)
+        saved, chair = self._past.file.saved, self.welcomes.get(0)
+        if all_tried and saved is not None and saved.left and chair and chair[0].calling:
+            raise NewRunCalled
         for host, trouble in list(self._troubles.items()):
             if isinstance(trouble, Refusal) and (host == 0 or (trouble.started and all_tried)):
                 raise trouble.error()
         if self._roll_call is not None:
             came = self._roll_call.all_came()
             return Found(self._roll_call.nonce, Out.of(self._out)) if came else None
-        if self.is_called() and (chair := self.welcomes[0][0]).nonce:
-            return Found(chair.nonce, chair.origin)
+        if chair and self.is_called() and chair[0].nonce:
+            return Found(chair[0].nonce, chair[0].origin)
         return None
 
     def _started(self) -> list[Found]:
         """What this host's own disk and each answer say of a run that it can rejoin."""
         part, past, saved, runs = self._part, self._past, self._past.file.saved, []
-        if saved is not None and not past.judged and (saved.ended or saved.boot == boot_id()):
+        trusted = saved is not None and not (past.judged or saved.left)
+        if saved is not None and trusted and (saved.ended or saved.boot == boot_id()):
             epoch = -math.inf if saved.ended else saved.epoch
             runs.append(Found(saved.terms.nonce, saved.origin, saved.terms, epoch))
         for host, (welcome, moment) in list(self.welcomes.items()):
@@ -129,8 +137,8 @@ class Joiner:
         if self._past.run:
             return (
                 f"no other host has told this one the run's time in {hosts.wait_s:g} s, which it "
-                "needs after a reboot or on an empty disk. Try again, or finish the run with "
-                f"`gridsieve gather`. Its records are in {self._part.folder}"
+                "needs after a reboot, on an empty disk or once it has left. Try again, or finish "
+                f"the run with `gridsieve gather`. Its records are in {self._part.folder}"
             )
         error = self._troubles.get(0)
         trouble = (error.strerror or str(error)).lower() if error else "no new run"

@@ -286,7 +286,9 @@ class Cluster(Peers):
         """Host 0 collects every log. The others serve theirs until it has, and keep them."""
         part, server, interrupts = self._part, self._server, self._interrupts
         if leaving:
-            if not self._leave() and interrupts.interrupted:
+            if self._leave():
+                self._save(left=bool(part.host))
+            elif interrupts.interrupted:
                 raise SimulatorError(self._not_collected())
             return
         if self._file.saved is not None:

@@ -50,6 +50,7 @@ class Saved(msgspec.Struct):
     out: Out = Out()
     origin: Out = Out()  # host 0's
     incarnation: int = 0  # the last that ran on this disk
+    left: bool = False  # it was told to end while the run went on, and host 0 took its log
     has_every_event: bool = False  # of those that host 0 has numbered
 
     @property

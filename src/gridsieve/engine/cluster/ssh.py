@@ -5,6 +5,7 @@ round 0 a part ends when that pipe closes. From then on it needs host 0 no more 
 """
 
 import os
+import pickle
 import re
 import shlex
 import signal
@@ -72,14 +73,14 @@ class _Remote:
             raise InputError(f"--ssh: cannot run {command[0]}: {error.strerror}") from None
         data = hosts.data and hosts.data.absolute()
         theirs = replace(hosts, index=host, bind=None, secret_file=None, data=data)
-        told = msgspec.json.encode(msgspec.structs.replace(config, hosts=theirs), enc_hook=str)
-        Thread(target=self._send, args=(told + b"\n",), daemon=True).start()
+        told = pickle.dumps(msgspec.structs.replace(config, hosts=theirs))
+        Thread(target=self._send, args=(told,), daemon=True).start()
 
-    def _send(self, line: bytes) -> None:
+    def _send(self, told: bytes) -> None:
         assert self.process.stdin is not None
         with suppress(OSError, ValueError):  # its exit status tells why it does not read
-            while line:
-                line = line[self.process.stdin.write(line) :]
+            while told:
+                told = told[self.process.stdin.write(told) :]
 
     def complaint(self) -> str:
         text = _tail(self._output).decode(errors="replace").strip()
@@ -162,14 +163,12 @@ def _tail(file: IO[bytes]) -> bytes:
 
 
 def main() -> None:
-    """The far end: do what the first line of standard input says."""
+    """The far end: do what standard input says."""
     from gridsieve.engine.cluster import commands
 
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     with open(0, "rb", closefd=False) as told:
-        config = msgspec.json.decode(
-            told.readline(), type=RemoteConfig, dec_hook=lambda to, x: to(x)
-        )
+        config: RemoteConfig = pickle.load(told)  # from whoever may run any command here
     start = _Start()
 
     def end_with_input() -> None:
