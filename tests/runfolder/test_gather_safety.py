@@ -108,6 +108,17 @@ def test_tables_stay_if_their_logs_have_lost_a_segment(tmp_path, released):
     assert len(rows(own, "rounds")) == 2 * 125
 
 
+def test_a_finished_folder_is_left_as_it_is_whatever_its_hosts_still_hold(tmp_path):
+    own, said = tmp_path / "own", []
+    gathered(own, host(0) + host(1))
+    (own / "run.json").write_text(json.dumps(json.loads((own / "run.json").read_text())))
+    manifest.write(own, sync=False)  # as another version wrote it
+    before = everything(own)
+    for name, segments in ("some", host(1)), ("all", host(0) + host(1)):
+        gather(own, [save(tmp_path / name, segments)], note=said.append)
+    assert (everything(own), said) == (before, [])
+
+
 def test_the_user_is_told_why_tables_stay(shell):
     gathered(shell.folder / "o", host(0, end=None))
     flip(log.files(shell.folder / "o")[0], -10)
@@ -135,11 +146,12 @@ def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path
     assert manifest.problems(own) == []
 
 
-def test_a_host_that_rejoined_a_gathered_folder_has_not_damaged_its_stores(tmp_path):
+@pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["rejoined", "copied again"])
+def test_a_store_that_was_written_after_a_gathering_is_not_damaged(tmp_path, more):
     put_store(tmp_path, "isle/a", image(40))
     gathered(tmp_path, host(0, range(50), end=None))
     put_store(tmp_path, "isle/a", image(90))
-    gathered(tmp_path, host(0, range(60, 100), end=None))
+    gathered(tmp_path, host(0, more, end=None))
     assert manifest.problems(tmp_path) == []
     assert store.read(tmp_path / "state/isle/a").setpoint == 1.09
 

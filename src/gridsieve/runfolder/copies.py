@@ -31,11 +31,14 @@ class Disk:
     """A folder that may hold stores."""
 
     folder: Path
-    digests: dict[str, str]  # of those that it was sealed with, and that nobody has run on since
+    digests: dict[str, str]  # of the files that it was sealed with, if it was
+    rounds: int  # that the run had got to by then
 
-
-def name_of(node: str) -> str:
-    return f"state/{node}/{store.FILE_NAME}"
+    def has_lost(self, name: str, data: bytes | None) -> bool:
+        """Whether a sealed store is gone or altered. Its controller may have run on, though."""
+        if self.digests.get(name) in (None, _digest(data)):
+            return False
+        return data is None or store.parse(data).damaged or store.last_write(data)[0] < self.rounds
 
 
 def keep(
@@ -46,12 +49,12 @@ def keep(
     The first disk is the run folder's own. If a sealed store is lost or altered, and nothing can
     give it back, none is written, and its name and digest are returned.
     """
-    name = name_of(node)
+    name = f"state/{node}/{store.FILE_NAME}"
     found = {disk.folder: data for disk in disks for data in _read(disk.folder / name)}
     lost = {
         disk.folder: disk.digests[name]
         for disk in disks
-        if disk.digests.get(name) not in (None, _digest(found.get(disk.folder)))
+        if disk.has_lost(name, found.get(disk.folder))
     }
     sound = {folder: data for folder, data in found.items() if folder not in lost}
     own = sound.get(disks[0].folder) if disks else None

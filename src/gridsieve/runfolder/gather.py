@@ -76,11 +76,15 @@ def gather(
     drafts.discard(folder / names.DRAFT)
     before, listed = saved_info(folder), manifest.listed(folder)
     altered = manifest.differences(folder, listed)
-    if "run.json" in altered:
-        before = None
-    kept = saved_info(folder) or RunInfo(engine="unknown")
+    kept = before or RunInfo(engine="unknown")
     if not found.entries and (listed or kept.rounds_run or kept.format == 1):
         return kept
+    restarts = any(first for _, first in found.history.incarnations)  # 0.2.0 could overlook one
+    if kept.complete and listed and not restarts and not manifest.problems(folder):
+        _remove_logs(folder)
+        return kept
+    if "run.json" in altered:
+        before = None
 
     with drafts.begun(folder) as draft:
         made = _make(draft, found, before, scenario, workers)
@@ -96,9 +100,15 @@ def gather(
             arrived = not altered
         else:
             arrived = drafts.move_in(draft, sync=sync)
-    if info.complete and arrived and (folder / FOLDER).exists():
-        drafts.discard((folder / FOLDER).rename(folder / names.DRAFT))
+    if info.complete and arrived:
+        _remove_logs(folder)
     return info
+
+
+def _remove_logs(folder: Path) -> None:
+    """All at once, so that a kill leaves no part of them to pass for the whole."""
+    if (folder / FOLDER).exists():
+        drafts.discard((folder / FOLDER).rename(folder / names.DRAFT))
 
 
 def _make(
@@ -129,7 +139,7 @@ def _make(
     info.gone = list(losses.gone(history, scenario.round_ms))
     if as_run is not scenario:
         folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
-    disks = [_disk(one, history) for one in found.folders if info.engine != "virtual"]
+    disks = [_disk(one) for one in found.folders if info.engine != "virtual"]
     lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
     if _is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
@@ -160,21 +170,9 @@ def _is_as_sealed(folder: Path, name: str) -> bool:
     return digest is None or not manifest.differences(folder, {name: digest})
 
 
-def _disk(folder: Path, history: History) -> Disk:
-    """A host that has rejoined since the folder was sealed has written to its stores."""
-    sealed, hosts = saved_info(folder), history.start.hosts if history.start else []
-    since = sealed.rounds_run if sealed else 0
-    rejoined = {
-        host for host, first in history.incarnations if max(since, 1) <= first < AFTER_THE_END
-    }
-    written = {
-        copies.name_of(node)
-        for at, host in enumerate(hosts)
-        if at in rejoined
-        for node in host.nodes
-    }
-    listed = manifest.listed(folder)
-    return Disk(folder, {name: listed[name] for name in listed.keys() - written})
+def _disk(folder: Path) -> Disk:
+    info = saved_info(folder)
+    return Disk(folder, manifest.listed(folder), info.rounds_run if info else 0)
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:
