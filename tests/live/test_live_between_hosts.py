@@ -178,6 +178,30 @@ def test_a_wiped_host_fetches_its_log_from_every_backup(three, part):
     wait_for(lambda: logged(second, 1) >= killed - 50, 10)
 
 
+def test_the_log_of_a_host_that_stays_away_outlasts_its_backup(three):
+    first, second, third = three(0, "", "--wait", 9)
+    first.reach(150)
+    killed = second.kill(first)
+    shutil.rmtree(second.out)
+    wait_for(lambda: logged(first, 1) >= killed - 50, 15)
+    third.kill(first)
+    shutil.rmtree(third.out)
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert len(first.rounds_of("isle-1/0")) >= killed - 60
+
+
+def test_a_host_that_is_frozen_over_a_stop_does_not_lengthen_the_run(three):
+    first, second, third = three(0, "")
+    third.signal_all(signal.SIGSTOP)
+    end = operator.stop(first.out)
+    first.reach(end + 50)
+    third.signal_all(signal.SIGCONT)
+    for command in (first, second, third):
+        command.ends(0)
+    assert first.summary["rounds_run"] == end and not first.faults("lost")
+
+
 def test_the_pace_leaves_a_round_for_the_way_to_a_plant(part, write, tmp_path):
     write(scenario(60))
     (tmp_path / "sitecustomize.py").write_text("import time\n" + FAR_AWAY)

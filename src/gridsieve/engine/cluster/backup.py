@@ -7,10 +7,11 @@ backup, so that there are two copies again.
 import bisect
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from threading import Thread
 
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client
-from gridsieve.engine.cluster.messages import Done, Frames, Get, List, Listing, Put
+from gridsieve.engine.cluster.messages import Done, Frames, Get, List, Listing, Put, Welcome
 from gridsieve.engine.cluster.saved import of_rounds
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.recorder import SEGMENT_S
@@ -20,6 +21,7 @@ CONNECTIONS = 8  # to each backup: a lost packet holds up only the segment on it
 _BACKLOG_CONNECTIONS = 2  # so that a new backup's old segments leave room for the new ones
 _RECENT = 16  # segments
 _PATIENCE_S = 3 * SEGMENT_S  # so that a packet or two may be lost
+_LOOKS = 4  # at a host, before it counts as away
 _OLD_AT_ONCE = 32
 _KEYS_AT_ONCE = 512
 
@@ -152,6 +154,37 @@ class Backup:
                 bisect.insort(chosen.lacking, key)
         self._seen = held.count
         self._newest = max([self._newest, *chosen.lacking[-1:]])
+
+
+class Keeper:
+    """While a host stays away, its backup has the only copy of its log. This makes a second.
+
+    ``others`` are its other candidates. As each of them does the same, two copies are kept up.
+    """
+
+    def __init__(self, caller: Caller, held: HostLog, others: list[int], wait_s: float) -> None:
+        self._caller = caller
+        self._held = held
+        self._others = others
+        self._wait_s = wait_s
+        self._heard = time.monotonic()
+
+    def step(self, client: Client) -> None:
+        time.sleep(self._wait_s / _LOOKS)
+        with suppress(OSError):
+            client.ask(self._caller.hello(), Welcome)
+            self._heard = time.monotonic()
+        if time.monotonic() > self._heard + self._wait_s:
+            self._copy(client.host)
+
+    def _copy(self, absent: int) -> None:
+        keys = self._held.of_host(absent)
+        for host in self._others if keys else []:
+            with suppress(OSError), Client(self._caller, host) as client:
+                lacking = {*keys} - {*client.ask(List(absent), Listing).keys()}
+                for _ in send(client, self._held, sorted(lacking), synced=True):
+                    pass
+                return
 
 
 def send(client: Client, held: HostLog, keys: list[SegmentKey], synced: bool) -> Iterator[None]:

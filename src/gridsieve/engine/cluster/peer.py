@@ -13,7 +13,7 @@ import msgspec
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import saved as parts
-from gridsieve.engine.cluster.backup import Backup, send
+from gridsieve.engine.cluster.backup import Backup, Keeper, send
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Expected, Refusal
 from gridsieve.engine.cluster.collector import SILENT_SHARE, Collector
 from gridsieve.engine.cluster.hosts import Hosts
@@ -224,6 +224,11 @@ class Cluster(Peers):
             return (int(host), int(incarnation)) if heard else (backups[0], 0)
 
         self._backup = Backup(self._caller, self._held, backups, target)
+        for host in self._others:
+            if part.host in (candidates := part.layout.backups(host)) and len(candidates) > 1:
+                candidates.remove(part.host)
+                keeper = Keeper(self._caller, self._held, candidates, part.wait_s * SILENT_SHARE)
+                self._spawn(host, keeper.step, lambda: not self._ended)
         if part.host == 0:  # its terminal shows the isolations of the whole fleet
             for host in self._others:
                 self._spawn(host, _Listener(self._heard).step, lambda: not self._ended)
