@@ -16,3 +16,5 @@ law. **Cost.** On 2 cores, `check tarnvale` takes 9.6 s, where it took 1.5.
 **What failed.** The trials at fixed loads were not enough. Of 339 event-free scenarios from the wide fuzzer that they passed, 22 broke
 `agreement` in the run, mostly with estimates a little apart over a grid at rest. Testing the estimates too would have been a copy of the
 judge. So `check` also runs the island without attacks and faults, as far as a budget allows, and reports the judge's own verdict.
+On 1,000 fresh scenarios without events it then passed 790, and none of those failed. That is so by construction, as each fitted the
+budget. Of the 210 that it did not pass, 172 failed; the others were slow to settle, swung within the promises, or left an assumption.
