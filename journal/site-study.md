@@ -31,7 +31,8 @@ and the best of those are tried on all nodes and purchases. Two studies of the h
 | three single links | 37%, 30%, 20% | 39%, 32%, 23% |
 
 The first took 193 s and 1,682 CPU-seconds with 8 workers. The order holds but for near ties. One piece of advice does not: the four
-links were not worth their price on seed 1, and helped on seed 101. So 5% is too little to cover all of the search's luck.
+links were not worth their price on seed 1, and helped on seed 101. So 5% is too little to cover all of the search's luck,
+and a lead of 5 to 15% is now [a close call](bugs/study-advice-rests-on-luck.md).
 
 An attack may work with one seed's sensor errors and not the next one's. On a site of four converters, two seeds put a purchase at
 18% and eight seeds at 35%. So the default is eight, and the page gives the range.

@@ -1,9 +1,14 @@
 import json
+import shutil
+from pathlib import Path
 
 import pytest
-from report_rigs import HIJACK, copy, island, run
+from msgspec import structs
+from report_rigs import HIJACK, LIAR, copy, island, run
 
 import gridsieve
+from gridsieve.engine.progress import Silent
+from gridsieve.tools.charts import pages
 
 LIE = HIJACK | {"at": 210, "attack": "offset", "share": 0.3}
 NOISE = {"at": 20, "until": 60, "do": "sensor", "sensor": "current", "fault": "noise", "size": 0.1}
@@ -66,3 +71,121 @@ def test_other_grids_and_damaged_runs_are_refused(attacked, tmp_path):
     (folder / "plant.parquet" / "00001.parquet").unlink()
     with pytest.raises(gridsieve.SimulatorError, match=r"plant\.parquet"):
         gridsieve.compare(folder)
+
+
+def currents(result):
+    amperes = {
+        node: 1000 * kw / one.volts
+        for one in result.scenario.islands
+        for node, kw in zip(one.nodes, one.base_kw, strict=True)
+    }
+    plant = result.frame("plant")
+    plant["amperes"] = plant.share * plant.node.astype(str).map(amperes)
+    return plant.set_index(["round", "node"]).amperes
+
+
+def test_the_amperes_are_the_most_that_any_honest_converter_moved(tmp_path):
+    site = island()
+    for bus, kw in zip(site["buses"], (50, 5, 200, 200, 200, 200), strict=True):
+        bus |= {"rating_kw": kw, "load_kw": kw / 3}
+    drive = {"at": 210, "do": "hijack", "nodes": [LIAR], "attack": "drive"}
+    scenario = {"rounds": 260, "island": [site], "event": [drive | {"options": {"setpoint": 1.1}}]}
+    found = gridsieve.compare(scenario, out=tmp_path / "out", workers=1)
+    one, other = (currents(gridsieve.open_run(side.folder)) for side in found.runs)
+    most = (one - other).drop(LIAR, level="node").abs().max()
+    assert abs(found.current.real) == pytest.approx(most)
+
+
+def test_each_run_is_read_in_its_own_units(tmp_path):
+    high, low = (
+        run(tmp_path / str(volts), rounds=30, islands=[island() | {"volts": volts}])
+        for volts in (750, 380)
+    )
+    found = gridsieve.compare(high, low, workers=1)
+    assert found.voltage.real == pytest.approx(370, abs=10)
+    assert abs(found.current.real) == pytest.approx((currents(high) - currents(low)).abs().max())
+    assert found.words[0] == "The two scenarios differ in: island."
+
+
+def test_runs_of_two_lengths_are_compared_in_the_rounds_that_both_ran(tmp_path):
+    surge = {"at": 220, "do": "load", "island": "isle", "count": 6, "scale": 2.6}
+    keys = {"control": {"policy": "average"}}
+    long, short = (run(tmp_path / str(n), LIE, surge, rounds=n, **keys) for n in (450, 225))
+    found = gridsieve.compare(long, short, workers=1)
+    assert long.verdict.harm.unsafe_rounds > short.verdict.harm.unsafe_rounds
+    assert long.verdict.promises != short.verdict.promises
+    assert (found.added_unsafe_s, found.broken) == (0, [])
+    assert any("450 and 225 rounds" in line for line in found.words)
+    calm = run(tmp_path / "calm", rounds=450, **keys)
+    whole = gridsieve.compare(long, calm, workers=1).added_unsafe_s
+    assert whole == pytest.approx(long.verdict.harm.unsafe_rounds / 100)
+
+
+def test_a_change_of_the_controllers_is_not_blamed_on_the_attack(tmp_path):
+    plug_in = tmp_path / "mine.py"
+    plug_in.write_text(
+        "from gridsieve.control.screened import Screened\n"
+        "class Mine(Screened):\n"
+        "    def steer(self, own, message):\n"
+        "        return super().steer(own, message) + 0.0\n"
+    )
+    stored = run(tmp_path / "run", LIE, rounds=240, control={"policy": f"{plug_in}:Mine"})
+    before = gridsieve.compare(stored, out=tmp_path / "before", workers=1)
+    assert before.runs[0].folder == str(stored.folder)
+    plug_in.write_text(plug_in.read_text().replace("0.0", "0.001"))
+    after = gridsieve.compare(stored, out=tmp_path / "after", workers=1)
+    assert after.voltage.round >= LIE["at"] and "both sides were run again" in after.words[0]
+
+
+def test_a_run_of_the_first_release_is_not_set_against_todays_law(tmp_path):
+    folder = shutil.copytree(Path(__file__).parents[1] / "formats" / "run-1", tmp_path / "run")
+    hijacks = [event.at for event in gridsieve.open_run(folder).scenario.events if event.attack]
+    found = gridsieve.compare(folder, out=tmp_path / "out", workers=1)
+    assert min(found.voltage.round, found.current.round) >= min(hijacks)
+    assert "another version" in found.words[0]
+
+
+def test_a_stopped_run_is_compared_in_the_islands_that_ran(tmp_path, shell):
+    class Interrupt(Silent):
+        def advanced(self, round):
+            if round > 150:
+                raise KeyboardInterrupt
+
+    names = ["isle", "next", "last"]
+    lies = [HIJACK | {"at": 5, "nodes": [f"{name}/a"]} for name in names]
+    scenario = {"rounds": 400, "island": list(map(island, names)), "event": lies}
+    with pytest.raises(KeyboardInterrupt):
+        gridsieve.run(scenario, tmp_path / "run", engine="virtual", workers=1, progress=Interrupt())
+    shell("gather", "run", expect=3)
+    ran = {one.name for one in gridsieve.open_run(tmp_path / "run").verdict.islands}
+    found = json.loads(shell("compare", "run", "--json", expect=3).stdout)
+    assert {one["name"] for one in found["islands"]} == ran != set(names)
+    assert any("that only one of them ran" in note for note in found["notes"])
+
+
+def test_time_outside_the_limits_says_that_it_is_a_sum(compared):
+    assert any(line.endswith("s, summed over the islands.") for line in compared.words)
+
+
+@pytest.mark.parametrize("failure", [KeyboardInterrupt, gridsieve.SimulatorError])
+def test_a_comparison_that_is_cut_short_leaves_nothing(attacked, tmp_path, monkeypatch, failure):
+    def fail(*_, **__):
+        raise failure
+
+    monkeypatch.setattr(pages, "render", fail)
+    with pytest.raises(failure):
+        gridsieve.compare(attacked, out=tmp_path / "new" / "out", workers=1)
+    assert not (tmp_path / "new").exists()
+
+
+def test_a_rigs_run_is_refused_with_advice_that_works(attacked, monkeypatch):
+    rigged = structs.replace(attacked.scenario, rig=object())
+    monkeypatch.setattr(gridsieve.Run, "scenario", property(lambda _: rigged))
+    with pytest.raises(gridsieve.InputError, match=r"scenario\.toml --set rig=unset"):
+        gridsieve.compare(attacked)
+
+
+def test_json_holds_no_character_that_a_terminal_obeys(shell):
+    name = "a\x9b2J\u202e"
+    printed = shell("compare", name, "--json", expect=2).stdout
+    assert name in json.loads(printed)["error"] and printed.isascii()

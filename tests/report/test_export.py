@@ -9,10 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
-from gridsieve import api
+from gridsieve import api, workers
 from gridsieve.engine.progress import Silent
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.runfolder import archive
+from gridsieve.runfolder import archive, manifest
 from gridsieve.tools.export import export, write_csv
 
 
@@ -157,4 +157,69 @@ def test_a_damaged_table_is_named_and_leaves_nothing(attacked, tmp_path):
     (folder / "plant.parquet" / "00001.parquet").write_bytes(b"PAR1")
     with pytest.raises(SimulatorError, match=r"plant\.parquet/00001\.parquet is damaged"):
         export(folder, tmp_path / "out")
+    assert not (tmp_path / "out").exists()
+
+
+TAP = """
+from gridsieve.control.screened import Screened
+
+class Tap(Screened):
+    def prepare(self, own, message):
+        super().prepare(own, message)
+        for neighbor in own.neighbors:
+            for name in ("round", "share", "voltage"):
+                own.record(name, float(getattr(neighbor.message, name)), neighbor)
+"""
+SENSOR = {"at": 120, "until": 200, "do": "sensor", "nodes": [LIAR]}
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        {"at": 120, "do": "limit", "nodes": [LIAR], "max_kw": 2},
+        SENSOR | {"sensor": "current", "fault": "bias", "size": 0.4},
+        SENSOR | {"sensor": "voltage", "fault": "noise", "size": 0.005},
+        SENSOR | {"sensor": "voltage", "fault": "dead"},
+        {"at": 120, "until": 140, "do": "crash", "nodes": [LIAR]},
+    ],
+)
+def test_the_readings_are_those_that_a_neighbor_received(tmp_path, event):
+    (tmp_path / "tap.py").write_text(TAP)
+    result = run(tmp_path / "run", event, control={"policy": f"{tmp_path}/tap.py:Tap"})
+    export(result.folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == @LIAR")
+    scores = result.frame("scores").query("observer == 'isle/b' and subject == @LIAR")
+    heard = scores.pivot(index="round", columns="name", values="value").query("index > 20")
+    sent = rows.set_index("round").loc[heard["round"].astype(int)]
+    assert len(heard) > 250
+    np.testing.assert_allclose(sent.sent_sensed_share, heard.share, atol=1e-6)
+    np.testing.assert_allclose(sent.sent_sensed_voltage, heard.voltage, atol=1e-6)
+
+
+def test_a_driven_converter_does_not_lie(tmp_path):
+    drive = {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": "drive"}
+    events = drive | {"options": {"setpoint": 1.03}}, HIJACK | {"at": 90}
+    export(run(tmp_path / "run", *events, rounds=100).folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet")
+    assert rows.is_hijack.sum() == 40 and rows[rows.lying]["round"].tolist() == [*range(90, 100)]
+
+
+def test_a_measured_crash_is_labelled(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    crash = {"round": 20, "until": 45, "node": "calm/a", "kind": "restart"}
+    edit_table(folder / "faults.parquet", lambda rows: [*rows, crash])
+    manifest.write(folder)
+    export(folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == 'calm/a'")
+    assert rows[rows.label == "crash"]["round"].tolist() == [*range(20, 45)]
+
+
+@pytest.mark.parametrize("failure", [KeyboardInterrupt, SimulatorError])
+def test_an_export_that_is_cut_short_leaves_nothing(attacked, tmp_path, monkeypatch, failure):
+    def fail(*_):
+        raise failure
+
+    monkeypatch.setattr(workers, "each", fail)
+    with pytest.raises(failure):
+        export(attacked.folder, tmp_path / "out")
     assert not (tmp_path / "out").exists()

@@ -3,6 +3,7 @@
 import errno
 import functools
 import os
+import re
 import stat
 import sys
 import traceback
@@ -43,6 +44,11 @@ class Answer(NamedTuple):
     status: int = 0
 
 
+def _json_escape(found: re.Match[str]) -> str:
+    """JSON lets some characters stand that a terminal obeys."""
+    return f"\\u{ord(found[0]):04x}"
+
+
 def command(body: Callable[..., Answer]) -> click.Command:
     """Make a command of a function. Status 1 comes only from an answer, never from a failure."""
 
@@ -57,7 +63,8 @@ def command(body: Callable[..., Answer]) -> click.Command:
             data, words = {"error": cause, "exit_code": status}, ""
         try:
             if json:
-                click.echo(msgspec.json.format(msgspec.json.encode(data, enc_hook=os.fspath)))
+                encoded = msgspec.json.format(msgspec.json.encode(data, enc_hook=os.fspath))
+                click.echo(terminal.CONTROL.sub(_json_escape, encoded.decode()).encode())
             elif words:
                 terminal.show(words)
         except OSError as error:

@@ -226,7 +226,7 @@ class Wiretap:
     def __init__(self, dossier: Dossier) -> None:
         index = {name: node for node, name in enumerate(dossier.island.nodes)}
         self.cursor = tables.Cursor(
-            dossier.folder, dossier.groups["claims"], _CLAIMED, {"node": index}
+            dossier.folder, dossier.groups["claims"], (*_CLAIMED, "event"), {"node": index}
         )
         self._claimed = np.zeros(len(index), np.int64)  # each node's rounds with a claim so far
         self._most_claims = _FORMAT_1_CLAIMS if manifest.is_format_1(dossier.folder) else np.inf
@@ -237,9 +237,11 @@ class Wiretap:
             if hit.do == "hijack"
         ]
 
-    def sent(self, chunk: Chunk) -> Sent:
+    def sent(self, chunk: Chunk, readings: tuple[Array, Array] | None = None) -> Sent:
+        """``readings`` are those of the controllers' own messages; by default, as sensed."""
         silent = np.isnan(chunk.est_voltage[chunk.new])
-        values = [np.where(silent, np.nan, getattr(chunk, name)[chunk.new]) for name in _CLAIMED]
+        values = [np.array(getattr(chunk, name)[chunk.new]) for name in _CLAIMED]
+        values[2:] = readings or values[2:]
         rows = self.cursor.between(chunk.start, chunk.stop)
         cell = rows["round"] - chunk.start, rows["node"]
         with np.errstate(over="ignore", invalid="ignore"):
@@ -251,14 +253,19 @@ class Wiretap:
         for name, value in zip(_CLAIMED, values, strict=True):
             claimed = rows[name][furthest]
             value[cell] = np.where(np.isnan(claimed), np.nan, claimed)  # never a signalling one
-        lying = np.zeros(silent.shape, bool)
-        lying[cell] = True
-        claimed_rounds = self._claimed + lying.cumsum(axis=0)
+        recorded, lying = np.zeros((2, *silent.shape), bool)
+        recorded[cell] = True
+        # A driven converter's true messages are among the claims, since they mark the attack.
+        false = ~np.isin(
+            rows["event"], [hit.event for _, hit in self._hijacks if hit.kind == "drive"]
+        )
+        lying[rows["round"][false] - chunk.start, rows["node"][false]] = True
+        claimed_rounds = self._claimed + recorded.cumsum(axis=0)
         self._claimed = claimed_rounds[-1]
         unknown = np.zeros_like(lying)
         for node, hit in self._hijacks:
             unknown[hit.rows(chunk.start), node] = True
-        unknown &= (claimed_rounds >= self._most_claims) & ~lying & ~silent
+        unknown &= (claimed_rounds >= self._most_claims) & ~recorded & ~silent
         for value in values:
             value[unknown] = np.nan
         return Sent._make([*values, lying, unknown])

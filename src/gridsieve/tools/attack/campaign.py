@@ -20,6 +20,7 @@ from gridsieve.tools.attack.climb import Result, climb, shrink
 from gridsieve.tools.attack.plans import Space, Target
 from gridsieve.tools.fuzz.campaign import counts
 from gridsieve.tools.fuzz.trial import Extremes, Failure, attempt, exit_code, keep
+from gridsieve.tools.output import whole_or_none
 from gridsieve.workers import each
 
 _EXTREMES = {
@@ -104,7 +105,7 @@ def search(
     kinds = Counter(failure.kind for result in counted for failure in result.failures)
     caused = Counter(cause for result in counted for cause in result.trial.caused)
     return SearchOutcome(
-        policy=scenario.control.policy,
+        policy=", ".join(dict.fromkeys(target.peace.control.policy for target in space.targets)),
         trials=trials,
         failed=sum(bool(result.failures) for result in counted),
         kinds=dict(kinds.most_common()),
@@ -120,7 +121,9 @@ def search(
 
 def run(scenario: Scenario, out: Path, **limits: Any) -> SearchOutcome:
     """`search` with these arguments, and keep what was found in the new folder `out`."""
-    with folders.claim(out / "scenario.txt", f"{scenario.name}, seed {scenario.seed}\n"):
+    title = f"{scenario.name}, seed {scenario.seed}\n"
+    results = ["worst.toml", "other-*.toml", "profile-*.parquet", "attack.json"]
+    with whole_or_none(out / "scenario.txt", title, results):
         outcome = search(scenario, **limits)
         for number, attack in enumerate((outcome.worst, *outcome.others)):
             attack.file = str(out / (f"other-{number}.toml" if number else "worst.toml"))
@@ -142,6 +145,12 @@ def peaceful(scenario: Scenario, island: str | None, victim: str | None) -> list
         structs.replace(
             part,
             events=[e for e in part.events if e.named and not e.kind.changes_honesty],
+            programs=[
+                structs.replace(program, nodes=own)
+                for program in part.programs
+                if (own := [node for node in program.nodes if node in part.islands[0].nodes])
+            ],
+            expect=None,  # it is about the whole scenario, under its own hijacks
         )
         for part in split(scenario)
         if part.islands[0] in islands

@@ -10,14 +10,17 @@ from msgspec import Struct
 from gridsieve import api, notebook
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.grammar import counted
+from gridsieve.judge import hosts
 from gridsieve.judge.case import Case
-from gridsieve.judge.verdict import PROMISES, Harm
+from gridsieve.judge.verdict import PROMISES, Harm, Verdict
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive, Dossier
+from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.scenario import Scenario
 from gridsieve.tools.charts import pages
-from gridsieve.tools.compare import shifts
+from gridsieve.tools.compare import shifts, twins
 from gridsieve.tools.compare.shifts import IslandShifts, Shift
+from gridsieve.tools.output import whole_or_none
 from gridsieve.tools.report import fleet, page
 from gridsieve.tools.report.section import Drawing
 from gridsieve.workers import each
@@ -47,6 +50,7 @@ class Comparison(Struct, kw_only=True):
     voltage: Shift
     current: Shift
     islands: list[IslandShifts]  # the most different first
+    notes: list[str] = []  # what else differs. The figures above are of the rounds that both ran
 
     @property
     def words(self) -> list[str]:
@@ -59,9 +63,11 @@ class Comparison(Struct, kw_only=True):
             )
             if shift.node
         ]
+        summed = ", summed over the islands" * (len(self.islands) > 1)
         return [
+            *self.notes,
             *(found or ["No bus voltage and no honest converter's current differs."]),
-            f"Time outside the limits: {self.added_unsafe_s:+.2f} s.",
+            f"Time outside the limits: {self.added_unsafe_s:+.2f} s{summed}.",
             f"Promises that only the first run broke: {', '.join(self.broken) or 'none'}.",
         ]
 
@@ -77,19 +83,17 @@ def compare(
     if second is not None and len(runs) < 2:
         wrong = second if _is_run(first) else first
         raise InputError(f"{wrong}: not a run folder. Two things to compare must both be runs.")
-    scenario = runs[0].scenario if runs else api.resolve(first)  # type: ignore[arg-type]
-    twin = None if second else _without_attacks(scenario, runs[0] if runs else None)
-    if second is not None:
-        _check_alike(scenario, runs[1].scenario)
+    plan = None
+    if second is None:
+        scenario = runs[0].scenario if runs else api.resolve(first)  # type: ignore[arg-type]
+        plan = twins.Twins.of(scenario, runs[0] if runs else None)
+    else:
+        _check_alike(runs[0].scenario, runs[1].scenario)
     folder = notebook.folder(out)
-    with folders.claim(folder / "compare.json", "{}\n"):
-        for name, todo in (("attacked", None if runs else scenario), ("unattacked", twin)):
-            if todo is not None:
-                runs.append(
-                    api.run(todo, folder / name, engine="virtual", workers=workers, report=False)
-                )
-    titles = _TWINS if twin else [str(run.folder) for run in runs]
-    return _write(runs, titles, folder, workers)
+    with whole_or_none(folder / "compare.json", "{}\n", ["compare.html", *twins.FOLDERS]):
+        runs, notes = plan.run(folder, workers) if plan else (runs, _differences(*runs))
+        titles = _TWINS if plan else [str(run.folder) for run in runs]
+        return _write(runs, titles, notes, folder, workers)
 
 
 def _is_run(given: object) -> bool:
@@ -105,51 +109,92 @@ def _opened(given: object, workers: int | None) -> api.Run:
     return run
 
 
-def _without_attacks(scenario: Scenario, run: api.Run | None) -> Scenario:
-    rounds = run.verdict.rounds_run if run else scenario.rounds
-    events = [event for event in scenario.events if not event.kind.changes_honesty]
-    if len(events) == len(scenario.events):
-        raise InputError(f"{scenario.name} has no attack to leave out. Name a second run.")
-    return api.resolve(msgspec.structs.replace(scenario, events=events), rounds=rounds)
-
-
 def _check_alike(one: Scenario, other: Scenario) -> None:
     buses = [
-        [(island.name, island.nodes, [bus.name for bus in island.buses]) for island in own.islands]
+        [(island.name, island.points, len(island.converters)) for island in own.islands]
         for own in (one, other)
     ]
     if buses[0] != buses[1] or one.round_ms != other.round_ms:
         raise InputError("the two runs must have the same islands, buses and round_ms")
 
 
-def _write(runs: list[api.Run], titles: list[str], folder: Path, workers: int | None) -> Comparison:
-    archives = [Archive(run.folder) for run in runs]
-    cases = [
-        archive.cases(run.verdict.outside) for archive, run in zip(archives, runs, strict=True)
+def _differences(one: api.Run, other: api.Run) -> list[str]:
+    keys = [
+        field.encode_name
+        for field in msgspec.structs.fields(Scenario)
+        if getattr(one.scenario, field.name) != getattr(other.scenario, field.name)
     ]
-    measured = list(each(shifts.measure, list(zip(*cases, strict=True)), workers))
+    infos = [hosts.read(run.folder, []) for run in (one, other)]
+    marks = [info.mark or Mark() for info in infos]
+    notes = [f"The two scenarios differ in: {', '.join(keys)}."] * bool(keys)
+    if marks[0].version != marks[1].version or infos[0].format != infos[1].format:
+        notes.append("The two runs were made by different versions of gridsieve.")
+    elif changed := difference(*(Mark(plug_ins=mark.plug_ins) for mark in marks)):
+        notes.append(f"The second run has {changed}.")
+    return notes
+
+
+def _lengths(runs: list[api.Run], pairs: list[tuple[Case, Case]]) -> list[str]:
+    ran = {island.name for run in runs for island in run.verdict.islands}
+    notes = [
+        f"The runs differ in length: {one.rounds:,} and {other.rounds:,} rounds of "
+        f"{one.island.name}. Only the rounds that both ran are compared; the table is of each "
+        "whole run."
+        for one, other in pairs
+        if one.rounds != other.rounds
+    ][:1]
+    if missing := len(ran) - len(pairs):
+        notes.append(f"Left out: {counted(missing, 'island')} that only one of them ran.")
+    return notes
+
+
+def _broken(verdict: Verdict, ends: dict[str, int]) -> set[str]:
+    """Before each island's end."""
+    return {
+        promise
+        for promise, finding in verdict.findings.items()
+        if any(one.round < ends.get(one.island, 0) for one in finding.violations)
+    }
+
+
+def _unsafe_rounds(verdict: Verdict, ends: dict[str, int]) -> int:
+    """Before each island's end. Incidents may overlap."""
+    total, counted_to = 0, dict.fromkeys(ends, 0)
+    for one in (incident for incident in verdict.incidents if incident.island in ends):
+        start, until = max(one.round, counted_to[one.island]), min(one.until, ends[one.island])
+        total += max(until - start, 0)
+        counted_to[one.island] = max(start, until)
+    return total
+
+
+def _write(
+    runs: list[api.Run], titles: list[str], notes: list[str], folder: Path, workers: int | None
+) -> Comparison:
+    archives = [Archive(run.folder) for run in runs]
+    if not (pairs := shifts.paired(*runs)):
+        raise InputError("no island ran in both runs")
+    ends = {one.island.name: min(one.rounds, other.rounds) for one, other in pairs}
+    measured = list(each(shifts.measure, pairs, workers))
     order = sorted(range(len(measured)), key=lambda number: -measured[number].size)
-    summaries = list(map(_summary, runs, titles, (archive.scenario for archive in archives)))
+    broken = [_broken(run.verdict, ends) for run in runs]
+    unsafe = [_unsafe_rounds(run.verdict, ends) for run in runs]
     result = Comparison(
         page=str(folder / "compare.html"),
-        runs=summaries,
-        broken=[
-            name
-            for name in PROMISES
-            if summaries[0].promises[name] == "broken" != summaries[1].promises[name]
-        ],
-        added_unsafe_s=summaries[0].unsafe_s - summaries[1].unsafe_s,
-        voltage=max((island.voltage for island in measured), key=lambda shift: shift.size),
-        current=max((island.current for island in measured), key=lambda shift: shift.size),
+        runs=list(map(_summary, runs, titles, (archive.scenario for archive in archives))),
+        broken=[name for name in PROMISES if name in broken[0] - broken[1]],
+        added_unsafe_s=(unsafe[0] - unsafe[1]) * archives[0].scenario.round_ms / 1000,
+        voltage=shifts.greatest(island.voltage for island in measured),
+        current=shifts.greatest(island.current for island in measured),
         islands=[measured[number] for number in order],
+        notes=notes + _lengths(runs, pairs),
     )
     differing = [number for number in order if measured[number].size] or order
-    drawn = differing[: page.fitting([cases[0][number].island for number in differing])]
+    drawn = differing[: page.fitting([pairs[number][0].island for number in differing])]
     jobs = [
         (
             [
-                (own[number], archive.dossier(own[number].island.name))
-                for own, archive in zip(cases, archives, strict=True)
+                (case, archive.dossier(case.island.name))
+                for case, archive in zip(pairs[number], archives, strict=True)
             ],
             page.points(2 * len(drawn)),
         )
@@ -176,6 +221,7 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
     unsafe_s = verdict.harm.unsafe_rounds * scenario.round_ms / 1000
     extremes = fleet.extremes(verdict.harm, scenario.islands)
     incidents = counted(len(verdict.incidents), "incident")
+    summed = " in all islands together" * (len(verdict.islands) > 1)
     isolated = sum(liar.fate == "isolated" for liar in verdict.liars)
     return Summary(
         title=title,
@@ -187,8 +233,11 @@ def _summary(run: api.Run, title: str, scenario: Scenario) -> Summary:
         shown={
             "verdict": fleet.headline(verdict),
             "policy, seed, engine": f"{verdict.policy}, {verdict.seed}, {verdict.engine}",
-            **{one.what: f"{one.real} ({one.per_unit:.1%}) at {one.bus}" for one in extremes},
-            "outside the limits": f"{unsafe_s:.2f} s, {incidents}",
+            **{
+                one.what: f"{one.real} ({one.per_unit:.1%}) at {one.bus}, after start-up"
+                for one in extremes
+            },
+            "outside the limits": f"{unsafe_s:.2f} s{summed}, {incidents}",
             "liars isolated": f"{isolated} of {len(verdict.liars)}",
             "false alarms": str(verdict.false_alarms),
         },

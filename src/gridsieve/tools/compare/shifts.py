@@ -1,25 +1,27 @@
 """How far one run's grid lay from another's, round by round."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 import numpy as np
 from msgspec import Struct
 
+from gridsieve.api import Run
 from gridsieve.judge import chunks
 from gridsieve.judge.case import Case
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
+from gridsieve.runfolder.archive import Archive
 from gridsieve.tools.report.traces import rated_amperes
 
 
 class Shift(Struct, kw_only=True):
-    """The greatest difference: the first run's value less the second's."""
+    """The greatest difference in volts or amperes: the first run's value less the second's."""
 
     node: str = ""
     round: int = 0
-    per_unit: float = 0.0
-    real: float = 0.0  # in volts or amperes
+    per_unit: float = 0.0  # on the first run's base
+    real: float = 0.0
 
     @property
     def size(self) -> float:
@@ -36,30 +38,44 @@ class IslandShifts(Struct, kw_only=True):
         return max(self.voltage.size, self.current.size)
 
 
+def greatest(shifts: Iterable[Shift]) -> Shift:
+    return max(shifts, key=lambda shift: abs(shift.real))
+
+
 def measure(cases: tuple[Case, Case]) -> IslandShifts:
+    """Over the rounds that both ran."""
     island = cases[0].island
-    names = island.points
+    volts = [np.full(len(island.points), case.island.volts) for case in cases]
+    amperes = [np.array(rated_amperes(case.island)[: island.size]) for case in cases]
 
-    def greater(known: Shift, differences: Array, start: int, bases: list[float]) -> Shift:
-        differences = np.nan_to_num(differences)
-        row, bus = np.unravel_index(np.abs(differences).argmax(), differences.shape)
-        value = float(differences[row, bus])
-        found = Shift(
-            node=names[bus], round=start + int(row), per_unit=value, real=value * bases[bus]
-        )
-        return found if found.size > known.size else known
+    def shift(values: list[Array], bases: list[Array], start: int) -> Shift:
+        real = np.nan_to_num(values[0] * bases[0] - values[1] * bases[1])
+        row, bus = np.unravel_index(np.abs(real).argmax(), real.shape)
+        if not (most := float(real[row, bus])):
+            return Shift()
+        per_unit = most / float(bases[0][bus])
+        return Shift(node=island.points[bus], round=start + int(row), per_unit=per_unit, real=most)
 
-    voltage, current = Shift(), Shift()
+    voltages, currents = [Shift()], [Shift()]
     for one, other in zip(*map(_grid_rows, cases), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
-        volts = one.bus_voltage[both] - other.bus_voltage[both]
-        shares = (one.share[both] - other.share[both]) * (one.honest[both] & other.honest[both])
-        voltage = greater(voltage, volts, one.start, [island.volts] * len(names))
-        current = greater(current, shares, one.start, rated_amperes(island))
-    return IslandShifts(name=island.name, voltage=voltage, current=current)
+        honest = one.honest[both] & other.honest[both]
+        voltages.append(shift([one.bus_voltage[both], other.bus_voltage[both]], volts, one.start))
+        shares = [one.share[both] * honest, other.share[both] * honest]
+        currents.append(shift(shares, amperes, one.start))
+    return IslandShifts(name=island.name, voltage=greatest(voltages), current=greatest(currents))
 
 
 def _grid_rows(case: Case) -> Iterator[chunks.Chunk]:
     """Chunks without what the controllers recorded, which is most of the reading."""
     groups = {table: found for table, found in case.groups.items() if table in ("plant", "buses")}
     return chunks.read(Setting(replace(case, groups=groups)), [])
+
+
+def paired(first: Run, second: Run) -> list[tuple[Case, Case]]:
+    """The islands that ran in both."""
+    one, other = (
+        {case.island.name: case for case in Archive(run.folder).cases(run.verdict.outside)}
+        for run in (first, second)
+    )
+    return [(case, other[name]) for name, case in one.items() if name in other]

@@ -1,7 +1,7 @@
 """The labelled data set: a row for each round and controller.
 
 Features are what went out on the wire, lies included. Labels come from the simulator's
-schedule, never from a controller's verdict.
+schedule and the faults that it measured, never from a controller's verdict.
 """
 
 from collections.abc import Iterator
@@ -18,6 +18,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Dossier, DossierHit, Sent, Wiretap
 from gridsieve.runfolder.tables import column, numbers, truths, words
+from gridsieve.tools.export.readings import Readings
 
 CAUSES = (
     "hijack",
@@ -55,11 +56,11 @@ SCHEMA = pa.schema(
 def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
     setting = Setting(case)
     graph = setting.graph
-    wiretap = Wiretap(dossier)
+    wiretap, readings = Wiretap(dossier), Readings(case)
     hits = [
         (node, hit)
         for node, name in enumerate(graph.names)
-        for hit in dossier.hits.get(name, [])
+        for hit in dossier.all_hits(name)
         if hit.do in CAUSES
     ]
     bits = sorted(VERDICT_NAMES)
@@ -67,7 +68,7 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
     problems: list[str] = []
     for chunk in chunks.read(setting, problems):
         rounds, new = chunk.rounds[chunk.new], chunk.new
-        sent = wiretap.sent(chunk)
+        sent = wiretap.sent(chunk, readings.of(chunk))
         counted = (chunk.honest & chunk.running)[new][:, graph.observer]
         held = graph.by_observer(np.maximum, (chunk.held[new] * counted)[:, graph.back], 0)
         columns = [

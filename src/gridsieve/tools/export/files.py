@@ -19,6 +19,7 @@ from gridsieve.runfolder.archive import Archive
 from gridsieve.scenario import attachments
 from gridsieve.tools.export import dataset
 from gridsieve.tools.export.sheets import stream_csv
+from gridsieve.tools.output import whole_or_none
 
 _ALWAYS = ("events", "links", "lies", "claims", "verdicts", "rounds", "plant")  # format 1 has these
 _BATCH = 1 << 15
@@ -40,16 +41,12 @@ def export(folder: Path | str, out: Path | str) -> list[Path]:
     ]
     sheets = [out / f"{name}.csv" for name in names]
     labelled = out / "labelled.csv", out / "labelled.parquet"
-    with folders.claim(scenario, (folder / scenario.name).read_text(encoding="utf-8"), beside):
-        try:
-            jobs = [partial(_label, archive, *labelled)]
-            jobs += [partial(_convert, folder / f"{path.stem}.parquet", path) for path in sheets]
-            list(workers.each(operator.call, jobs, min(workers.cores(), _PROCESSES)))
-            folders.sync_path(out)
-        except BaseException:
-            for path in (*sheets, *labelled):  # half a table would pass for a whole one
-                path.unlink(missing_ok=True)
-            raise
+    text = (folder / scenario.name).read_text(encoding="utf-8")
+    with whole_or_none(scenario, text, [path.name for path in (*sheets, *labelled)], beside):
+        jobs = [partial(_label, archive, *labelled)]
+        jobs += [partial(_convert, folder / f"{path.stem}.parquet", path) for path in sheets]
+        list(workers.each(operator.call, jobs, min(workers.cores(), _PROCESSES)))
+        folders.sync_path(out)
     return [*sheets, *labelled, scenario, *(out / name for name in beside)]
 
 

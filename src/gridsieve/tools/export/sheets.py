@@ -22,6 +22,11 @@ def write_csv(table: pa.Table, path: Path) -> None:
     stream_csv(table.schema, table.to_batches(), path)
 
 
+def as_typed(cell: str) -> str:
+    """A cell that comes back from a spreadsheet, without the mark that kept it text."""
+    return cell[1:] if cell.startswith("'") and re.match(_FORMULA, cell[1:]) else cell
+
+
 def stream_csv(schema: pa.Schema, batches: Iterable[pa.RecordBatch], path: Path) -> None:
     """Spelling out numbers is most of the work, so a few batches are in hand at once."""
     names = [re.sub(_FORMULA, _AS_TEXT, name) for name in schema.names]

@@ -18,6 +18,7 @@ from gridsieve.tools.attack.plans import AttackPlan
 from gridsieve.tools.check.survey import analyse_island
 from gridsieve.tools.export.sheets import write_csv
 from gridsieve.tools.fuzz.trial import keep
+from gridsieve.tools.output import whole_or_none
 from gridsieve.tools.study import harm, purchases, siege, words
 from gridsieve.tools.study.harm import AddedHarm
 from gridsieve.tools.study.purchases import Purchase
@@ -127,7 +128,8 @@ def run(
         candidates = purchases.offered(analyse_island(peace))
     else:
         candidates = purchases.read(prices, now, notify, decimal)
-    with folders.claim(out / "scenario.txt", f"{scenario.name}, seed {scenario.seed}\n"):
+    title = f"{scenario.name}, seed {scenario.seed}\n"
+    with whole_or_none(out / "scenario.txt", title, ["attacks", "study.csv", "study.html"]):
         found = study(scenario, candidates, island=island, **options)
         for number, site in enumerate([found.now, *found.purchases]):
             islands = [site.purchase.on(now) if site.purchase else now]

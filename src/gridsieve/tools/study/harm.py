@@ -14,12 +14,14 @@ from gridsieve.judge.verdict import Verdict
 from gridsieve.scenario.model import Event, Scenario
 from gridsieve.tools.scratch import scratch_run
 
+_NO_LIE = "never sent a false value"
+
 
 class AddedHarm(Struct, kw_only=True):
     """Means over seeds, after start-up. A hijacked converter's own current is not counted."""
 
     # How far the worst-hit bus or converter is from where it would have been, as a percentage of
-    # its room from nominal to its limit; the mean over time.
+    # its room from nominal to the limit on that side; the mean over time.
     percent: float
     by_seed: list[float]  # the same
     volts: dict[str, float]  # by bus: the greatest difference, either way
@@ -47,10 +49,9 @@ def trace(scenario: Scenario) -> Trace:
     (island,) = scenario.islands
     with tempfile.TemporaryDirectory(prefix="gridsieve-study-") as folder:
         run = scratch_run(scenario, folder)
-        if run.verdict.inconclusive:
-            raise SimulatorError(
-                f"a run of the study proved nothing: {run.verdict.inconclusive[0]}"
-            )
+        # The hijack of a controller that is down does nothing, which is a result like any other.
+        if doubts := [line for line in run.verdict.inconclusive if not line.endswith(_NO_LIE)]:
+            raise SimulatorError(f"a run of the study proved nothing: {doubts[0]}")
 
         def read(table: str, column: str, width: int) -> Array:
             values = tables.numbers(run.folder / f"{table}.parquet", column)
@@ -76,7 +77,7 @@ def between(scenario: Scenario, calm: Trace, hit: Trace) -> AddedHarm:
     honest = np.array([node not in scenario.events[-1].nodes for node in island.nodes[:converters]])
 
     def excess_amperes(run: Trace) -> Array:
-        excess = (np.abs(run.share) - limits.share).clip(0) * honest
+        excess = (np.abs(run.share) - 1).clip(0) * honest
         return np.asarray((excess * rating_kw * 1000 / island.volts).max(axis=1))
 
     def rounds_outside(run: Trace) -> int:
@@ -86,7 +87,8 @@ def between(scenario: Scenario, calm: Trace, hit: Trace) -> AddedHarm:
         return np.asarray(run.share * rating_kw * run.voltage[:, :converters])
 
     voltage, share = np.abs(hit.voltage - calm.voltage), np.abs(hit.share - calm.share) * honest
-    used = np.maximum(voltage.max(axis=1) / ((high - low) / 2), share.max(axis=1) / limits.share)
+    room = np.where(hit.voltage > calm.voltage, high - 1, 1 - low)
+    used = np.maximum((voltage / room).max(axis=1), share.max(axis=1) / limits.share)
     percent = 100 * float(used.mean())
     volts = (voltage.max(axis=0) * island.volts).tolist()
     over, anyway = excess_amperes(hit), excess_amperes(calm)

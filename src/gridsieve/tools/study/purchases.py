@@ -15,6 +15,7 @@ from gridsieve.scenario.model import Island, Meter
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.table import Table, listed, plain, speller
 from gridsieve.tools.check.result import IslandAnalysis
+from gridsieve.tools.export.sheets import as_typed
 
 # Each column, and the headings that it goes by. A price's heading may go on, as in "Price (EUR)".
 _HEADINGS = {
@@ -72,7 +73,13 @@ def read(
     """A row is a link, a meter or both. Rows with one `purchase` are bought together."""
     table = Table(path, _fit, notify, decimal=decimal, footer=True)
     columns = _columns(table)
-    cells = {key: table.cells(column) for key, column in columns.items()}
+    cells = {
+        key: [
+            as_typed(cell) if cell and cell not in island.names else cell
+            for cell in table.cells(column)
+        ]
+        for key, column in columns.items()
+    }
     rows = [
         dict.fromkeys(_HEADINGS, "")
         | {key: table.whole(cells[key][row], row, at) for key, at in columns.items()}

@@ -12,8 +12,11 @@ from gridsieve.tools.study.purchases import Purchase
 
 # A second search finds other attacks, so no difference under this part of the site's harm counts.
 SEARCH_LUCK = 0.05
+# Two searches have put one purchase 10% of that harm apart. So a difference that another search
+# could take below the first bound is a close call. See journal/site-study.md.
+CLEAR_GAIN = SEARCH_LUCK + 0.10
 
-Advice = Literal["helps", "dearer", "useless"]
+Advice = Literal["helps", "close", "dearer", "useless"]
 
 
 class WorstHijack(Struct, kw_only=True):
@@ -34,7 +37,7 @@ class Design(Struct, kw_only=True):
     removed: float = 0.0  # the fraction of the present site's that is gone
     removed_by_seed: list[float] = []  # an attack may work with one seed's lines and not another's
     advice: Advice | None = None
-    instead: str = ""  # the cheaper purchase that removes as much
+    instead: str = ""  # the cheaper purchase that removes as much, or nearly
 
     @property
     def name(self) -> str:
@@ -87,18 +90,25 @@ class Study(Struct, kw_only=True):
 def ranked(now: Design, bought: list[Design]) -> list[Design]:
     """By the harm removed; but a purchase comes after a cheaper one that removes as much."""
 
-    def better(one: Design, other: Design) -> bool:
+    def better(one: Design, other: Design, by: float = SEARCH_LUCK) -> bool:
         gains = [b - a for a, b in zip(one.by_seed, other.by_seed, strict=True)]
         error = stdev(gains) / sqrt(len(gains)) if len(gains) > 1 else 0.0
-        return fmean(gains) > max(2 * error, SEARCH_LUCK * now.harm)
+        return fmean(gains) > max(2 * error, by * now.harm)
 
     helpful = [site for site in bought if better(site, now)]
     for site in bought:
         site.removed = 1 - site.harm / now.harm if now.harm else 0.0
         pairs = zip(site.by_seed, now.by_seed, strict=True)
         site.removed_by_seed = [1 - after / before if before else 0.0 for after, before in pairs]
-        cheaper = [each for each in helpful if each.price < site.price and not better(site, each)]
-        site.advice = "useless" if site not in helpful else "dearer" if cheaper else "helps"
-        if site.advice == "dearer":
-            site.instead = min(cheaper, key=lambda each: each.price).name
+        cheaper = sorted(
+            (each for each in helpful if each.price < site.price), key=lambda each: each.price
+        )
+        as_good = [each.name for each in cheaper if not better(site, each)]
+        near = [each.name for each in (*cheaper, now) if not better(site, each, CLEAR_GAIN)]
+        if site not in helpful:
+            site.advice = "useless"
+        elif near:
+            site.advice, site.instead = "dearer" if as_good else "close", (as_good or near)[0]
+        else:
+            site.advice = "helps"
     return sorted(bought, key=lambda site: (site.advice != "helps", site.harm))

@@ -23,13 +23,24 @@ def parts(purchase: Purchase) -> str:
     return meters + counted(len(purchase.links), "link")
 
 
+def _removes_most(study: Study, site: Design) -> bool:
+    return all(site.removed >= other.removed for other in study.purchases)
+
+
 def advice(study: Study, site: Design) -> str:
     if site.advice == "useless":
         return "Not worth buying: it removes no harm that could be measured"
+    other = f"\u201c{site.instead}\u201d"
     if site.advice == "dearer":
-        return f"Not worth its price: \u201c{site.instead}\u201d removes as much for less"
+        if site.purchase and site.purchase.price is None:
+            return f"Not needed: {other} removes about as much with fewer parts"
+        return f"Not worth its price: {other} removes about as much for less"
+    if site.advice == "close":
+        gain = f"its lead over {other}" if site.instead else "its gain"
+        return f"Too close to call: {gain} may be the search's luck"
     if site is study.best:
-        return "Removes the most" + ", and is the best value" * (site is study.best_value)
+        most = "the most" if _removes_most(study, site) else "about as much as any"
+        return f"Removes {most}" + ", and is the best value" * (site is study.best_value)
     return "The best value" if site is study.best_value else "Helps"
 
 
@@ -71,7 +82,13 @@ def findings(study: Study) -> list[str]:
     worst, driven, f = study.now.lies[0], study.takeovers[0], study.now.largest_f
     lines = [f"Lies from {worst.node} do the most harm: {_effect(worst.harm, study.seconds)}."]
     if study.best:
-        lines.append(f"The purchase that does the most is {_gain(study.best, study.now)}")
+        most = _removes_most(study, study.best)
+        lead = (
+            "The purchase that does the most is" if most else "No purchase does clearly more than"
+        )
+        lines.append(f"{lead} {_gain(study.best, study.now)}")
+    elif any(site.advice == "close" for site in study.purchases):
+        lines.append("No purchase removes clearly more harm than the search's luck could explain.")
     elif study.purchases:
         lines.append("None of the purchases removes harm that could be measured.")
     if study.best_value and study.best_value is not study.best:

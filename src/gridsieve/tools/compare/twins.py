@@ -1,0 +1,72 @@
+"""A run and its twin without attacks. Both must come from the same controllers."""
+
+import shlex
+import shutil
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from msgspec import structs
+
+from gridsieve import api, plugins
+from gridsieve.errors import InputError
+from gridsieve.judge import hosts
+from gridsieve.runfolder.mark import Mark, difference, plug_in_digests
+from gridsieve.scenario import Scenario
+from gridsieve.tools.compare import shifts
+from gridsieve.version import build
+from gridsieve.workers import each
+
+FOLDERS: Final = ("attacked", "unattacked")
+
+_LIVE: Final = (
+    "The first run was live and its twin is virtual, so timing and measured faults count too."
+)
+
+
+class Twins(NamedTuple):
+    attacked: Scenario
+    unattacked: Scenario
+    stored: api.Run | None
+
+    @classmethod
+    def of(cls, scenario: Scenario, stored: api.Run | None) -> "Twins":
+        if stored and scenario.rig:
+            words = shlex.join(["gridsieve", "compare", str(stored.folder / "scenario.toml")])
+            raise InputError(
+                f"{stored.folder}: its plant was a rig, which a twin cannot repeat. Name a second "
+                f"run of the rig, or simulate both: {words} --set rig=unset --out DIR"
+            )
+        attacked = api.resolve(scenario, rounds=stored.verdict.rounds_run) if stored else scenario
+        events = [event for event in attacked.events if not event.kind.changes_honesty]
+        if len(events) == len(attacked.events):
+            raise InputError(f"{scenario.name} has no attack to leave out. Name a second run.")
+        return cls(attacked, api.resolve(structs.replace(attacked, events=events)), stored)
+
+    def run(self, folder: Path, workers: int | None) -> tuple[list[api.Run], list[str]]:
+        """Both runs, and notes on them. A stored run stands only if today's code would make it."""
+
+        def made(scenario: Scenario, name: str) -> api.Run:
+            return api.run(scenario, folder / name, engine="virtual", workers=workers, report=False)
+
+        stored, twin = self.stored, made(self.unattacked, FOLDERS[1])
+        if stored is None:
+            return [made(self.attacked, FOLDERS[0]), twin], []
+        live = stored.verdict.engine != "virtual"
+        if live and _has_todays_mark(stored):
+            return [stored, twin], [_LIVE]
+        again = made(self.attacked, FOLDERS[0])
+        if not live and not any(
+            island.size for island in each(shifts.measure, shifts.paired(stored, again), workers)
+        ):
+            shutil.rmtree(again.folder)
+            return [stored, twin], []
+        return [again, twin], [
+            f"{stored.folder} was made by another version of gridsieve, or of a plug-in or "
+            "program. So both sides were run again, and these figures are not that folder's."
+        ]
+
+
+def _has_todays_mark(run: api.Run) -> bool:
+    mark = hosts.read(run.folder, []).mark
+    today = Mark(version=build(), plug_ins=plug_in_digests(plugins.specs(run.scenario)))
+    return mark is not None and difference(today, mark) is None

@@ -1,0 +1,65 @@
+"""The readings in each controller's own messages, which are not always its sensors' of that round.
+
+A converter at a limit sends the share that its droop line asks for. A controller without a new
+sample sends the last one again, and one that doubts a sample sends the last that it believed.
+"""
+
+import numpy as np
+
+from gridsieve import commission
+from gridsieve.control.sample import Sample
+from gridsieve.control.sensors import Sensors
+from gridsieve.judge import tables
+from gridsieve.judge.case import Case
+from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.terms import STATUS_NAMES, Array
+
+_OLDEST_ROUNDS = 255  # the table's greatest `sample_age`
+_SENSOR_FAULT = STATUS_NAMES.index("sensor_fault")
+
+
+class Readings:
+    """Takes an island's chunks in order."""
+
+    def __init__(self, case: Case) -> None:
+        index = {name: node for node, name in enumerate(case.island.nodes)}
+        groups = case.groups["rounds"] if case.run.format > 1 else []
+        self._ages = tables.Cursor(case.folder, groups, ("sample_age",), {"node": index})
+        # No table says which samples were believed, so the controller's own check is run again.
+        faulted = {index[hit.node] for hit in case.hits if hit.event.do == "sensor"}
+        self._sites = commission.sites(case.settings, case.island) if faulted else []
+        self._sensors = {node: Sensors(self._sites[node]) for node in faulted}
+
+    def of(self, chunk: Chunk) -> tuple[Array, Array]:
+        """Voltages and shares in the new rounds. NaN where none was sent, or none is known."""
+        ages = np.zeros(chunk.status[chunk.new].shape, int)
+        found = self._ages.between(chunk.start, chunk.stop)
+        ages[found["round"] - chunk.start, found["node"]] = found["sample_age"]
+        rows = chunk.rounds[chunk.new, None] - ages - chunk.first
+        sampled = chunk.present[chunk.new] & (ages < _OLDEST_ROUNDS) & (rows >= 0)
+        shares = np.where(np.isnan(chunk.asked_share), chunk.sensed_share, chunk.asked_share)
+        doubted = chunk.status[chunk.new] == _SENSOR_FAULT
+        voltage, share = (
+            np.where(sampled & ~doubted, np.take_along_axis(values, rows.clip(0), axis=0), np.nan)
+            for values in (chunk.sensed_voltage, shares)
+        )
+        restarts = {(one.round, one.node) for one in chunk.setting.faults.restarts}
+        for node in self._sensors:
+            for new, row in enumerate(rows[:, node].tolist()):
+                if (chunk.start + new, node) in restarts:
+                    self._sensors[node] = Sensors(self._sites[node])
+                sensors = self._sensors[node]
+                if sampled[new, node] and chunk.first + row > sensors.round:
+                    sensors.sense(_sample(chunk, row, node, len(sensors.lines)))
+                if doubted[new, node] and sensors.faulty:
+                    voltage[new, node], share[new, node] = sensors.voltage, sensors.share
+        return voltage, share
+
+
+def _sample(chunk: Chunk, row: int, node: int, lines: int) -> Sample:
+    voltage, share, setpoint = (
+        float(values[row, node])
+        for values in (chunk.sensed_voltage, chunk.sensed_share, chunk.followed)
+    )
+    limited = bool(chunk.at_floor[row, node]), bool(chunk.at_ceiling[row, node])
+    return Sample(chunk.first + row, voltage, share, setpoint, setpoint, [0.0] * lines, *limited)
