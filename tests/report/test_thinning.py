@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gridsieve.tools.report.thinning import Band, Columns, needed
+from gridsieve.tools.report.thinning import Band, Columns, Spans, needed
 
 LINES = st.lists(st.floats(-10, 10) | st.just(np.nan), min_size=1, max_size=60)
 
@@ -35,12 +35,25 @@ def test_a_spike_outlives_any_budget():
     band.add(0, values, values)
     ((_, line),) = band.lines((-9, 9), 0.01, 300)
     assert len(line["round"]) <= 300 and max(line["value"]) == 5
-    assert abs(line["round"][line["value"].index(5)] - 61_234) < 800
+    assert line["round"][line["value"].index(5)] == 61_234
+    np.testing.assert_allclose(line["value"], values[line["round"], 0], atol=1e-3)
 
 
 @given(st.lists(st.lists(st.integers(0, 2), min_size=2, max_size=2), min_size=1, max_size=30))
 def test_spans_give_the_codes_back(rows):
     codes, painted = np.array(rows, np.int8), np.zeros((len(rows), 2), np.int8)
-    for series, code, start, until in Columns(len(rows), 100).spans(codes, 100):
+    spans = Spans(100)
+    for start in range(0, len(rows), 7):
+        spans.add(start, codes[start : start + 7])
+    for series, code, start, until in spans:
         painted[start:until, series] += code
     assert painted.tolist() == rows
+
+
+def test_a_crowd_of_spans_moves_no_other_spans_ends():
+    codes = np.zeros((10_000, 1), np.int8)
+    codes[::3], codes[7001:9002] = 1, 2
+    spans = Spans(20)
+    for start in range(0, len(codes), 999):
+        spans.add(start, codes[start : start + 999])
+    assert len(list(spans)) <= 20 and list(spans)[-1] == (0, 2, 7001, 9002)

@@ -43,9 +43,11 @@ def report(
     folder: Path, figures: Path | None, format: str, island: str | None, workers: int | None
 ) -> Answer:
     """Write DIR/report.html, one file that works offline."""
+    from gridsieve.tools.report import fleet
+
     run = api.open_run(folder, workers=workers)
     page = run.report(figures, format, island=island, workers=workers)
-    damage = _damage(run)
+    damage = fleet.damage(run.folder, run.verdict)
     words = [*(f"{folder}: {problem}" for problem in damage), f"Wrote {page}"]
     data = {"report": page, "figures": figures, "problems": damage}
     return Answer(data, "\n".join(words), shell.INCONCLUSIVE if damage else 0)
@@ -56,15 +58,6 @@ def _within(folder: Path, name: str) -> Path:
     if (folder / name).is_symlink():
         raise InputError(f"{folder / name}: this is a link. To write through it, give it as --out")
     return folder / name
-
-
-def _damage(run: api.Run) -> list[str]:
-    """Format 1 has no digests, so all that is known of it is what the judge could not read."""
-    from gridsieve.runfolder import manifest
-
-    if not run.verdict.inconclusive or manifest.is_format_1(run.folder):
-        return run.verdict.inconclusive
-    return manifest.problems(run.folder)
 
 
 @shell.command

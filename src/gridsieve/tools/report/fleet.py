@@ -1,9 +1,11 @@
 """The overview: the verdict in a line, and how much trouble each island is in."""
 
+from pathlib import Path
 from typing import Final, NamedTuple
 
 from gridsieve.grammar import counted
 from gridsieve.judge.verdict import Harm, IslandVerdict, Verdict
+from gridsieve.runfolder import manifest
 from gridsieve.runfolder.archive import Dossier
 from gridsieve.scenario.model import Island
 from gridsieve.tools.report.traces import rated_amperes
@@ -44,9 +46,24 @@ def headline(verdict: Verdict) -> str:
         return f"{counted(len(broken), 'promise')} broken: {', '.join(broken)}"
     if verdict.status == "inconclusive":
         return "Inconclusive: the records cannot settle it"
+    if verdict.gate and verdict.gate.status != "passed":
+        gate = "failed" if verdict.gate.status == "failed" else "is inconclusive"
+        return f"The gate {gate}, though no promise broke"
     if held == len(verdict.promises):
         return "All seven promises held"
     return f"No promise broke: {held} held, {len(verdict.promises) - held} not put to the test"
+
+
+def tone(verdict: Verdict) -> str:
+    """The headline's colour, as a status. It is green only if the run exits with 0."""
+    return {0: verdict.status, 3: "inconclusive"}.get(verdict.exit_code, "broken")
+
+
+def damage(folder: Path, verdict: Verdict) -> list[str]:
+    """Format 1 has no digests, so all that is known of it is what the judge could not read."""
+    if not verdict.inconclusive or manifest.is_format_1(folder):
+        return verdict.inconclusive
+    return manifest.problems(folder)
 
 
 def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
@@ -56,17 +73,17 @@ def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:
         for point, amperes in zip(island.points, rated_amperes(island), strict=True)
     }
     return [
-        Extreme(what, bus, value, f"{value * bases[bus][unit]:.1f} {unit}")
-        for what, bus, value, unit in (
-            ("lowest voltage", harm.voltage_min_bus, harm.voltage_min, "V"),
-            ("highest voltage", harm.voltage_max_bus, harm.voltage_max, "V"),
-            ("greatest share", harm.share_max_node, harm.share_max, "A"),
+        Extreme(what, bus, value, f"{value * bases[bus][unit]:.1f} {unit}{way}")
+        for what, bus, value, unit, way in (
+            ("lowest voltage", harm.voltage_min_bus, harm.voltage_min, "V", ""),
+            ("highest voltage", harm.voltage_max_bus, harm.voltage_max, "V", ""),
+            ("greatest share", harm.share_max_node, harm.share_max, "A", " in or out"),
         )
         if value is not None and bus in bases
     ]
 
 
-def standing(island: IslandVerdict, dossier: Dossier) -> Badge:
+def standing(island: IslandVerdict, dossier: Dossier, damaged: bool) -> Badge:
     kinds = {
         name: {hit.do for hit in hits} - {"load", "reinstate"}
         for name, hits in dossier.hits.items()
@@ -83,7 +100,7 @@ def standing(island: IslandVerdict, dossier: Dossier) -> Badge:
         broken = [name for name, status in island.promises.items() if status == "broken"]
         return Badge("broken", f"broke {', '.join(broken)}", dots)
     if island.status == "inconclusive":
-        return Badge("inconclusive", ", ".join(["inconclusive", *worries]), dots)
+        return Badge("inconclusive", ", ".join(["inconclusive", *worries * (not damaged)]), dots)
     if worries:
         return Badge("warned", ", ".join(worries), dots)
     if island.liars:

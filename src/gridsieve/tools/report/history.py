@@ -15,7 +15,7 @@ from gridsieve.judge.terms import TRUSTED, VERDICT_NAMES, Array
 from gridsieve.runfolder.archive import Dossier, DossierHit, Wiretap
 from gridsieve.scenario.kinds import KINDS
 from gridsieve.tools.report import ring
-from gridsieve.tools.report.thinning import Band, Columns
+from gridsieve.tools.report.thinning import Band, Columns, Spans
 from gridsieve.tools.report.traces import HEALTH, Domains, Rows, rated_amperes
 
 ESTIMATES: Final = ("est_voltage", "est_share")
@@ -42,11 +42,10 @@ class Timelines:
         self._gap = Band(columns, 1)  # in powers of ten
         # Where a limit or the honest range was passed; found before any thinning.
         self._outside = {
-            quantity: np.zeros((columns.count, 1), np.int8)
-            for quantity in (*self._limits, *ESTIMATES, "gap")
+            quantity: Spans(_MOST_SPANS // 4) for quantity in (*self._limits, *ESTIMATES, "gap")
         }
-        # Each link's worst verdict, as the judge's bit; 0 while its observer is down or hijacked.
-        self._held = np.zeros((columns.count, setting.graph.edges), np.int8)
+        # The doubts of honest, running observers: on each link, and the worst of each node.
+        self._held, self._worst = Spans(_MOST_SPANS), Spans(_MOST_SPANS)
         wiretap = Wiretap(dossier)
         for chunk in chunks.read(setting, []):
             self._add(chunk, wiretap)
@@ -77,23 +76,21 @@ class Timelines:
             ]
             if quantity in self._honest:
                 rows[f"{quantity}_range"] = [self._honest[quantity].outline(tolerance)]
-            spans = self._columns.spans(self._outside[quantity], _MOST_SPANS // 4)
+            spans = self._outside[quantity]
             rows[f"{quantity}_outside"] = [{"round": at, "until": end} for *_, at, end in spans]
         rows["gap"] = [line for _, line in self._gap.lines(domains["gap"], 0.05, most_points // 6)]
         return rows | self._verdicts() | {"events": list(self._events())}
 
     def _verdicts(self) -> dict[str, Rows]:
-        graph, names, columns = self._graph, self._names, self._columns
-        doubts = np.where(self._held > TRUSTED, self._held, 0)
-        worst = graph.by_observer(np.maximum, doubts[:, graph.back], 0)
+        graph, names = self._graph, self._names
         held = [
             ring.held(names[graph.observer[edge]], names[graph.subject[edge]], VERDICT_NAMES[bit])
             | {"round": start, "until": until}
-            for edge, bit, start, until in columns.spans(doubts, _MOST_SPANS)
+            for edge, bit, start, until in self._held
         ]
         lanes = [
             {"node": names[node], "verdict": VERDICT_NAMES[bit], "round": start, "until": until}
-            for node, bit, start, until in columns.spans(worst, _MOST_SPANS)
+            for node, bit, start, until in self._worst
         ]
         return {"held": held, "worst": lanes}
 
@@ -152,7 +149,10 @@ class Timelines:
             )
         if self._graph.edges:
             counted = (honest & chunk.present[new])[:, self._graph.observer]
-            self._columns.fold(self._held, np.maximum, start, chunk.held[new] * counted)
+            doubts = chunk.held[new] * (counted & (chunk.held[new] > TRUSTED))
+            self._held.add(start, doubts)
+            worst = self._graph.by_observer(np.maximum, doubts[:, self._graph.back], 0)
+            self._worst.add(start, worst)
 
     def _take(self, quantity: str, start: int, values: Array, groups: dict[str, Array]) -> None:
         bands = self._bands[quantity]
@@ -165,7 +165,7 @@ class Timelines:
 
     def _mark(self, quantity: str, start: int, outside: Array) -> None:
         anywhere = np.asarray(outside.any(axis=1, keepdims=True))
-        self._columns.fold(self._outside[quantity], np.maximum, start, anywhere)
+        self._outside[quantity].add(start, anywhere)
 
 
 def _honest_range(chunk: chunks.Chunk, estimate: str) -> tuple[Array, Array]:

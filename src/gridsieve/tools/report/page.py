@@ -66,13 +66,17 @@ def write(
         _make_folder(figures)
     entries: list[IslandEntry] = []
     drawn: list[tuple[IslandEntry, Section]] = []
+    damaged = not verdict.islands or bool(fleet.damage(folder, verdict))
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
-        entries = _entries(archive, verdict)
+        entries = _entries(archive, verdict, damaged)
         cases = archive.cases(verdict.outside)
         chosen = _choose(entries, island, folder) if cases else []
         shown = chosen[: fitting([entry.dossier.island for entry in chosen])]
-        jobs = [(cases[entry.number], entry.dossier, points(len(shown))) for entry in shown]
+        jobs = [
+            (cases[entry.number], entry.dossier, points(len(shown)), _unlisted(entry, verdict))
+            for entry in shown
+        ]
         rows = sum(len(case.island.buses) * case.rounds + _DRAWING for case, *_ in jobs)
         worth = max(rows // _ROWS_PER_WORKER, 1)
         sections = each(section.build, jobs, min(workers or cores(), worth))
@@ -83,7 +87,7 @@ def write(
                 file = Path(figures or "", f"{entry.verdict.name}-{name}.{format}")
                 drawing.figure(name, UNITS[0]).save(file)
     page = folder / "report.html"
-    folders.replace(page, _render(verdict, entries, drawn))
+    folders.replace(page, _render(verdict, entries, drawn, damaged))
     return page
 
 
@@ -95,7 +99,7 @@ def figure(folder: Path, verdict: Verdict, name: str, island: str | None, units:
     archive = Archive(folder)
     if not (verdict.islands and (cases := archive.cases(verdict.outside))):
         raise InputError(f"{folder}: {'; '.join(verdict.inconclusive)}")
-    entry = _choose(_entries(archive, verdict), island, folder)[0]
+    entry = _choose(_entries(archive, verdict, damaged=False), island, folder)[0]
     return Drawing([(cases[entry.number], entry.dossier)]).figure(name, units)
 
 
@@ -113,11 +117,13 @@ def points(charts: int) -> int:
     return min(FINEST, _POINTS // charts)
 
 
-def _entries(archive: Archive, verdict: Verdict) -> list[IslandEntry]:
+def _entries(archive: Archive, verdict: Verdict, damaged: bool) -> list[IslandEntry]:
     entries = []
     for number, judged in enumerate(verdict.islands):
         dossier = archive.dossier(judged.name)
-        entries.append(IslandEntry(number, judged, dossier, fleet.standing(judged, dossier)))
+        entries.append(
+            IslandEntry(number, judged, dossier, fleet.standing(judged, dossier, damaged))
+        )
     return sorted(
         entries,
         key=lambda entry: (
@@ -137,6 +143,16 @@ def _choose(entries: list[IslandEntry], glob: str | None, folder: Path) -> list[
     return [entry for entry in entries if entry.verdict.name in wanted]
 
 
+def _unlisted(entry: IslandEntry, verdict: Verdict) -> list[str]:
+    """The island's broken promises that are not among the fleet's earliest violations."""
+    return [
+        promise
+        for promise, status in entry.verdict.promises.items()
+        if status == "broken"
+        and all(one.island != entry.verdict.name for one in verdict.findings[promise].violations)
+    ]
+
+
 def _weight(island: Island) -> int:
     """About what an island costs on the page, in nodes."""
     return island.size + len(island.links) // 8 + len(island.buses) // 16
@@ -150,16 +166,23 @@ def _make_folder(figures: Path) -> None:
 
 
 def _render(
-    verdict: Verdict, entries: list[IslandEntry], drawn: list[tuple[IslandEntry, Section]]
+    verdict: Verdict,
+    entries: list[IslandEntry],
+    drawn: list[tuple[IslandEntry, Section]],
+    damaged: bool,
 ) -> bytes:
     violations: dict[str, list[tuple[str, Violation]]] = defaultdict(list)
     for promise, finding in verdict.findings.items():
         for violation in finding.violations:
             violations[violation.island].append((promise, violation))
+    for entry, drawing in drawn:
+        violations[entry.verdict.name] += drawing.violations
     return pages.render(
         "report/page.html",
         verdict=verdict,
         headline=fleet.headline(verdict),
+        tone=fleet.tone(verdict),
+        damaged=damaged,
         extremes=fleet.extremes(verdict.harm, [entry.dossier.island for entry in entries]),
         round_ms=entries[0].dossier.settings.round_ms if entries else 0,
         entries=entries,
@@ -171,6 +194,7 @@ def _render(
             verdict.incidents, key=lambda one: (not one.breaks, bool(one.cause), -one.seconds)
         ),
         causes=words.CAUSES,
+        incident_words=words.incident,
         percent=words.fraction,
         tones=fleet.TONES,
         most_tiles=_MOST_TILES,

@@ -6,6 +6,8 @@ surrounded by red. The data ``held`` and ``events`` say what lasts from ``round`
 
 import cmath
 import math
+import unicodedata
+from collections import Counter
 from collections.abc import Mapping
 from typing import Any, Final
 
@@ -33,6 +35,7 @@ _TRUSTED: Final = "#7fb5a0"
 _WIRE: Final = "#f0e3c8"
 _SIZE: Final = 340
 _MOST_LABELS: Final = 64
+_LABEL_LETTERS: Final = 9
 
 
 def cause(do: str) -> str:
@@ -41,6 +44,30 @@ def cause(do: str) -> str:
     if kind.compromises:
         return "malware" if kind.changes_honesty else "broken sensor"
     return "down" if kind.stops else "other fault" if kind.lasts else do
+
+
+def labels(island: Island, room: int) -> dict[str, str]:
+    """By full name, in the room of so many letters. The middle goes, so that names stay apart.
+
+    Vega would cut a name's end off, and may do so inside a character.
+    """
+
+    def short(name: str, tail: int) -> str:
+        wide = any(unicodedata.east_asian_width(letter) in "WF" for letter in name)
+        most = (room + 1) // 2 + 1 if wide else room
+        tail = min(tail, most - 1)
+        return (
+            name
+            if len(name) <= most
+            else f"{name[: most - 1 - tail]}\u2026{name[len(name) - tail :]}"
+        )
+
+    tails = sorted(range(room), key=lambda tail: abs(tail - room // 2))
+    taken = {tail: Counter(short(name, tail) for name in island.names) for tail in tails}
+    return {
+        f"{island.name}/{name}": short(name, min(tails, key=lambda at: taken[at][short(name, at)]))
+        for name in island.names
+    }
 
 
 def held(observer: str, subject: str, verdict: str) -> dict[str, Any]:
@@ -95,6 +122,7 @@ def _xy(points: Any) -> dict[str, list[float]]:
 def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
     """The data that never change."""
     circle, crowded = Circle(island), len(island.points) > 24
+    shown = labels(island, _LABEL_LETTERS)
 
     def full(bus: str) -> str:
         return f"{island.name}/{bus}"
@@ -104,7 +132,7 @@ def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
         left = at.real < -0.01
         return {
             "node": full(name),
-            "label": name if len(circle.place) <= _MOST_LABELS else "",
+            "label": shown[full(name)] if len(circle.place) <= _MOST_LABELS else "",
             "is_node": is_node,
             "x": round(at.real, 3),
             "y": round(at.imag, 3),
@@ -134,7 +162,7 @@ def rows(island: Island) -> dict[str, list[dict[str, Any]]]:
 
 def spec(island: Island, now: int) -> Spec:
     count = len(island.points)
-    longest = min(max(map(len, island.names)), 9) if count <= _MOST_LABELS else 0
+    longest = min(max(map(len, island.names)), _LABEL_LETTERS) if count <= _MOST_LABELS else 0
     reach = _SIZE / (_SIZE - 44 - 11 * longest)
     dot = max(min(17, 700 / count), 3) ** 2
     lasts = {"filter": "datum.round <= now && now < datum.until"}
@@ -152,7 +180,7 @@ def spec(island: Island, now: int) -> Spec:
 
     node = {"type": "point", "stroke": "#44546a", "strokeWidth": 1.3, "opacity": 1}
     node |= {"size": {"expr": f"datum.is_node ? {dot} : {dot / 4}"}, "cursor": "pointer"}
-    label = {"type": "text", "color": SOFT, "fontSize": 11, "limit": 60}
+    label = {"type": "text", "color": SOFT, "fontSize": 11}
     label |= {"align": {"expr": "datum.align"}, "angle": {"expr": "datum.angle"}}
     outward = 1 + (math.sqrt(dot) / 2 + 9) * 2 * reach / _SIZE
     layers = [

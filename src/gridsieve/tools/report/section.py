@@ -5,6 +5,8 @@ from itertools import chain
 from typing import Final, NamedTuple
 
 from gridsieve.judge.case import Case
+from gridsieve.judge.island import judge_island
+from gridsieve.judge.verdict import Violation
 from gridsieve.runfolder.archive import Change, Dossier
 from gridsieve.tools.charts import Figure, pages
 from gridsieve.tools.explain.audit import Audit, AuditedIsolation
@@ -30,6 +32,7 @@ class Section(NamedTuple):
     packed: str  # the specs and their data, for page.js
     accused: list[Accused]
     problems: list[str]  # with the evidence
+    violations: list[tuple[str, Violation]]  # the first of each promise that was asked for
 
 
 class Drawing:
@@ -80,9 +83,11 @@ class Drawing:
         )
 
 
-def build(job: tuple[Case, Dossier, int]) -> Section:
-    case, dossier, most_points = job
-    return Section(Drawing([(case, dossier)], most_points).pack(), *_evidence(dossier))
+def build(job: tuple[Case, Dossier, int, list[str]]) -> Section:
+    case, dossier, most_points, promises = job
+    findings = judge_island(case).findings if promises else {}
+    firsts = [(name, first) for name in promises for first in findings[name].violations[:1]]
+    return Section(Drawing([(case, dossier)], most_points).pack(), *_evidence(dossier), firsts)
 
 
 def _union(domains: list[Domains]) -> Domains:

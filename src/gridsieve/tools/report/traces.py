@@ -1,7 +1,7 @@
 """The charts of an island over time. They name their data, which history.py or a live run gives.
 
-The parameter ``span`` is the stretch of rounds that they show, ``picked`` a node to stand out, and
-``lanes`` the rows of the timeline.
+The parameter ``span`` is the stretch of rounds that they show, ``picked`` a node to stand out,
+``lanes`` the rows of the timeline, and ``labels`` their short names.
 """
 
 from collections.abc import Iterable, Mapping
@@ -11,7 +11,7 @@ from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.scenario.model import Island, Settings
 from gridsieve.tools.charts import Spec
 from gridsieve.tools.charts.figure import INK, styled
-from gridsieve.tools.report.ring import DOUBTS, colors
+from gridsieve.tools.report.ring import DOUBTS, colors, labels
 
 Rows = list[dict[str, Any]]
 Domains = Mapping[str, tuple[float, float]]  # per unit, by quantity
@@ -32,6 +32,7 @@ FIGURES: Final = {
 _EVENTS: Final = {"malware": "#fbdadd", "broken sensor": "#fde9c6", "load": "#1f63b8"}
 _LIMIT: Final = "#c92a3a"
 _WIDTH: Final = 720
+_LANE_LETTERS: Final = 7
 
 
 class TracePanel(NamedTuple):
@@ -95,6 +96,7 @@ class Traces:
             }
         values: Spec = {"span": [0, max(rounds - 1, 1)], "tick": self._tick, "picked": ""}
         values["lanes"] = self._lanes
+        values["labels"] = {"loads": "loads"} | labels(self._island, _LANE_LETTERS)
         spec = styled({"vconcat": charts, "spacing": 8})
         return spec | {
             "params": [{"name": name, "value": value} for name, value in values.items()],
@@ -169,7 +171,8 @@ class Traces:
             "type": "nominal",
             "scale": {"domain": {"expr": "lanes"}},
             "axis": {
-                "labelExpr": "peek(split(datum.value, '/'))",
+                "labelExpr": "labels[datum.value] || ''",
+                "labelLimit": 0,
                 "ticks": False,
                 "labelPadding": 6,
                 "labelOverlap": True,

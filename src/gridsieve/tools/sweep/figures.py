@@ -7,6 +7,7 @@ figure survives being printed in gray.
 
 import re
 import textwrap
+from itertools import cycle
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -15,7 +16,7 @@ import pyarrow as pa
 from gridsieve.grammar import counted
 from gridsieve.judge.terms import VERDICTS
 from gridsieve.tools.charts import FORMATS, Figure, Spec, can_save, pages
-from gridsieve.tools.charts.figure import INK, SOFT, styled
+from gridsieve.tools.charts.figure import INK, PALETTE, SOFT, styled
 from gridsieve.tools.sweep.curves import BY_VERDICT, Row
 from gridsieve.tools.sweep.detection import CAUSES
 from gridsieve.tools.sweep.intervals import CONFIDENCE, ENDS
@@ -25,6 +26,8 @@ PAGE: Final = "index.html"
 _WIDTH: Final = 280
 _MOST_DRAWN: Final = 24  # variants with a curve or a matrix of their own
 _RAREST: Final = 1e-6  # the false positive rate that is drawn for none
+_LIARS: Final = ("liars", "no liar")
+_STEPS: Final = ("unsettled", "no step to measure")
 
 
 class Panel(NamedTuple):
@@ -32,19 +35,21 @@ class Panel(NamedTuple):
     column: str
     title: str
     unit: str
-    absent: str = "no verdict"  # why a variant may have no value
+    absent: str = ""  # why a variant with a verdict may have no value,
+    # unless it has nothing to measure: then this column is 0, and these are the words
+    needs: tuple[str, str] = ("", "")
 
 
 PANELS: Final = (
-    Panel("isolation", "isolation_s", "Isolation time", "seconds", "none isolated"),
+    Panel("isolation", "isolation_s", "Isolation time", "seconds", "none isolated", _LIARS),
     Panel("uncaught", "uncaught", "Liars not isolated", "per run"),
     Panel("false-isolations", "false_isolations", "False isolations", "per run"),
     Panel("false-alarms", "false_alarms", "False alarms", "per run"),
-    Panel("settling", "settling_s", "Settling time", "seconds", "no step settled"),
+    Panel("settling", "settling_s", "Settling time", "seconds", "no step settled", _STEPS),
     Panel("judged", "judged_range", "Inside the assumptions", "share of rounds"),
     Panel("voltage", "voltage_deviation_v", "Worst voltage error", "volts"),
     Panel("share", "share_max", "Peak current", "per unit of rating"),
-    Panel("unsafe", "unsafe_s", "Time outside the limits", "seconds"),
+    Panel("unsafe", "unsafe_s", "Time outside the limits", "seconds, summed over islands"),
 )
 
 
@@ -144,9 +149,19 @@ def _from_zero(rows: list[Row], field: str) -> Spec:
     return {"scale": scale, "axis": {"tickCount": 4, "format": ".6~g"}}
 
 
-def _title(text: str, absent: str, names: list[str]) -> Spec:
-    """Whoever has no point is named under the title."""
-    lines = textwrap.wrap(f"{absent}: {'; '.join(names)}", 44, max_lines=3) if names else []
+def _why_absent(mean: Row, otherwise: str, needs: tuple[str, str]) -> str:
+    column, words = needs
+    if not mean["liars_runs"]:
+        return "no verdict"
+    return words if column and not mean[column] else otherwise or "nothing to measure"
+
+
+def _title(text: str, absent: list[tuple[str, str]]) -> Spec:
+    """Whoever has no point is named under the title, after the reason."""
+    lines = []
+    for reason in dict.fromkeys(reason for reason, _ in absent):
+        names = dict.fromkeys(name for why, name in absent if why == reason)
+        lines += textwrap.wrap(f"{reason}: {'; '.join(names)}", 44, max_lines=3)
     note = {"subtitle": lines, "subtitleFontSize": 9, "subtitleColor": SOFT}
     return {"text": text} | (note if lines else {})
 
@@ -168,17 +183,19 @@ def _panel(layout: Arrangement, panel: Panel) -> Spec:
         # A mean over only the runs that went well would flatter, so it says how many those were.
         count = mean[f"{panel.column}_runs"]
         row["note"] = f"n={count}" if 0 < count < mean["runs"] else ""
-        row["absent"] = "" if count else panel.absent
+        row["absent"] = "" if count else _why_absent(mean, panel.absent, panel.needs)
     names = list(dict.fromkeys(row["series"] for row in rows))
     series = _series(rows, legend=bool(layout.along) and len(names) > 1)
     amount = _amount(value, panel.unit, **_from_zero(rows, value))
     note = {"type": "text", "align": "left", "fontSize": 9, "color": SOFT}
+    ends = zip(ENDS, (panel.unit, "from", "to"), strict=True)
+    told = [{"field": "variant"}, *(_amount(value + end, words) for end, words in ends)]
     layers = [
         _whisker(value, series["color"]),
-        _dots(series),
+        _dots(series | {"tooltip": told}),
         {"mark": note | {"dx": 5, "dy": -7}, "encoding": {"text": {"field": "note"}}},
     ]
-    title = _title(panel.title, "", [])
+    title = _title(panel.title, [])
     if layout.along:
         low, high = (end(row["along"] for row in rows) for end in (min, max))
         nudge = (high - low) * min(0.02, 0.1 / len(names))  # so that equal points stay visible
@@ -191,7 +208,8 @@ def _panel(layout: Arrangement, panel: Panel) -> Spec:
         line = {"type": "line", "strokeWidth": 1.3}
         layers.insert(0, {"mark": line, "encoding": {"color": series["color"]}})
         valued = {row["series"] for row in rows if not row["absent"]}
-        title = _title(panel.title, panel.absent, [name for name in names if name not in valued])
+        lacking = [(row["absent"], row["series"]) for row in rows if row["series"] not in valued]
+        title = _title(panel.title, lacking)
     else:
         down = {"field": "series", "scale": {"domain": names}, "title": None}
         encoding = {"x": amount, "y": down}
@@ -215,9 +233,13 @@ def _delay(layout: Arrangement) -> Spec:
     series = _series(rows)
     line = {"color": series["color"], "order": {"field": "along"}}
     note = {"type": "text", "align": "left", "dx": 6, "dy": -7, "fontSize": 9, "color": SOFT}
-    none = [row["variant"] for row in rows if row["y"] is None]
+    none = [
+        (_why_absent(mean, "none detected", _LIARS), row["variant"])
+        for row, mean in zip(rows, layout.means, strict=True)
+        if row["y"] is None
+    ]
     return {
-        "title": _title("Detection delay against false alarms", "none detected", none),
+        "title": _title("Detection delay against false alarms", none),
         "data": {"values": [row for row in rows if row["y"] is not None]},
         "width": _WIDTH,
         "height": 220,
@@ -238,12 +260,15 @@ def _delay(layout: Arrangement) -> Spec:
 def _curves(layout: Arrangement, roc: pa.Table) -> dict[str, Spec]:
     """A score is a curve over its thresholds, and a policy's own verdicts are one point."""
     rows = [row for row in roc.to_pylist() if layout.label(row) in layout.drawn]
+    lines = dict.fromkeys(layout.label(row, layout.along) for row in layout.means)
+    palette = dict(zip(lines, cycle(PALETTE)))
 
     def curve(title: str, column: str, unit: str, across: Spec, up: Spec) -> Spec:
         points = [
             {
                 "series": f"{layout.label(row)}: {row['score']}"
                 + ("" if row["auc"] is None else f", AUC {row['auc']:.3f}"),
+                "line": layout.label(row, layout.along),
                 "place": place,
                 "threshold": row["threshold"],
                 "decided": row["score"] == BY_VERDICT and row["threshold"] is None,
@@ -254,9 +279,12 @@ def _curves(layout: Arrangement, roc: pa.Table) -> dict[str, Spec]:
             for place, row in enumerate(rows)
             if row[column] is not None and row["false_positive_rate"] is not None
         ]
+        # A color stands for the same variants as in the other figures. Dashes tell those apart.
         series = _series(points)
-        color = series["color"]
-        along = {"color": color, "order": {"field": "place"}}
+        hues = [palette[line] for line in {one["series"]: one["line"] for one in points}.values()]
+        color = series["color"] | {"scale": series["color"]["scale"] | {"range": hues or PALETTE}}
+        along = {"color": color, "strokeDash": series["shape"], "order": {"field": "place"}}
+        series["color"] = color
         band = {"y": {"field": "y_low"}, "y2": {"field": "y_high"}, "color": color}
         scored = {"transform": [{"filter": "!datum.decided"}]}
         decided = {"transform": [{"filter": "datum.decided"}]}

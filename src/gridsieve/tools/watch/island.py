@@ -313,7 +313,9 @@ class IslandView:
             for code, word in enumerate(HEALTH):
                 if (members := health[:, : len(columns)] == code).any():
                     band = Band(Columns(count, count), len(columns))
-                    band.low[at] = band.high[at] = np.where(members, plant[:, columns], np.nan)
+                    values = np.full((count, len(columns)), np.nan)
+                    values[at] = np.where(members, plant[:, columns], np.nan)
+                    band.add(0, values, values)
                     for bus, line in band.lines(_UNBOUNDED, _TOLERANCE[quantity], _MOST_POINTS):
                         line["round"] = [round + first for round in line["round"]]
                         row = {"node": self._names[bus], "rated_a": self._amperes[bus]}

@@ -44,7 +44,7 @@ class Page:
         self._pipe = pipe
 
     def end(self, verdict: Verdict) -> None:
-        from gridsieve.tools.report.fleet import headline
+        from gridsieve.tools.report.fleet import headline, tone
 
         liars = [liar.fate for liar in verdict.liars]
         lines = [
@@ -54,7 +54,7 @@ class Page:
         ]
         self.ended = True
         self.tell(
-            Ending(verdict.status, headline(verdict), lines, dict(verdict.promises), verdict.judged)
+            Ending(tone(verdict), headline(verdict), lines, dict(verdict.promises), verdict.judged)
         )
 
     def tell(self, message: ServerConfig | Ending) -> None:

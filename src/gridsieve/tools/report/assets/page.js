@@ -21,5 +21,6 @@ async function open(scroll) {
 
 if (viewer) {
   addEventListener("hashchange", () => open(true));
+  addEventListener("click", (event) => event.target.closest("a[href]")?.hash === location.hash && open(true));
   await open(location.hash !== "");
 }

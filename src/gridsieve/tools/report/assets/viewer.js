@@ -29,7 +29,7 @@ class Viewer {
     this.span = island.span ?? [0, Math.max(island.rounds - 1, 1)];
     this.now = island.rounds - 1;
     this.picked = picked;
-    const names = island.sides[0].datasets.buses.map((bus) => new Option(bus.label || bus.node, bus.node));
+    const names = island.sides[0].datasets.buses.map((bus) => new Option(bus.node.split("/")[1], bus.node));
     const list = $("[name=node]", this.element);
     if (list.options[1]?.value !== names[0].value) list.replaceChildren(new Option("all", ""), ...names);
     return this.redraw();
@@ -47,7 +47,7 @@ class Viewer {
       const filled = (spec) => ({ ...spec, datasets: structuredClone(side.datasets) });
       const width = $(".plots", element).clientWidth - 66;
       const ring = await draw($(".ring", element), filled(side.ring), { renderer: "svg" });
-      const charts = await draw($(".charts", element), filled(side[this.units]), { width });
+      const charts = await draw($(".charts", element), filled(Viewer.#fitted(side[this.units], width)), { width });
       for (const view of [ring, charts]) {
         view.addEventListener("click", (_, item) => {
           const node = item?.datum?.node;
@@ -59,6 +59,17 @@ class Viewer {
     this.#sides = sides;
     this.update();
     this.element.dataset.island = island.sides[0].datasets.buses[0].node.split("/")[0];
+  }
+
+  // A key shares its title's line only where there is room for both.
+  static #fitted(spec, width) {
+    if (width >= 580) return spec;
+    const below = (key, value) => {
+      if (key === "title" && value?.text) return { text: value.text.match(/\S.{0,35}(?= |$)/g) };
+      if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns: width < 380 ? 2 : 4, symbolOpacity: 1 };
+      return value;
+    };
+    return JSON.parse(JSON.stringify(spec, below));
   }
 
   // Moves a live run's charts on.
@@ -140,13 +151,18 @@ class Viewer {
         const before = line.round[next] === this.now ? next : next - 1;
         const [a, b] = [line.value[before], line.value[next]];
         const part = (this.now - line.round[before]) / (line.round[next] - line.round[before] || 1);
-        if (a != null && b != null) return { ...line, value: a + (b - a) * part };
+        if (a == null || b == null) continue;
+        // Of merged rounds only the extremes are known, so the nearer one is read, with its round.
+        const near = part < 0.5 ? before : next;
+        if (Math.abs(line.round[near] - this.now) >= line.merged) return { ...line, value: a + (b - a) * part, when: "" };
+        const when = line.round[near] === this.now ? "" : ` in round ${line.round[near].toLocaleString("en")}`;
+        return { ...line, value: line.value[near], when };
       }
     };
     const [voltage, share] = [at("voltage"), at("share")];
     const words = [`${((this.now * side.round_ms) / 1000).toFixed(2)} s, round ${this.now.toLocaleString("en")}`];
-    if (voltage) words.push(`${this.picked}: ${(voltage.value * side.volts).toFixed(1)} V`);
-    if (share) words.push(`${(share.value * share.rated_a).toFixed(1)} A, ${Math.round(100 * share.value)}% of rating`);
+    if (voltage) words.push(`${this.picked}: ${(voltage.value * side.volts).toFixed(1)} V${voltage.when}`);
+    if (share) words.push(`${(share.value * share.rated_a).toFixed(1)} A, ${Math.round(100 * share.value)}% of rating${share.when}`);
     return words.join(" · ").replace(" · ", this.island.sides.length > 1 ? " · " : "\n");
   }
 }
