@@ -3,6 +3,7 @@
 import socket
 
 import pandas as pd
+import pytest
 
 import gridsieve
 from gridsieve.runfolder import log
@@ -51,3 +52,47 @@ def test_a_virtual_run_and_a_port_in_use_are_refused(shell):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         done = shell(*watch, "--watch-port", taken.getsockname()[1], expect=2)
     assert "in use" in done.stderr and not (shell.folder / "r").exists()
+
+
+def news_of(monkeypatch, *events, rounds=420, **island):
+    frames, encode = [], log.encode
+    monkeypatch.setattr(log, "encode", lambda *args: frames.append(encode(*args)) or frames[-1])
+    scenario = {"rounds": rounds, "island": [SCENARIO["island"][0] | island], "event": list(events)}
+    fleet = FleetView(gridsieve.run(scenario, engine="virtual", workers=1).scenario)
+    for frame in frames:
+        fleet.take([log.decode(frame)])
+    return fleet.news("i", "")
+
+
+HIJACK = SCENARIO["event"][0]
+OTHERS = [f"i/{node}" for node in (0, 2, 3, 4, 5)]
+
+
+@pytest.mark.parametrize("do, until", [("pause", None), ("pause", 300), ("crash", 300)])
+def test_an_isolation_stands_while_the_neighbors_are_down(monkeypatch, do, until):
+    down = {"at": 100, "do": do, "nodes": OTHERS} | ({"until": until} if until else {})
+    news = news_of(monkeypatch, HIJACK, down)
+    assert news["tiles"][0].dots[1] == "hijacked"
+    assert "no longer isolated" not in [item.words for item in news["items"]]
+
+
+def test_a_neighbor_that_stays_down_keeps_no_reinstated_node_isolated(monkeypatch):
+    down = {"at": 100, "do": "crash", "nodes": OTHERS[:2]}
+    clean = {"at": 200, "do": "reinstate", "nodes": ["i/1"]}
+    assert news_of(monkeypatch, HIJACK | {"until": 200}, down, clean)["tiles"][0].dots[1] == ""
+
+
+def test_a_cut_node_alone_is_silent(monkeypatch):
+    (tile,) = news_of(monkeypatch, {"at": 100, "do": "cut", "nodes": ["i/2"]})["tiles"]
+    assert (tile.words, tile.dots) == ("1 silent", ["", "", "stale", "", "", ""])
+
+
+def test_a_liar_that_was_left_out_is_not_called_unnoticed(monkeypatch):
+    spoof = HIJACK | {"at": 210, "until": 260, "attack": "spoof"}
+    news = news_of(monkeypatch, spoof, rounds=900)
+    assert {"suspect", "faulty"} & {item.kind for item in news["items"]}
+    assert news["tiles"][0].words == "1 hijacked, trusted again"
+
+
+def test_the_policy_is_the_one_that_runs(monkeypatch):
+    assert news_of(monkeypatch, rounds=5, policy="average")["policy"] == "average"

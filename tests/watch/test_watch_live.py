@@ -18,9 +18,11 @@ HIJACK = '{ do = "hijack", nodes = ["i-1/2"], attack = "%s", share = 0.2 }'
 
 
 @contextmanager
-def watched(shell):
+def watched(shell, out="r", *more):
     (shell.folder / "fleet.toml").write_text(FLEET)
-    with shell.start("run", "fleet.toml", "--out", "r", "--watch", "--open-ended") as process:
+    with shell.start(
+        "run", "fleet.toml", "--out", out, "--watch", "--open-ended", *more
+    ) as process:
         try:
             words, _, address = process.stderr.readline().strip().rpartition(" ")
             assert words == "Watch at"

@@ -88,11 +88,18 @@ def _parsed_once(text: str, place: Place) -> bytes:
 
 
 def read_event(text: str, scenario: Scenario, at: int) -> Event:
-    """Check an inline TOML table, without ``at``, as one more event of the scenario."""
+    """Check an inline TOML table, without ``at``, as one more event of the scenario.
+
+    Its writer cannot know ``at``, so it may give a number of rounds as ``for``, for its ``until``.
+    """
     place = Place("event")
     data = parse_toml(f"event = {text.strip()}", place) if text.strip().startswith("{") else {}
     if list(data) != ["event"]:
         raise place.error('write one inline table, such as {do = "trip", nodes = ["harris/quay"]}')
+    if (rounds := data["event"].pop("for", None)) is not None:
+        if type(rounds) is not int or rounds < 1 or "until" in data["event"]:
+            raise (place / "for").error("expected 1 or more whole rounds, in place of until")
+        data["event"]["until"] = at + rounds
     return injected(data["event"], scenario, at, place)
 
 

@@ -6,7 +6,6 @@ from typing import Any, Final
 
 import msgspec
 
-from gridsieve.engine.live.dispatcher import LEAD_ROUNDS, LEAD_S
 from gridsieve.runfolder.archive import describe
 from gridsieve.runfolder.segment import PLANT, Segment
 from gridsieve.scenario import Scenario, extended
@@ -60,13 +59,12 @@ class FleetView:
     def news(self, shown: str, drawn: str) -> dict[str, Any]:
         """The whole fleet at a glance, and one island in full."""
         scenario = self._scenario
-        period_s = self._slowdown * scenario.round_ms / 1000
+        policies = (scenario.control_of(island).policy for island in scenario.islands)
         tiles = [island.tile() for island in self._islands]
         return {
             "name": scenario.name,
-            "policy": scenario.control.policy,
+            "policy": ", ".join(dict.fromkeys(policies)),
             "round": self._round,
-            "soonest": self._round + max(LEAD_ROUNDS, int(LEAD_S / period_s)),  # for a new event
             "ended": self._ended,
             "rounds": None if scenario.open_ended else scenario.rounds,
             "round_ms": scenario.round_ms,

@@ -86,6 +86,8 @@ class IslandView:
         self._incidents: dict[tuple[str, int], _Incident] = {}
         self._hijacked: set[int] = set()
         self._down: set[int] = set()
+        self._reinstated: dict[int, int] = {}  # by node: the last round in which it was
+        self._noticed: dict[int, int] = {}  # by node: the last round in which it was left out
 
     def ran(self, rows: Rows) -> None:
         if written := len(rows.data.rstrip(b"\0")):  # a round that was not run is all zeros
@@ -119,24 +121,36 @@ class IslandView:
                     del self._doubts[observer, subject]
                 self._review(subject, at, reason)
         self._hijacked, self._down = now
-        for observer in counted_before ^ (self._hijacked | self._down):
-            for subject in self._neighbors[observer]:
-                self._review(subject, round)
+        changed = counted_before ^ (self._hijacked | self._down)
+        around = {subject for observer in changed for subject in self._neighbors[observer]}
+        for subject in sorted(around | self._worst.keys()):
+            self._review(subject, round)
 
     def tile(self) -> Tile:
-        held = {node: span["verdict"] for node, span in self._worst.items()}
+        held = {
+            node: span["verdict"]
+            for node, span in self._worst.items()
+            # A node that one neighbor still hears is not silent: the others' links are.
+            if span["verdict"] != "stale" or "trusted" not in self._held(node)
+        }
         dots = [""] * self._size
         for node in held.keys() | self._down | self._hijacked:
             known = "down" if node in self._down else "hijack" if node in self._hijacked else ""
             dots[node] = held[node] if held.get(node, "stale") != "stale" else known or "stale"
         isolated = dots.count("hijacked")
         left_out = dots.count("suspect") + dots.count("faulty")
+        trusted = [node for node, dot in enumerate(dots) if dot == "hijack"]
+        unnoticed = sum(
+            self._noticed.get(node, -1) <= self._reinstated.get(node, -1) for node in trusted
+        )
         for tone, words, holds in (
             ("broken", "past a limit", any(self._lasts(one) for one in self._incidents.values())),
-            ("warned", f"{dots.count('hijack')} unnoticed", "hijack" in dots),
+            ("warned", f"{unnoticed} unnoticed", unnoticed),
+            ("warned", f"{len(trusted)} hijacked, trusted again", trusted),
             ("attacked", f"{isolated} isolated", isolated),
             ("warned", f"{left_out} left out", left_out),
             ("faulted", f"{sum(map(bool, dots))} silent", any(dots)),
+            ("faulted", "a link is silent", self._worst),
         ):
             if holds:
                 return Tile(self.name, tone, words, dots)
@@ -165,7 +179,7 @@ class IslandView:
             ring.held(self._names[observer], self._names[subject], verdict)
             | {"round": 0, "until": end + 1}
             for (observer, subject), (verdict, *_) in self._doubts.items()
-            if self._counts(observer)
+            if self._counts(observer, subject)
         ]
         rows = {"events": events, "worst": worst, "held": held} | self._lines(first)
         used = lanes(self._island, [*events, *worst])
@@ -207,32 +221,47 @@ class IslandView:
                 hijacked.add(self._names.index(name))
             elif event.do == "reinstate":
                 hijacked.discard(self._names.index(name))
+                self._reinstated[self._names.index(name)] = event.at
             elif event.kind.stops and event.active(round - 1):
                 down.add(self._names.index(name))
             elif event.do == "crash" and before <= (event.until or 0):
-                self._forget(self._names.index(name), event.until or 0)
+                self._forget(self._names.index(name), event)
         return hijacked, down
 
-    def _forget(self, observer: int, restart: int) -> None:
-        """A restarted node trusts all, until it says otherwise."""
+    def _forget(self, observer: int, crash: model.Event) -> None:
+        """A restarted node trusts all but those that its disk isolates, until it says otherwise."""
         for subject in self._neighbors[observer]:
-            if self._doubts.get((observer, subject), ("", restart))[1] < restart:
+            doubt = self._doubts.get((observer, subject))
+            kept = crash.disk == "keep" and self._isolates(observer, subject)
+            if doubt and doubt[1] < (crash.until or 0) and not kept:
                 del self._doubts[observer, subject]
 
     def _until(self, event: model.Event) -> int:
         return min(event.until or self._round, self._round) if event.kind.lasts else event.at + 1
 
-    def _counts(self, observer: int) -> bool:
-        return observer not in self._hijacked and observer not in self._down
+    def _isolates(self, observer: int, subject: int) -> bool:
+        """Whether it has an isolation that no reinstatement has ended."""
+        verdict, since, _ = self._doubts.get((observer, subject), ("trusted", 0, ""))
+        return verdict == "hijacked" and since > self._reinstated.get(subject, -1)
 
-    def _review(self, subject: int, round: int, reason: str | None = None) -> None:
-        """Follow the worst that the subject's honest, running neighbors hold of it."""
-        held = [
+    def _counts(self, observer: int, subject: int) -> bool:
+        """An isolation is on disk, so it stands while its observer is down."""
+        running = observer not in self._down
+        return observer not in self._hijacked and (running or self._isolates(observer, subject))
+
+    def _held(self, subject: int) -> list[str]:
+        return [
             self._doubts.get((observer, subject), ("trusted",))[0]
             for observer in self._neighbors[subject]
-            if self._counts(observer)
+            if self._counts(observer, subject)
         ]
+
+    def _review(self, subject: int, round: int, reason: str | None = None) -> None:
+        """Follow the worst that the subject's honest neighbors hold of it."""
+        held = self._held(subject)
         verdict = max(held, key=VERDICTS.__getitem__, default="trusted")
+        if VERDICTS[verdict] > VERDICTS["stale"] and subject in self._hijacked:
+            self._noticed[subject] = round
         name, span = self._names[subject], self._worst.get(subject)
         if verdict != (span["verdict"] if span else "trusted"):
             if span:

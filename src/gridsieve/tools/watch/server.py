@@ -1,6 +1,7 @@
 """The page's server. Whoever has the token may see the run and change it, and nobody else."""
 
 import asyncio
+import math
 import secrets
 import socket
 import sys
@@ -30,7 +31,8 @@ from gridsieve.tools.watch.process import LOOPBACK, Ending, ServerConfig
 
 _POLL_S: Final = 0.05
 _LONGEST_WAIT_S: Final = 1.0  # of a request for news
-_ABSENT_S: Final = 2 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
+_ABSENT_S: Final = 3 * _LONGEST_WAIT_S  # a page that has not asked for so long is gone
+_SILENT_S: Final = 3.0  # a run that is going on sends four times a second
 _LONGEST_EVENT_BYTES: Final = 1 << 16
 
 Endpoint = Callable[[Request], Awaitable[Response]]
@@ -44,7 +46,8 @@ class PageServer:
         self._closing = False  # the run has written all that it will
         self._version = 0
         self._changed = asyncio.Event()
-        self._asked = -_ABSENT_S  # when a page that still waits for the end last asked
+        self._asked: dict[str, float] = {}  # by tab that still waits for the end: when it last did
+        self._heard = math.inf  # when the run last sent something
         self.app = Starlette(
             routes=[
                 Route("/", self._page),
@@ -66,18 +69,19 @@ class PageServer:
         while True:
             if segments := await asyncio.to_thread(feed.poll, wait_s=_LONGEST_WAIT_S):
                 fleet.take(segments)
+                self._heard = time.monotonic()
                 self._announce()
             else:
                 await asyncio.sleep(_POLL_S)
 
     async def listen(self) -> None:
-        """Hear the run out, and then wait until an open page has heard it too."""
+        """Hear the run out, and then wait until each open page has heard it too."""
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             self._ending = msgspec.json.decode(line, type=Ending)
             self._announce()
         self._closing = True
         self._announce()
-        while time.monotonic() < self._asked + _ABSENT_S:
+        while time.monotonic() < max(self._asked.values(), default=-math.inf) + _ABSENT_S:
             await asyncio.sleep(_POLL_S)
 
     def _announce(self) -> None:
@@ -109,7 +113,7 @@ class PageServer:
     async def _news(self, request: Request) -> Response:
         """Answers once there is something newer than what the page has, so nothing queues up."""
         asked = request.query_params
-        self._asked = time.monotonic()
+        self._asked[asked.get("tab", "")] = time.monotonic()
         if asked.get("after") == str(self._version):
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._changed.wait(), _LONGEST_WAIT_S)
@@ -117,6 +121,7 @@ class PageServer:
             "version": self._version,
             "ending": self._ending,
             "closing": self._closing,
+            "silent": time.monotonic() > self._heard + _SILENT_S,
         }
         if self._fleet is not None:
             news["fleet"] = self._fleet.news(asked.get("island", ""), asked.get("drawn", ""))
@@ -133,9 +138,9 @@ class PageServer:
             words[1:] = [later, *words[1:] * bool(found.isolations)]
         return PlainTextResponse("\n\n".join(words))
 
-    async def _report(self, _: Request) -> Response:
+    async def _report(self, request: Request) -> Response:
         """A page asks for this last."""
-        self._asked = -_ABSENT_S
+        self._asked.pop(request.query_params.get("tab", ""), None)
         return HTMLResponse((self._folder / "report.html").read_bytes())
 
     async def _inject(self, request: Request) -> Response:
@@ -144,7 +149,8 @@ class PageServer:
             raise InputError(f"an event may have at most {_LONGEST_EVENT_BYTES:,} bytes")
         text = (await request.body()).decode(errors="replace")
         done = await run_in_threadpool(operator.inject, self._folder, text)
-        return PlainTextResponse(f"{done.event.do} in round {done.event.at:,}")
+        until = f", until round {done.event.until:,}" if done.event.until else ""
+        return PlainTextResponse(f"{done.event.do} in round {done.event.at:,}{until}")
 
     async def _stop(self, _: Request) -> Response:
         await run_in_threadpool(operator.stop, self._folder)

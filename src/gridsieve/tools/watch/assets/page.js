@@ -1,8 +1,11 @@
 // Asks for news, shows it, and asks again. A page that falls behind just asks less often.
 const viewer = new Viewer($("#viewer"));
-const form = $("#inject");
+const field = (name) => $(`#inject [name=${name}]`);
+const tab = Math.random();
 const SHORTEST_GAP_MS = 100;
-let [fleet, shown, drawn, wanted, feed, over] = [null, "", "", "", "", false];
+const RETRY_MS = 500;
+let [fleet, shown, drawn, wanted, feed] = [null, "", "", "", new Map()];
+let [connected, over, sending] = [true, false, false];
 let interrupt = () => {};
 
 async function ask(path, options = {}) {
@@ -20,6 +23,29 @@ function make(tag, className, ...children) {
 
 const seconds = (round) => `${((round * fleet.round_ms) / 1000).toFixed(1)} s`;
 const count = (number) => number.toLocaleString("en");
+
+const rest = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// Only what the run can still answer may be clicked.
+function enable() {
+  const off = over || !connected;
+  $("#stop").hidden = over;
+  $("#stop").disabled = $("#any").disabled = off;
+  $("#feed").classList.toggle("off", off);
+  $("#actions").disabled = off || !viewer.picked;
+  for (const tile of $(".tiles").children) tile.disabled = off;
+}
+
+// The run may answer again, so this is no ending.
+function connect(trouble) {
+  connected = !trouble;
+  if (!over) {
+    $("header").className = trouble ? "is-inconclusive" : "";
+    $("h1").textContent = trouble ? "Not connected" : !fleet?.round ? "Starting" : fleet.ended ? "Judging the records" : "Live";
+    $("#lines").textContent = trouble;
+  }
+  enable();
+}
 
 function go(name) {
   const [island, bus] = name.split("/");
@@ -52,21 +78,28 @@ function showFleet() {
     unsafe: fleet.tiles.filter((tile) => tile[1] === "broken").length,
   };
   for (const [id, text] of Object.entries(texts)) $(`#${id}`).textContent = text;
-  if (fleet.round && !over) $("h1").textContent = fleet.ended ? "Judging the records" : "Live";
   document.title = fleet.name;
 }
 
+// A line keeps its element and its place in the list, or a click on it would be lost.
 function showFeed() {
-  if (feed === (feed = JSON.stringify(fleet.items))) return;
-  const lines = fleet.items.map(({ round, kind, node, words }) => {
-    const line = make("li", kind, make("small", "", seconds(round)), make("b", "", node), make("span", "", words));
+  const lines = new Map();
+  for (const { round, kind, node, words } of fleet.items) {
+    let key = `${round} ${kind} ${node}`;
+    while (lines.has(key)) key += "+";
+    const line = feed.get(key) ?? make("li", kind, make("small", "", seconds(round)), make("b", "", node), make("span", ""));
+    if (line.lastChild.textContent !== words) line.lastChild.textContent = words;
     line.onclick = () => {
+      if (over || !connected) return;
       go(node);
       if (kind !== "event" && kind !== "incident") explain(node);
     };
-    return line;
-  });
-  $("#feed").replaceChildren(...lines);
+    lines.set(key, line);
+  }
+  for (const [key, line] of feed) if (!lines.has(key)) line.remove();
+  const list = $("#feed");
+  [...lines.values()].forEach((line, place) => list.children[place] === line || list.insertBefore(line, list.children[place] ?? null));
+  feed = lines;
 }
 
 async function showIsland(island) {
@@ -98,24 +131,35 @@ async function send(path, body) {
   }
 }
 
+// The second click of a double click, or one before the answer, sends nothing more.
+async function inject(click) {
+  if (sending || click?.detail > 1) return;
+  sending = true;
+  await send("inject", field("event").value);
+  sending = false;
+}
+
 // Each button writes its event into the field, where it can be changed and sent again.
-function act(kind) {
+function act(kind, click) {
   const keys = { do: kind, nodes: [viewer.picked] };
   if (kind === "hijack") {
-    keys.attack = form.attack.value;
+    keys.attack = field("attack").value;
     if (!["stealth", "garbage", "frame"].includes(keys.attack)) keys.share = 0.2;
   } else if (kind === "load") {
-    keys.scale = +form.scale.value;
-  } else if (kind !== "reinstate" && form.seconds.value) {
-    keys.until = fleet.soonest + Math.ceil((1000 * form.seconds.value) / fleet.round_ms);
+    if (!field("scale").reportValidity()) return;
+    keys.scale = +field("scale").value;
+  } else if (kind !== "reinstate") {
+    if (!field("seconds").reportValidity()) return;
+    if (field("seconds").value) keys.for = Math.ceil((1000 * field("seconds").value) / fleet.round_ms - 1e-9);
   }
   const pairs = Object.entries(keys).map(([key, value]) => `${key} = ${JSON.stringify(value)}`);
-  form.event.value = `{ ${pairs.join(", ")} }`;
-  form.requestSubmit();
+  field("event").value = `{ ${pairs.join(", ")} }`;
+  inject(click);
 }
 
 function end({ status, headline, lines = [], promises = {}, judged = {} }) {
-  over = $("#stop").hidden = $("#actions").disabled = $("#any").disabled = true;
+  over = true;
+  enable();
   $("#answer").value = "";
   $("header").className = `is-${status}`;
   $("h1").textContent = headline;
@@ -127,26 +171,33 @@ function end({ status, headline, lines = [], promises = {}, judged = {} }) {
 }
 
 viewer.onpick = (node) => {
-  $("#actions").disabled = over || !node;
+  enable();
   $("#target").textContent = node || "Click a node:";
 };
-for (const button of form.querySelectorAll("button[value]")) button.onclick = () => act(button.value);
+for (const button of $("#actions").querySelectorAll("button[value]")) button.onclick = (click) => act(button.value, click);
 $("#explain").onclick = () => explain(viewer.picked);
 $("#stop").onclick = () => send("stop");
-form.onsubmit = (event) => {
-  event.preventDefault();
-  send("inject", form.event.value);
+$("#any button").onclick = (click) => {
+  click.preventDefault();
+  inject(click);
 };
+addEventListener("hashchange", () => location.reload()); // the address of another run
 
 try {
   for (let after = "", news = {}; !news.closing; ) {
     const [asked, began, waiting] = [shown, performance.now(), new AbortController()];
     interrupt = () => waiting.abort();
     try {
-      const query = new URLSearchParams({ after, island: shown, drawn });
+      const query = new URLSearchParams({ after, island: shown, drawn, tab });
       news = await (await ask(`news?${query}`, { signal: waiting.signal })).json();
     } catch (error) {
-      if (!waiting.signal.aborted) throw error;
+      if (!waiting.signal.aborted) {
+        if (over || !(error instanceof TypeError)) throw error;
+        connect("The page cannot reach the run, and keeps trying. If it has ended, its terminal says how.");
+        await rest(RETRY_MS);
+        after = "";
+        continue;
+      }
     }
     if (asked !== shown) {
       after = "";
@@ -160,14 +211,15 @@ try {
       showFeed();
       await showIsland(fleet.island);
     }
+    connect(news.silent && !fleet.ended ? "The run has stopped sending records. What is shown is the last that it sent." : "");
     after = shown === fleet?.island.name || !fleet ? news.version : "";
     // A hidden tab's timers are slowed down so far that it would miss the end.
-    const rest = document.hidden || over ? 0 : SHORTEST_GAP_MS - (performance.now() - began);
-    if (rest > 0) await new Promise((resolve) => setTimeout(resolve, rest));
+    const gap = document.hidden || over ? 0 : SHORTEST_GAP_MS - (performance.now() - began);
+    if (gap > 0) await rest(gap);
   }
-  const report = await ask("report").then((response) => response.blob(), () => null);
+  if (!over) end({ status: "inconclusive", headline: "Not connected", lines: ["The run ended without a verdict; its terminal says how."] });
+  const report = await ask(`report?tab=${tab}`).then((response) => response.blob(), () => null);
   if (report) Object.assign($("#report"), { href: URL.createObjectURL(report), target: "_blank", hidden: false });
 } catch (error) {
-  const lost = error instanceof TypeError ? "The run has ended; its terminal says how." : error.message;
-  if (!$("#promises").firstChild) end({ status: "inconclusive", headline: "Not connected", lines: [lost] });
+  if (!over) end({ status: "inconclusive", headline: "Not connected", lines: [error.message] });
 }

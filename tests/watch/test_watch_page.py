@@ -1,0 +1,99 @@
+"""The live page in a browser, when its run, its connection or its user does the unusual."""
+
+import signal
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import expect
+from test_watch_live import watched
+
+from gridsieve.engine.live import operator
+from gridsieve.scenario import read_resolved
+
+pytestmark = pytest.mark.serial
+
+
+@pytest.fixture
+def tabs(browser):
+    expect.set_options(timeout=20_000)
+    context = browser.new_context()
+    yield context
+    context.close()
+
+
+def opened(tabs, address, node="i-0/2"):
+    page = tabs.new_page()
+    page.goto(address)
+    expect(page.locator("h1")).to_have_text("Live")
+    page.locator("[name=node]").select_option(node)
+    return page
+
+
+def test_a_run_that_is_frozen_out_of_reach_or_dead_is_not_live(shell, tabs):
+    with watched(shell) as (process, address):
+        page = opened(tabs, address)
+        for lose, regain in (
+            (lambda: tabs.set_offline(True), lambda: tabs.set_offline(False)),
+            (
+                lambda: process.send_signal(signal.SIGSTOP),
+                lambda: process.send_signal(signal.SIGCONT),
+            ),
+            (process.kill, None),
+        ):
+            lose()
+            expect(page.locator("h1")).to_have_text("Not connected")
+            expect(page.get_by_role("button", name="Hijack")).to_be_disabled()
+            if regain:
+                regain()
+                expect(page.locator("h1")).to_have_text("Live")
+                expect(page.locator("#stop")).to_be_enabled()
+
+
+def test_only_what_the_user_asked_for_is_injected(shell, tabs):
+    with watched(shell) as (process, address):
+        page = opened(tabs, address)
+        page.get_by_role("button", name="Hijack").dblclick(delay=80)
+        expect(page.locator("#isolated")).to_have_text("1")
+        page.locator("[name=node]").select_option("i-0/3")
+        page.locator("[name=scale]").press("Enter")
+        page.locator("[name=scale]").fill("")
+        page.get_by_role("button", name="Set load").click()
+        page.locator("[name=seconds]").fill("0.1")
+        page.get_by_role("button", name="Pause").click()
+        expect(page.locator("#answer")).to_contain_text("pause in round")
+        expect(page.locator("#feed")).to_contain_text("pause")
+        operator.stop(shell.folder / "r")
+        process.wait(60)
+    hijack, pause = read_resolved(shell.folder / "r" / "scenario.toml").events
+    assert (hijack.do, pause.do, pause.until - pause.at) == ("hijack", "pause", 10)
+
+
+def test_a_line_of_the_feed_outlasts_the_news(shell, tabs):
+    with watched(shell) as (_, address):
+        page = opened(tabs, address)
+        page.get_by_role("button", name="Hijack").click()
+        line = page.locator("#feed .hijacked").element_handle()
+        operator.inject(shell.folder / "r", {"do": "load", "nodes": ["i-1/0"], "scale": 1.1})
+        expect(page.locator("#feed")).to_contain_text("load")
+        assert line.evaluate("line => line.isConnected")
+
+
+def test_a_slow_tab_gets_the_verdict_and_then_the_next_run(shell, tabs):
+    with watched(shell) as (process, address):
+        quick, slow = opened(tabs, address), opened(tabs, address)
+        slow.evaluate(
+            """() => {
+              const plain = fetch;
+              const late = () => new Promise((resolve) => setTimeout(resolve, 900));
+              window.fetch = (...asked) => late().then(() => plain(...asked));
+            }"""
+        )
+        quick.locator("#stop").click()
+        for page in (quick, slow):
+            expect(page.locator("#promises .pill")).to_have_count(7)
+            expect(page.locator("#report")).to_be_visible()
+            expect(page.locator(".tile").first).to_be_disabled()
+        process.wait(60)
+    with watched(shell, "next", "--watch-port", urlsplit(address).port) as (_, address):
+        slow.goto(address)
+        expect(slow.locator("h1")).to_have_text("Live")
