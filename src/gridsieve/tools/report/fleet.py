@@ -55,7 +55,7 @@ def headline(verdict: Verdict) -> str:
 
 
 def tone(verdict: Verdict) -> str:
-    """The headline's colour, as a status. It is green only if the run exits with 0."""
+    """The headline's color, as a status. It is green only if the run exits with 0."""
     return {0: verdict.status, 3: "inconclusive"}.get(verdict.exit_code, "broken")
 
 

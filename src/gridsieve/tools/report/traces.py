@@ -204,7 +204,7 @@ class Traces:
                     {"filter": f"datum.pixels > 30 && {each} > 15"},
                     {"calculate": "max(datum.round, span[0]) * tick", "as": "time"},
                 ],
-                "mark": words | {"limit": {"expr": "datum.pixels"}},
+                "mark": words | {"clip": True, "limit": {"expr": "datum.pixels"}},
                 "encoding": {"text": {"field": "what"}},
             },
         ]

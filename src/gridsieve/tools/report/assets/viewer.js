@@ -65,7 +65,7 @@ class Viewer {
   static #fitted(spec, width) {
     if (width >= 580) return spec;
     const below = (key, value) => {
-      if (key === "title" && value?.text) return { text: value.text.match(/\S.{0,35}(?= |$)/g) };
+      if (key === "title" && value?.text) return { text: value.text.match(/\S.{0,29}(?= |$)/g) };
       if (key === "legend" && value?.legendX) return { orient: "top", offset: 4, columns: width < 380 ? 2 : 4, symbolOpacity: 1 };
       return value;
     };
