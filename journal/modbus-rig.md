@@ -12,7 +12,7 @@ alone would leave it waiting for good. So the limits are in its drawings. For th
 that was asked for whenever the register holds its rounding, and that rounding joins the voltage's resolution.
 
 **Putting setpoints back.** The plant's process ends by SIGKILL, and the launcher may. So a third process, in a session of its own,
-waits for its pipe to close, writes the old setpoints and reads them back. It connects only then, as many devices take one client.
+waits for the plant's process to end, writes the old setpoints and reads them back. It connects only then, as many devices take one client.
 
 **A lost connection.** The last readings stand for 10 rounds, since a shorter gap is no fault. After that there are no rows.
 At first the wait for a silent rig counted as load, and the run slowed itself 17 times. A rig's plant now reports no lag.
