@@ -104,13 +104,11 @@ class SweepPlan:
     def columns(self) -> dict[str, list[Any]]:
         """Each varied key's value by variant: as numbers if all of them are, else as text."""
         columns = {}
-        for key in self.vary:
+        for key, choices in self.vary.items():
             values: list[Any] = [variant[key] for variant in self.variants]
             numeric = all(type(value) in (int, float) and abs(value) < 2**53 for value in values)
-            names = dict(
-                zip(map(settings.spell, self.vary[key]), _spell(self.vary[key]), strict=True)
-            )
-            columns[key] = values if numeric else [names[settings.spell(one)] for one in values]
+            names = _spell(choices)
+            columns[key] = values if numeric else [names[choices.index(one)] for one in values]
         return columns
 
     def job(self, cell: Cell) -> SweepJob:
