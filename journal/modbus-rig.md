@@ -25,3 +25,8 @@ With 1 A steps and 5% loss, one live run each (seeds 1 to 6, a load average near
 
 Every register is read once, and a voltage or setpoint that is implausible refuses the run: it shows a wrong address, type or scale.
 Each round then reads before it writes, which is why controllers steer in every second round.
+
+## Under faults
+
+`python tests/firmware/rig_campaign.py 7000 100` makes 100 runs through a gateway that falls silent, delays requests by up to 9 s and loses units, with signals at random moments.
+Fifteen seconds after each, the rig was as it had been found, or else the status was 3 and each setpoint that was off had been printed.

@@ -74,8 +74,25 @@ def module_shell(tmp_path_factory) -> Shell:
 
 
 def pytest_configure():
-    """A background job inherits an ignored SIGINT, and would hand it on to the Ctrl-C tests."""
+    """A background job inherits an ignored SIGINT, and one under nohup an ignored SIGHUP. Both
+    would be handed on to the commands that tests send them to. A handler is not."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)
+
+
+def pytest_addoption(parser):
+    words = "fail a test that would skip, unless it is marked `machine`"
+    parser.addoption("--no-skips", action="store_true", help=words)
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    unrun = report.skipped and not hasattr(report, "wasxfail")
+    if unrun and item.config.option.no_skips and not item.get_closest_marker("machine"):
+        report.outcome, report.longrepr = "failed", f"{report.longrepr[2]}, under --no-skips"
+    return report
 
 
 def pytest_xdist_auto_num_workers(config):

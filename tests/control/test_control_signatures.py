@@ -21,7 +21,11 @@ D = -121665 * pow(121666, -1, P) % P
 NEUTRAL = 0, 1
 
 
-@pytest.fixture(autouse=True, params=[False, True], ids=["in turn", "in lanes"])
+@pytest.fixture(
+    autouse=True,
+    params=[False, pytest.param(True, marks=pytest.mark.machine)],
+    ids=["in turn", "in lanes"],
+)
 def either_arithmetic(request):
     if curve.allow_lanes(request.param) != request.param:
         pytest.skip("this processor has no AVX-512 IFMA")

@@ -89,6 +89,7 @@ def test_an_operator_breaks_mends_and_stops_an_open_ended_run(part, write, tmp_p
     assert command("stop", run.out)[0] == 2
 
 
+@pytest.mark.machine
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
 def test_only_the_user_who_started_a_run_can_reach_it(start, write):
     write(scenario(ENDLESS))

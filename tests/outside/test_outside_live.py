@@ -49,6 +49,7 @@ def test_each_controller_is_a_process_with_a_socket_and_faults_are_signals(shell
     kept(shell, run)
 
 
+@pytest.mark.machine
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) <= 2, reason="there is no core to stray to")
 def test_no_controller_strays_from_the_cores_of_its_command(shell):
     cores = os.sched_getaffinity(0)
