@@ -10,6 +10,7 @@ from gridsieve.tools.fuzz.trial import attempt
 
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
+STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
     "a-hijack-as-two-nodes-restart": "a node cannot tell that its piece is still a majority",
@@ -27,7 +28,8 @@ def holds_without_excuse(case):
     long_spikes = case.network.spike_rate and case.network.spike_ms > 10 * case.round_ms
     if not (long_spikes and trial.outside == ["minority"]):
         assert trial.outside == []
-        assert trial.caused or [kind for kind in trial.excused if not kind.startswith(FROZEN)] == []
+        allowed = (*FROZEN, STUCK) if trial.caused else FROZEN
+        assert [kind for kind in trial.excused if not kind.startswith(allowed)] == []
 
 
 @pytest.mark.parametrize("seed", range(10))

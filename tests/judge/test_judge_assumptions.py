@@ -103,12 +103,12 @@ def test_a_one_way_cut_connects_neither_way_and_silences_one():
     assert found.timeline.heard_until[1, [sent, received]].tolist() == [100, NEVER]
 
 
-@pytest.mark.parametrize("round", [459, 460])
-def test_range_binds_60_rounds_after_the_assumptions_return(still, round):
+@pytest.mark.parametrize("round", [419, 420])
+def test_range_binds_20_rounds_after_the_assumptions_return(still, round):
     still.add_event(300, "sensor", "i/0", "i/1", until=400, sensor="line", fault="dead")
     still.set("rounds", f"node == 'i/4' and round == {round}", est_share=2.0)
     verdict = still.judge()
-    assert verdict.promises["range"] == ("broken" if round == 460 else "held")
+    assert verdict.promises["range"] == ("broken" if round == 420 else "held")
     assert verdict.judged["range"] == 700 / 800
 
 

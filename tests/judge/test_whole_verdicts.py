@@ -244,3 +244,15 @@ def test_a_spike_is_long_if_a_connecting_links_own_delay_makes_it_so(tmp_path, d
     faults = run.read("faults").query("kind == 'long_spike'")
     assert (len(faults) > 0) == long
     assert ((faults.node == "i/0") | (faults.peer == "i/0")).all()
+
+
+@pytest.mark.xfail(strict=True, reason="a dragged voltage estimate takes up to 30 rounds to return")
+def test_an_estimate_is_back_in_range_soon_after_a_false_majority_is_reinstated(tmp_path):
+    lie = {"attack": "byzantine", "options": {"first": {"voltage": -0.02, "share": -1.0}}}
+    events = (
+        event(250, "hijack", "i/0", "i/1", until=300, **lie),
+        event(300, "reinstate", "i/0", "i/1"),
+    )
+    isle = {"name": "i", "controllers": 3, "degree": [2, 2]}
+    verdict = calm(tmp_path / "run", *events, rounds=360, isle=isle, seed=167).judge()
+    assert verdict.promises["range"] == "held"

@@ -61,7 +61,9 @@ def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
 
 
 def in_range(isle: Island) -> Iterator[str]:
-    unknown = lately(~isle.assumed, 60) | lately(np.isnan(isle.voltage).any(axis=1), SETTLE)
+    delayed = isle.delay.any() or isle.scenario["network"]["spike_rate"] > 0
+    unknown = lately(~isle.assumed, 60 if delayed else 20)
+    unknown |= lately(np.isnan(isle.voltage).any(axis=1), SETTLE)
     judged = isle.honest & ~lately(~isle.sound, 60) & ~unknown[:, None]
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]
     toward_nominal = compromised & lately(~isle.majority, SETTLE)

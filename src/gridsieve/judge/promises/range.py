@@ -7,7 +7,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, MENDING, NOTICE, OK, SIGMAS, Array
+from gridsieve.judge.terms import DEGRADED, HOPS, MENDING, NEVER, NOTICE, OK, SIGMAS, Array
 from gridsieve.judge.verdict import Excursion
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
@@ -88,8 +88,11 @@ class Range(Check):
     def _exceptions(
         self, chunk: Chunk, what: str, estimates: Array, low: Array, high: Array
     ) -> Exceptions:
-        # A node that was outnumbered cannot know in which round that ends.
-        yield "just_inside", windows.lately(~self.setting.inside[chunk.stretch], MENDING)
+        # A node that was outnumbered cannot know that this has ended until the news reaches it.
+        left = np.maximum.accumulate(np.where(self.setting.inside, -NEVER, self.timeline.ends))
+        flights = np.sort(self.timeline.flight * self.timeline.connects, axis=1)[:, -HOPS:]
+        news = np.minimum(NOTICE + flights.sum(axis=1), MENDING)
+        yield "just_inside", chunk.rounds < (left + news)[chunk.stretch]
         if what != "voltage":
             return
         # With a compromised node about, one that lacks a majority may lean toward nominal.
