@@ -3,13 +3,15 @@
 import ast
 import hashlib
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import ModuleType
 
 _INSTALLED = {"site-packages", "dist-packages"}
+
+changes = ExitStack()  # that plug-ins have made to this process's modules; closing it undoes them
 
 
 def is_local(name: str, file: object) -> bool:
@@ -30,6 +32,16 @@ def local_modules() -> dict[str, ModuleType]:
         for name, module in modules.items()
         if module.__name__ == name != "__main__" and is_local(name, vars(module).get("__file__"))
     }
+
+
+def replace(owner: object, name: str, value: object) -> None:
+    """Set an attribute of a module, class or function, as one of the `changes`."""
+    if hasattr(owner, name):
+        old = getattr(owner, "__dict__", {}).get(name, getattr(owner, name))
+        changes.callback(setattr, owner, name, old)
+    else:
+        changes.callback(delattr, owner, name)
+    setattr(owner, name, value)
 
 
 def local_imports(file: Path) -> dict[str, Path]:

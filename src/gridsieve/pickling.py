@@ -1,16 +1,24 @@
-"""A plug-in's class as a file: the one form that reaches other processes and machines."""
+"""A plug-in's class as a file: the one form that reaches other processes and machines.
 
+A class that can be imported is, and so are the modules that any class uses. The file then sets
+whatever the user's own modules hold that an import does not give, such as a changed global.
+"""
+
+import base64
 import functools
 import hashlib
+import importlib
+import inspect
 import io
 import pickle
 import re
 import sys
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import suppress
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 import cloudpickle  # type: ignore[import-untyped]
 import msgspec
@@ -20,6 +28,14 @@ from gridsieve.errors import InputError
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
 _CACHED = type(functools.cache(print))
+_STRUCT_OPTIONS = (
+    *("frozen", "eq", "order", "array_like", "omit_defaults", "forbid_unknown_fields"),
+    *("tag", "tag_field", "dict", "weakref"),
+)
+
+Names = tuple[str, ...]  # of a module, and of the attributes that lead from it to a value
+
+_originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
 
 
 class Source(NamedTuple):
@@ -27,46 +43,89 @@ class Source(NamedTuple):
     fingerprint: str  # the same for the same class and globals, in any process
 
 
+class _Copy(NamedTuple):
+    pickled: bytes
+    fingerprint: str
+    modules: set[str]  # that it names
+
+
 def as_source(plug_in: type) -> Source:
-    """The class as it is now, with the globals and the user's own modules that it uses.
-
-    Where these hold what cannot be copied, such as a C library, the modules are imported instead.
-    """
+    """The class as it is now, with the globals that it uses."""
     try:
-        with _by_value():
-            return _source(plug_in)
-    except Exception:
-        try:
-            return _source(plug_in)
-        except Exception as error:
-            cause = f"it cannot be sent to the controllers: {error}"
-            raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
-
-
-def _source(plug_in: type) -> Source:
-    pickled, canonical = _Copier(), _Canonical()
-    pickled.dump(plug_in)
-    canonical.dump(plug_in)
-    pickle.loads(pickled.file.getvalue())
+        copy = _copy(plug_in)
+    except Exception as error:
+        cause = f"it cannot be sent to the controllers: {error}"
+        raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
+    _originals[copy.fingerprint] = plug_in
+    modules = copy.modules & imports.local_modules().keys()
+    state = _state(modules)
     folders = [str(Path(path).resolve()) for path in sys.path]
     lines = [
-        "import pickle, sys",
+        "import sys",
         f"sys.path += [path for path in {folders!r} if path not in sys.path]",
-        *(f"import {name}" for name in sorted(pickled.imported)),
-        f"{plug_in.__name__} = pickle.loads({pickled.file.getvalue()!r})\n",
+        *(f"import {name}" for name in sorted(modules)),
+        f"from {__name__} import load",
+        f"{plug_in.__name__} = load({base64.b64encode(pickle.dumps((copy, state)))!r})\n",
     ]
-    return Source("\n".join(lines).encode(), hashlib.sha256(canonical.file.getvalue()).hexdigest())
+    fingerprints = [(names, value.fingerprint) for names, value in sorted(state.items())]
+    return Source("\n".join(lines).encode(), _fingerprint([copy.fingerprint, fingerprints]))
 
 
-@contextmanager
-def _by_value() -> Iterator[None]:
-    already = cloudpickle.list_registry_pickle_by_value()
-    with ExitStack() as exits:
-        for name, module in imports.local_modules().items():
-            if name not in already:
-                cloudpickle.register_pickle_by_value(module)
-                exits.callback(cloudpickle.unregister_pickle_by_value, module)
-        yield
+def load(encoded: bytes) -> Any:
+    """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
+    copy, state = pickle.loads(base64.b64decode(encoded))
+    for (module, *owners, name), value in state.items():
+        with suppress(ImportError, AttributeError):  # a file that was edited may lack its owner
+            owner = functools.reduce(getattr, owners, importlib.import_module(module))
+            if not _is_same(_own(owner).get(name), value):
+                imports.replace(owner, name, pickle.loads(value.pickled))
+    original = _originals.get(copy.fingerprint)
+    return original if _is_same(original, copy) else pickle.loads(copy.pickled)
+
+
+def _state(modules: set[str]) -> dict[Names, _Copy]:
+    """What these local modules hold, and those that they import. What cannot be pickled, such as
+    a C library, is left to the import."""
+    local, state = imports.local_modules(), {}
+    reached = (imports.local_imports(Path(str(local[name].__file__))) for name in modules)
+    for module in sorted(modules.union(*reached) & local.keys()):
+        for names, value in _values(local[module], (module,)):
+            with suppress(Exception):
+                state[names] = _copy(value)
+    return state
+
+
+def _values(owner: object, names: Names) -> Iterator[tuple[Names, object]]:
+    for name, value in _own(owner).items():
+        home = isinstance(value, type | FunctionType) and (value.__module__, value.__qualname__)
+        if home == (names[0], ".".join([*names[1:], name])):
+            yield from _values(value, (*names, name))
+        elif isinstance(owner, FunctionType) or not name.startswith("__"):
+            yield (*names, name), value
+
+
+def _own(owner: object) -> dict[str, Any]:
+    if isinstance(owner, FunctionType):
+        return {"__code__": owner.__code__, "__defaults__": owner.__defaults__}
+    return dict(vars(owner))
+
+
+def _is_same(value: object, copy: _Copy) -> bool:
+    with suppress(Exception):
+        return _fingerprint(value) == copy.fingerprint
+    return False
+
+
+def _copy(value: object) -> _Copy:
+    copier = _Copier()
+    copier.dump(value)
+    return _Copy(copier.file.getvalue(), _fingerprint(value), copier.modules)
+
+
+def _fingerprint(value: object) -> str:
+    canonical = _Canonical()
+    canonical.dump(value)
+    return hashlib.sha256(canonical.file.getvalue()).hexdigest()
 
 
 class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
@@ -74,19 +133,17 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
     def __init__(self) -> None:
         self.file = io.BytesIO()
-        self.imported: set[str] = set()  # the local modules that are not copied
-        self._copied = {"__main__", *cloudpickle.list_registry_pickle_by_value()}
-        self._named = imports.local_modules().keys() - self._copied
+        self.modules: set[str] = set()  # that it names
         super().__init__(self.file)
 
     def reducer_override(self, value: object) -> Any:
-        if isinstance(value, type | FunctionType | ModuleType):
-            module = value.__name__ if isinstance(value, ModuleType) else value.__module__
-            self.imported |= {module} & self._named
-        if isinstance(value, _CACHED) and value.__module__ in self._copied:  # else sent by name
+        if isinstance(value, _CACHED) and value.__module__ == "__main__":  # else sent by name
             return _make_cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
-        if not isinstance(value, type) or reduced is NotImplemented:
+        if reduced is NotImplemented:
+            named = value.__name__ if isinstance(value, ModuleType) else None
+            self.modules.add(named or getattr(value, "__module__", ""))
+        if reduced is NotImplemented or not isinstance(value, type):
             return reduced
         if issubclass(value, msgspec.Struct):
             return _reduce_struct(value)
@@ -122,25 +179,28 @@ def _reduce_struct(struct: type[msgspec.Struct]) -> tuple[Any, ...]:
     fields = [
         (one.name, one.type, one.encode_name, one.default, one.default_factory)
         for one in msgspec.structs.fields(struct)
+        if one.name in inspect.get_annotations(struct)
     ]
-    methods = {
+    options = {name: getattr(struct.__struct_config__, name) for name in _STRUCT_OPTIONS}
+    options["kw_only"] = any(name not in struct.__match_args__ for name, *_ in fields)
+    rest = {
         name: value
         for name, value in vars(struct).items()
-        if isinstance(value, FunctionType | property | classmethod | staticmethod)
+        if name not in struct.__struct_fields__
+        and (not name.startswith("__") or name == "__post_init__")
     }
-    kw_only = len(struct.__match_args__) < len(fields)
-    return _make_struct, (struct.__name__, struct.__bases__, fields, methods, kw_only)
+    return _make_struct, (struct.__name__, struct.__bases__, fields, options, rest)
 
 
 def _make_struct(
     name: str,
     bases: tuple[type, ...],
     fields: list[tuple[Any, ...]],
-    methods: dict[str, Any],
-    kw_only: bool,
+    options: dict[str, Any],
+    rest: dict[str, Any],
 ) -> type:
     made = [
         (key, kind, msgspec.field(name=alias, default=default, default_factory=factory))  # type: ignore[call-overload]
         for key, kind, alias, default, factory in fields
     ]
-    return msgspec.defstruct(name, made, bases=bases, namespace=methods, kw_only=kw_only)
+    return msgspec.defstruct(name, made, bases=bases, namespace=rest, **options)

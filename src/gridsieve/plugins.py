@@ -25,8 +25,6 @@ T = TypeVar("T")
 _MODULE = "gridsieve_plugin"
 START_S = 600.0  # to load a file or make an instance, either of which may load a model
 
-_imported: set[str] = set()  # the local modules that plug-ins' files have brought in
-
 POLICIES: dict[str, type[Policy]] = {
     "screened": Screened,
     "average": Average,
@@ -79,8 +77,7 @@ def forget() -> None:
     """Have each file run afresh, with what it imports and reads, as a live run's processes do."""
     _run.cache_clear()
     _ending.cache_clear()
-    while _imported:
-        sys.modules.pop(_imported.pop(), None)
+    imports.changes.close()
 
 
 @contextmanager
@@ -138,5 +135,6 @@ def _run(path: Path, source: bytes) -> dict[str, Any]:
     try:
         exec(compile(source, path, "exec"), vars(module))
     finally:
-        _imported.update(imports.local_modules().keys() - before)
+        for name in imports.local_modules().keys() - before:
+            imports.changes.callback(sys.modules.pop, name, None)
     return vars(module)

@@ -66,10 +66,72 @@ def test_an_imported_class_runs_as_it_is_in_memory(script, engine):
     body = """
         import detector
         detector.LIMIT, detector.Mine.FACTOR = 2.0, 3
-        edit("detector.py", "1.0", "5.0")
+        edit("detector.py", "1.0", "7.0")
+        edit("detector.py", "* LIMIT", "+ LIMIT")
         print(used(detector.Mine), used(importlib.reload(detector).Mine))
     """
-    assert script(body, engine=engine) == "[6.0] [5.0]"
+    assert script(body, engine=engine) == "[6.0] [8.0]"
+
+
+def test_a_scenario_keeps_the_globals_that_it_was_built_with_and_changes_none(script):
+    body = """
+        import detector
+        scenario = gridsieve.build(TABLES, policy=detector.Mine)
+        detector.LIMIT = 2.0
+        print(gridsieve.run(scenario, engine=ENGINE).table("scores")["value"][0], detector.LIMIT)
+    """
+    assert script(body) == "1.0 2.0"
+
+
+REFLECTIVE = """
+import enum, pickle
+
+class Signal(enum.Enum):
+    SHARE = 1
+
+CHECKS = []
+
+class Check:
+    def __init_subclass__(cls):
+        CHECKS.append(cls)
+
+class Gap(Check):
+    pass
+
+class Reflective(Screened):
+    def judge(self, own, neighbor):
+        same = pickle.loads(pickle.dumps(Signal.SHARE)) is Signal.SHARE
+        own.record("sum", 10 * same + len(CHECKS) + globals()["LIMIT"])
+"""
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_an_imported_class_is_its_modules_own_and_no_copy(script, tmp_path, engine):
+    (tmp_path / "detector.py").write_text(DETECTOR + REFLECTIVE)
+    assert script("import detector; print(used(detector.Reflective))", engine=engine) == "[12.0]"
+
+
+def test_a_cells_class_is_itself_on_the_virtual_engine(script):
+    assert script(DETECTOR, REFLECTIVE, "print(used(Reflective))") == "[12.0]"
+
+
+@pytest.mark.serial
+def test_a_cells_struct_keeps_its_constants_and_options(script):
+    body = """
+        import msgspec, typing
+
+        class Step(msgspec.Struct, tag="step", frozen=True):
+            by: float = 5
+            PERCENT: typing.ClassVar[float] = 0.5
+
+        class Stepping(Screened):
+            def judge(self, own, neighbor):
+                (step,) = {msgspec.convert({"type": "step", "by": 3}, Step)}
+                own.record("step", step.by * step.PERCENT + len(msgspec.to_builtins(step)))
+
+        print(used(Stepping))
+    """
+    assert script(DETECTOR, body, engine="live") == "[3.5]"
 
 
 def test_a_class_whose_module_holds_a_c_library_is_imported(script):
