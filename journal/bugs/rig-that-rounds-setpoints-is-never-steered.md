@@ -8,4 +8,7 @@ that ignored its writes gave the same.
 **Fix.** A setpoint counts as followed if it reads back within `sensors.resolution_v`. One that does not for `timeout_s` ends the run with status 3
 and the likely causes.
 
+**What failed.** At first only the newest setpoint counted. A model that tested the fix ended a sound run with a setpoint that moved in every round, and a
+read-back 30 ms late. Any setpoint of the last `timeout_s` now counts as kept.
+
 **Test.** `tests/firmware/test_rig.py`: `test_a_rig_that_rounds_its_setpoints_is_steered`, `test_a_rig_that_ignores_its_setpoints_is_named`.

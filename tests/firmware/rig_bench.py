@@ -115,6 +115,16 @@ def storing(change):
     return alter
 
 
+def refusing(counts):
+    """For ``Gateway.alter``: writes of such a number of registers get a Modbus exception."""
+
+    def alter(request):
+        refused = request[7] == WRITE and counts(int.from_bytes(request[10:12]))
+        return request[:8] + b"\xff\x00" + request[10:] if refused else request
+
+    return alter
+
+
 def slowly(seconds):
     return lambda request: time.sleep(seconds)
 

@@ -94,6 +94,29 @@ def test_a_rig_that_rounds_its_setpoints_is_steered(shell, bench, gateway):
     assert plant.query("round > 180").voltage.mean() == pytest.approx(1, abs=0.005)
 
 
+RAMP = """
+from gridsieve.attacks import Attack
+
+class Ramp(Attack):
+    def command(self):
+        return 1.0 + 0.002 * (self.round % 20)
+"""
+
+
+@pytest.mark.serial
+def test_a_rig_that_shows_a_moving_setpoint_late_is_no_failure(shell, gateway):
+    queues = [[50 * volts] * 2 for volts in FOUND]
+
+    def two_writes_late(counts, place):
+        queues[place].append(counts)
+        return queues[place].pop(0)
+
+    gateway.alter = storing(two_writes_late)
+    (shell.folder / "ramp.py").write_text(RAMP)
+    ramp = '--set=event=[{at=20,do="hijack",nodes=["bench/c"],attack="ramp.py:Ramp"}]'
+    shell(*gateway.drive, ramp, "--rounds", 190)
+
+
 @pytest.mark.serial
 def test_a_rig_that_ignores_its_setpoints_is_named(shell, gateway):
     gateway.alter = storing(lambda _, place: 50 * FOUND[place])

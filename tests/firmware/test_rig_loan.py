@@ -13,7 +13,7 @@ from contextlib import suppress
 
 import pytest
 from firmware_rigs import eventually, working_in
-from rig_bench import FOUND, WRITE, slowly, units
+from rig_bench import FOUND, WRITE, refusing, slowly, units
 
 import gridsieve
 from gridsieve.firmware.modbus import Device, Lost
@@ -99,12 +99,17 @@ def test_no_signal_hides_a_failed_restore(shell, bench, gateway, number):
 
 @pytest.mark.serial
 def test_a_rig_that_refuses_every_write_lacks_no_setpoint(shell, bench, gateway):
-    no_such_address = b"\xff\x00"
-    gateway.alter = lambda request: (
-        request[:8] + no_such_address + request[10:] if request[7] == WRITE else request
-    )
+    gateway.alter = refusing(lambda count: True)
     said = shell.start(*gateway.drive, "--rounds", 100).communicate()[1]
     assert "Modbus exception 2" in said and "could not put back" not in said
+
+
+@pytest.mark.serial
+def test_a_rig_that_takes_only_whole_blocks_is_restored(shell, bench, gateway):
+    gateway.alter = refusing(lambda count: count < len(FOUND))
+    shell(*gateway.drive, "--rounds", 150)
+    *_, before, last = bench.writes()
+    assert before != last == FOUND
 
 
 FORKS = """
@@ -135,7 +140,9 @@ def test_a_forked_child_of_the_caller_holds_no_restore_up(shell, bench):
 def test_a_second_run_is_refused_while_the_first_has_the_rig(shell, bench, gateway):
     with shell.start(*gateway.drive, "--open-ended") as first:
         steered(bench)
-        second = shell.start(*gateway.drive, "--rounds", 50, "--out", "second")
+        second = shell.start(
+            *gateway.drive, "--set=rig.host=localhost", "--rounds=50", "--out=second"
+        )
         refusal = second.communicate()[1]
         first.send_signal(signal.SIGINT)
     assert second.returncode == 2

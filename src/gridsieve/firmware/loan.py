@@ -24,7 +24,7 @@ from gridsieve.engine.live.operator import is_own_user
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.firmware.modbus import Codec, Device, Lost, Refused, Words, blocks
 from gridsieve.scenario import rigs
-from gridsieve.scenario.model import Register, Rig, Scenario
+from gridsieve.scenario.model import Register, Rig, Scenario, WordAddress
 
 _PATIENCE_S = 10.0  # for a rig that is out of reach, and for a write that is held up on its way
 _RETRY_S = 0.2
@@ -121,7 +121,11 @@ def _setpoints(rig: Rig) -> list[Register]:
 
 
 def _address(rig: Rig) -> str:
-    which = rig.host, rig.port, blocks(_setpoints(rig))
+    try:
+        host = min(found[4][0] for found in socket.getaddrinfo(rig.host, rig.port))
+    except OSError as error:
+        raise SimulatorError(f"{Device(rig).name}: {error.strerror}") from None
+    which = host, rig.port, blocks(_setpoints(rig))
     return f"\0gridsieve/rig/{hashlib.sha256(repr(which).encode()).hexdigest()}"
 
 
@@ -147,7 +151,7 @@ def _put_back(rig: Rig, found: Words, in_doubt: bool) -> str:
     fewest, watched_until, deadline = len(setpoints), 0.0, time.monotonic() + _PATIENCE_S
     with closing(Device(rig)) as device:
         while True:
-            astray = [one for one in setpoints if not _restore(device, one, found)]
+            astray = list(_astray(device, setpoints, found))
             now = time.monotonic()
             if in_doubt and len(astray) < fewest:
                 fewest = len(astray)
@@ -159,12 +163,20 @@ def _put_back(rig: Rig, found: Words, in_doubt: bool) -> str:
     return volts and f"could not put back the setpoints of {device.name}. Set them by hand: {volts}"
 
 
-def _restore(device: Device, register: Register, found: Words) -> bool:
-    """Each converter has requests of its own, so that one that is offline stops no other."""
+def _astray(device: Device, setpoints: list[Register], found: Words) -> Iterator[Register]:
+    """Write them in blocks, as the run did, and else one by one: none that fails stops another."""
+    for block in blocks(setpoints):
+        if not _restore(device, block, found):
+            for one in (one for one in setpoints if one.cells[0] in block):
+                if one.cells == block or not _restore(device, one.cells, found):
+                    yield one
+
+
+def _restore(device: Device, block: list[WordAddress], found: Words) -> bool:
     with suppress(Lost):
-        with suppress(Refused):  # a rig that takes no write may have it all the same
-            device.write([register.cells], found)
-        return device.read([register.cells]).items() <= found.items()
+        with suppress(Refused):  # a rig that takes no write may have them all the same
+            device.write([block], found)
+        return device.read([block]).items() <= found.items()
     return False
 
 

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 
 from gridsieve.control.params import TIMELY_ROUNDS, clip
@@ -42,7 +43,8 @@ class RigPlant:
         self._setpoints = [self._codecs[Signal(bus.name, "setpoint")] for bus in island.converters]
         self._limits = scenario.setpoint_limits
         self._resolution_v, self._timeout_s = scenario.sensors.resolution_v, rig.timeout_s
-        self._asked: dict[int, float] = {}  # by converter: what it was last given
+        # By converter: when it was given which setpoint, as far back as it may still show one.
+        self._given = [deque[tuple[float, float]]() for _ in self._setpoints]
         self._apart_since: dict[int, float] = {}  # if it has been answering with another
         self._written: Words = {}  # that the rig has accepted
         self._round_s = scenario.round_ms / 1000
@@ -101,19 +103,22 @@ class RigPlant:
     def _followed(self, index: int, found_v: float) -> float:
         """A controller steers only once it sees its own setpoint, digit for digit."""
         volts, now = self._island.volts, time.monotonic()
-        if (asked := self._asked.get(index)) is None:
+        if not (given := self._given[index]):
             return found_v / volts
-        if abs(found_v - asked * volts) <= self._resolution_v:
+        while len(given) > 1 and given[1][0] < now - self._timeout_s:
+            given.popleft()
+        asked = given[-1][1]
+        kept = [value for _, value in given if abs(found_v - value * volts) <= self._resolution_v]
+        if kept:
             self._apart_since.pop(index, None)
-            return asked
-        if now - self._apart_since.setdefault(index, now) > self._timeout_s:
+        elif now - self._apart_since.setdefault(index, now) > self._timeout_s:
             raise SimulatorError(
                 f"{self._device.name} does not keep its setpoints: that of bus "
                 f"{self._buses[index]!r} reads back {found_v:g} V, not {asked * volts:g} V. Is it "
                 "in local mode, or does something else write to it? If it rounds them, state that "
                 "in sensors.resolution_v; if it shows them late, raise rig.timeout_s"
             )
-        return found_v / volts
+        return asked if asked in kept else found_v / volts
 
     def _drive(self, words: Words) -> None:
         """Write each setpoint that is new, or that the rig does not show."""
@@ -122,9 +127,10 @@ class RigPlant:
         for index, codec in enumerate(self._setpoints):
             if not math.isnan(setpoint := self._plant.setpoints[index]):
                 encoded = codec.encode(setpoint * volts, low * volts, high * volts)
-                self._asked[index] = clip(setpoint, low, high)
+                self._given[index].append((time.monotonic(), asked := clip(setpoint, low, high)))
                 wanted |= encoded
-                if index in self._apart_since or not encoded.items() <= self._written.items():
+                shown = self._plant.followed[index] == asked
+                if not shown or not encoded.items() <= self._written.items():
                     due.update(encoded)
         if changed := [run for run in self._writes if not due.isdisjoint(run)]:
             self._written = {}
