@@ -24,7 +24,7 @@ def long(tmp_path_factory):
     spike = {"do": "load", "nodes": ["isle/c"]}
     events = spike | {"at": 7003, "scale": 8}, spike | {"at": 7005, "scale": 1}
     return run(
-        tmp_path_factory.mktemp("long") / "run", *events, HIJACK | {"at": 8003}, rounds=12288
+        tmp_path_factory.mktemp("long") / "run", *events, HIJACK | {"at": 8005}, rounds=12288
     )
 
 
