@@ -223,3 +223,18 @@ def test_an_export_that_is_cut_short_leaves_nothing(attacked, tmp_path, monkeypa
     with pytest.raises(failure):
         export(attacked.folder, tmp_path / "out")
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no table says that a plug-in left its message alone"
+)
+def test_a_plug_in_that_only_drives_does_not_lie(tmp_path):
+    (tmp_path / "push.py").write_text(
+        "from gridsieve.attacks.attack import Attack\n"
+        "class Push(Attack):\n"
+        "    def command(self):\n"
+        "        return 1.03\n"
+    )
+    push = {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": f"{tmp_path}/push.py:Push"}
+    export(run(tmp_path / "run", push, rounds=80).folder, tmp_path / "out")
+    assert not pd.read_parquet(tmp_path / "out" / "labelled.parquet").lying.any()

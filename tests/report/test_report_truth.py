@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from report_rigs import HIJACK, LIAR, copy, island, run
 
 from gridsieve import api
+from gridsieve.scenario import extended, read_event
 
 SURGE = {"at": 220, "do": "load", "island": "isle", "count": 6, "scale": 2.6}
 
@@ -126,3 +127,15 @@ def test_a_narrow_page_keeps_its_keys_and_a_link_works_twice(attacked, visit):
         page.locator("#liars a").click()
         expect(page.locator(".side output")).to_contain_text(f"round 60 {LIAR}")
         page.locator("[name=now]").fill("100")
+
+
+def test_reinstating_one_of_two_liars_counts_the_other_once(tmp_path):
+    both = HIJACK | {"nodes": [LIAR, "isle/c"]}
+    scenario = api.build({"rounds": 300, "island": [island(buses="abcdefghij")], "event": [both]})
+    clean = read_event(f'{{do = "reinstate", nodes = ["{LIAR}"]}}', scenario, 150)
+    result = api.run(extended(scenario, clean), tmp_path / "run", engine="virtual", workers=1)
+    assert [(liar.node, liar.first_lie) for liar in result.verdict.liars] == [
+        (LIAR, 60),
+        ("isle/c", 60),
+    ]
+    assert "liars isolated 2 of 2" in words_of(result)

@@ -7,6 +7,7 @@ import pytest
 
 import gridsieve
 from gridsieve.runfolder import log
+from gridsieve.scenario import read_event
 from gridsieve.tools.watch.fleet import FleetView
 
 SCENARIO = {
@@ -96,3 +97,9 @@ def test_a_liar_that_was_left_out_is_not_called_unnoticed(monkeypatch):
 
 def test_the_policy_is_the_one_that_runs(monkeypatch):
     assert news_of(monkeypatch, rounds=5, policy="average")["policy"] == "average"
+
+
+@pytest.mark.parametrize("keys", ["for = 0", "for = 1.5", "for = true", "for = 5, until = 90"])
+def test_an_injected_event_lasts_whole_rounds(keys):
+    with pytest.raises(gridsieve.InputError, match="whole rounds, in place of until"):
+        read_event(f'{{do = "pause", nodes = ["i/1"], {keys}}}', gridsieve.build(SCENARIO), 10)

@@ -1,10 +1,12 @@
 """The liars of an island, what each neighbor was told, and how soon it shut them out."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
@@ -92,10 +94,13 @@ class Liars:
 
     def figures(self) -> tuple[list[Liar], list[int]]:
         """Each liar, and the rounds to isolation of those that were not isolated already."""
-        liars, times = [], []
-        for hijack in self.hijacks:
-            hit = hijack.hit
+        liars: dict[tuple[int, str], Liar] = {}
+        times = []
+        for hijack, hit in self._with_origins():
             if hit.first_lie is None:
+                continue
+            earlier = liars.get((hit.number, hit.node))
+            if earlier and earlier.fate == "isolated":
                 continue
             counted = [one for one in hijack.told + hijack.untold if self._in_reach(hijack, one)]
             isolated = [one.isolated.met for one in counted if one.isolated.met is not None]
@@ -113,23 +118,38 @@ class Liars:
                 "unnoticed": counted,
                 "out_of_reach": True,
             }
-            liars.append(
-                Liar(
-                    island=self._setting.case.island.name,
-                    node=hit.node,
-                    event=hit.number,
-                    attack=hit.event.attack or "",
-                    first_lie=hit.first_lie,
-                    must_catch=hijack.must_catch,
-                    neighbors=len(counted),
-                    isolated_by=len(isolated),
-                    left_out_by=len(left_out),
-                    rounds_to_isolation=took,
-                    rounds_to_left_out=until_left_out,
-                    fate=next(fate for fate, applies in fates.items() if applies),
-                )
+            liar = Liar(
+                island=self._setting.case.island.name,
+                node=hit.node,
+                event=hit.number,
+                attack=hit.event.attack or "",
+                first_lie=hit.first_lie,
+                must_catch=hijack.must_catch,
+                neighbors=len(counted),
+                isolated_by=len(isolated),
+                left_out_by=len(left_out),
+                rounds_to_isolation=took,
+                rounds_to_left_out=until_left_out,
+                fate=next(fate for fate, applies in fates.items() if applies),
             )
-        return liars, times
+            if not earlier or list(fates).index(liar.fate) < list(fates).index(earlier.fate):
+                liars[hit.number, hit.node] = liar
+        return list(liars.values()), times
+
+    def _with_origins(self) -> Iterator[tuple[Hijack, CaseHit]]:
+        """Each hijack that lied, and the hit that it began as.
+
+        When one node of a hijack is reinstated, it goes on for the others as a new event.
+        """
+        ended: dict[tuple[str, int], CaseHit] = {}
+        for hijack in self.hijacks:
+            hit = origin = hijack.hit
+            before = ended.get((hit.node, hit.event.at))
+            if before and _lie_of(before.event) == _lie_of(hit.event):
+                origin = before
+            if hit.first_lie is not None:
+                ended[hit.node, hit.event.until or NEVER] = origin
+                yield hijack, origin
 
     def _unrecorded(self, hijack: Hijack) -> bool:
         """Whether a measured fault may have kept it from lying, or lost the record of that."""
@@ -216,3 +236,7 @@ class Liars:
 def _others(claims: Rows, hijack: Hijack) -> Array:
     result: Array = (claims["node"] == hijack.node) & (claims["event"] != hijack.hit.number)
     return result
+
+
+def _lie_of(hijack: Event) -> Event:
+    return replace(hijack, at=0, until=None, nodes=[])

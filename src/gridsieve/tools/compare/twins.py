@@ -21,6 +21,7 @@ FOLDERS: Final = ("attacked", "unattacked")
 _LIVE: Final = (
     "The first run was live and its twin is virtual, so timing and measured faults count too."
 )
+_PROGRAM: Final = "So does any edit to its programs since then, which no record shows."
 
 
 class Twins(NamedTuple):
@@ -53,7 +54,7 @@ class Twins(NamedTuple):
             return [made(self.attacked, FOLDERS[0]), twin], []
         live = stored.verdict.engine != "virtual"
         if live and _has_todays_mark(stored):
-            return [stored, twin], [_LIVE]
+            return [stored, twin], [_LIVE, *[_PROGRAM] * bool(self.attacked.programs)]
         again = made(self.attacked, FOLDERS[0])
         if not live and not any(
             island.size for island in each(shifts.measure, shifts.paired(stored, again), workers)

@@ -211,7 +211,7 @@ try {
       showFeed();
       await showIsland(fleet.island);
     }
-    connect(news.silent && !fleet.ended ? "The run has stopped sending records. What is shown is the last that it sent." : "");
+    connect(news.silent && fleet.round && !fleet.ended ? "The run has stopped sending records. What is shown is the last that it sent." : "");
     after = shown === fleet?.island.name || !fleet ? news.version : "";
     // A hidden tab's timers are slowed down so far that it would miss the end.
     const gap = document.hidden || over ? 0 : SHORTEST_GAP_MS - (performance.now() - began);
