@@ -329,7 +329,8 @@ def test_a_hijack_can_arrive_during_a_run_and_a_reinstatement_ends_it(attack):
     assert events_of(bench.run_until(160)) == {-1}
     assert events_of(bench.run_until(175)) == {4}
     assert bool(bench.holders(LIAR, "hijacked", "suspect")) == (attack != "stealth")
-    bench.malware[LIAR].apply(5, Event(at=180, do="reinstate", nodes=nodes))
+    ended = Event(at=160, until=180, do="hijack", nodes=nodes, attack=attack, share=share)
+    bench.malware[LIAR].apply(4, ended)  # as the reinstatement's order has it
     assert events_of(bench.run_until(181)) == {-1}
     assert bench.slandered() == []
 

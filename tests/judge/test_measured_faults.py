@@ -129,6 +129,17 @@ def test_a_slow_sync_delays_an_isolation_by_as_much(run):
     fails(run, "caught", "rounds until a liar is isolated")
 
 
+def test_so_do_syncs_of_under_10_rounds_but_they_do_not_end_the_quiet(run):
+    run.set("verdicts", ISOLATION, round=475, synced_round=475)
+    run.mark(452, "isle/6", "isle/0", "suspect")
+    fails(run, "caught", "rounds until a liar is isolated")
+    for start in (453, 462, 1050):
+        run.measure("slow_sync", start, start + 9, "isle/6")
+    holds(run)
+    run.set("plant", rows("isle/5", 1100), share=0.9)
+    assert broken(run.judge()) == {APART}
+
+
 def test_but_a_commit_only_as_a_slow_disk_would(run):
     run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
     own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint

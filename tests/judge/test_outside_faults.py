@@ -157,7 +157,7 @@ def test_a_file_may_begin_with_a_byte_order_mark(tmp_path):
         ("do = 'network'; until = 1001; delay_ms = 200", False),
         ("do = 'network'; until = 1050; delay_ms = 50; loss = 0.1", False),
         ("do = 'network'; until = 1050; delay_ms = 60", True),
-        ("do = 'disk'; until = 1050; delay_ms = 100", False),
+        ("do = 'disk'; until = 1050; delay_ms = 50", False),
         ("do = 'disk'; until = 1001; delay_ms = 110", True),
     ],
 )
@@ -166,3 +166,11 @@ def test_what_no_host_would_record_as_a_fault_excuses_nothing(run, fault, counts
     verdict = told(run, f"nodes = ['isle/4']; at = 1000; {fault}")
     assert (verdict.promises["agreement"] == "broken") != counts
     assert ("too slight" in verdict.outside_faults[0]) != counts
+
+
+def test_a_disk_that_syncs_within_10_rounds_counts_but_does_not_end_the_quiet(run):
+    run.set("rounds", "node == 'isle/5' and round == 1100", est_share=lambda old: old + 0.01)
+    fault = "nodes = ['isle/4']; at = 1000; do = 'disk'; until = 1050; delay_ms = 100"
+    verdict = told(run, fault)
+    assert verdict.promises["agreement"] == "broken"
+    assert "too slight" not in verdict.outside_faults[0]

@@ -168,10 +168,10 @@ def test_a_restarted_controller_skips_a_round_whose_sample_is_overwritten_before
     node, observer = Node(kit, 1, writer, RoundLog(40), Notes(len)), Observer(len, "")
     lines = plant.line_start[1] - plant.line_start[0]
 
-    def lose_the_core(_):
+    def lose_the_core(*_):
         shared.set(time.monotonic() - 23.8 * period, period)
         PlantLoop(shared, pages, 1, port, observer, 0.0, [plant], terminals, []).run(
-            [], int, 23, 25
+            [], max, 23, 25
         )
 
     with socket.socket(type=socket.SOCK_DGRAM) as own:

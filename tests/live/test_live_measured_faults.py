@@ -239,3 +239,46 @@ def test_a_restart_ends_no_later_than_the_nodes_first_row(first_row, back):
     """A crash event that ends between the host's start and the node's turn starts it at once."""
     lives = life(1, rounds=500, end=None), life(1, Observation("turn", 600, 610, B), first=600)
     assert spans(derive(*lives, rows={B: [(500, first_row)]}), "restart") == [(500, back)]
+
+
+def obeyed(round, number):
+    return Observation("obeyed", round, detail=str(number))
+
+
+def rounds_of(found):
+    return [(hit.event, hit.round, hit.until) for hit in found.hits]
+
+
+def test_a_node_whose_turn_was_still_to_come_obeyed_before_its_host_says():
+    read = Observation("read", 619, node=B, detail="0")
+    found = derive(life(1, obeyed(620, 0), read), events=[hijack(500, B)], injected=[0])
+    assert rounds_of(found) == [(0, 619, None)]
+
+
+@pytest.mark.parametrize(
+    ("liar", "planned", "until"), [(B, None, 620), (B, 550, 550), (A, None, 500)]
+)
+def test_a_late_reinstatement_ends_a_hijack_when_the_liar_had_it(liar, planned, until):
+    """The island is held to it once all of its nodes have."""
+    events = hijack(100, liar) | {"until": 500}, {"at": 500, "do": "reinstate", "nodes": [liar]}
+    near = life(0, Observation("cut_short", 500, planned, detail="0 1"), obeyed(500, 1))
+    found = derive(near, life(1, obeyed(620, 1)), events=events, injected=[1])
+    assert rounds_of(found) == [(0, 100, until), (1, 620, None)]
+
+
+def test_a_cut_is_in_force_once_both_ends_of_its_links_have_it():
+    cut = {"at": 500, "do": "cut", "nodes": [A]}
+    found = derive(life(0, obeyed(500, 0)), life(1, obeyed(620, 0)), events=[cut], injected=[0])
+    assert rounds_of(found) == [(0, 620, None)]
+    assert spans(found, "silence", A) == spans(found, "silence", B) == [(500, 620)]
+
+
+def test_a_pause_that_begins_under_a_late_crash_is_as_late():
+    crash = {"at": 200, "until": 400, "do": "crash", "nodes": [B]}
+    steps = [
+        Observation("step", real, node=B, detail=str(at)) for at, real in ((200, 261), (400, 400))
+    ]
+    found = derive(
+        life(1, *steps), events=[crash, crash | {"do": "pause", "at": 210, "until": 300}]
+    )
+    assert rounds_of(found) == [(0, 261, 400), (1, 261, 300)]

@@ -101,7 +101,7 @@ def configs_of_host_1(folder):
     part = Part(model, folder, None, 1, NAMES[:2], NAMES[:2], spread=True)
     configs = Configs(part, "run", [list(range(count)) for count in part.layout.workers], None)
     with closing(spool.Spool(part.layout.workers[1])) as records:
-        made = [config for _, config, _ in configs.make(records)]
+        made = [config for _, config in configs.make(records)]
     return part, configs, made[:-2], made[-2:]
 
 

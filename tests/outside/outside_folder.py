@@ -135,11 +135,10 @@ class Island:
             row | {"spec": self.scenario["event"][row["event"]]}
             for row in self._rows("events", "node")
         ]
-        self.faults = [  # a gap or a delay of up to 10 rounds is no fault
+        self.faults = [  # a gap of up to 10 rounds is no fault
             row
             for row in self._rows("faults", "node", "peer")
-            if row["kind"] not in ("skipped", "slow_sync")
-            or (row["until"] or self.rounds) - row["round"] > 10
+            if row["kind"] != "skipped" or (row["until"] or self.rounds) - row["round"] > 10
         ]
         self.verdicts = self._rows("verdicts", "observer", "subject")
         self.left_out = self._rows("left_out", "observer", "subject")
@@ -200,7 +199,8 @@ class Island:
         self.on_record = self.ran.copy()  # and no earlier verdict of that life is lost
         for fault in self.faults:
             kind, start, end, i = fault["kind"], fault["round"], fault["until"], fault["i"]
-            edges |= {start, end}
+            if kind != "slow_sync" or (end or self.rounds) - start > 10:
+                edges |= {start, end}
             if kind == "slow_sync":
                 self.prompt[start:end, i] = False
                 self.commits[start:end, i] &= (end or self.rounds) - start <= 50

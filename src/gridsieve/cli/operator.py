@@ -21,6 +21,8 @@ def inject(folder: Path, event: str) -> Answer:
     injected = operator.inject(folder, event)
     made = injected.event
     words = f"Event {injected.number} starts in round {made.at}: {made.do} {', '.join(made.named)}"
+    if made.until is not None:
+        words += f", until {made.until}"
     return Answer({"event": injected.number, "at": made.at, "nodes": made.named}, words)
 
 

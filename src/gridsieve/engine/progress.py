@@ -1,5 +1,8 @@
 """What an engine tells its caller while it runs."""
 
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Protocol, runtime_checkable
 
 from gridsieve.scenario.model import Event
@@ -43,3 +46,48 @@ class Silent:
 
     def note(self, text: str) -> None:
         pass
+
+
+class Detached:
+    """Passes each call on from a thread, so that a terminal that takes no output stops no run.
+
+    A call's error is raised by a later call. Leaving the ``with`` waits for all of them.
+    """
+
+    def __init__(self, progress: Progress) -> None:
+        self._progress = progress
+        self._thread = ThreadPoolExecutor(1, "progress")
+        self._calls: deque[Future[None]] = deque()
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        self._thread.shutdown()
+        if failure is None:
+            self._collect()
+
+    def started(self, controllers: int, slowdown: float) -> None:
+        self._pass(self._progress.started, controllers, slowdown)
+
+    def advanced(self, round: int) -> None:
+        self._collect()
+        if not self._calls:
+            self._pass(self._progress.advanced, round)
+
+    def isolated(self, round: int, observer: str, subject: str, reason: str) -> None:
+        self._pass(self._progress.isolated, round, observer, subject, reason)
+
+    def note(self, text: str) -> None:
+        self._pass(self._progress.note, text)
+
+    def injected(self, event: Event) -> None:
+        if isinstance(self._progress, Injections):
+            self._pass(self._progress.injected, event)
+
+    def _pass(self, call: Callable[..., None], *arguments: object) -> None:
+        self._calls.append(self._thread.submit(call, *arguments))
+
+    def _collect(self) -> None:
+        while self._calls and self._calls[0].done():
+            self._calls.popleft().result()

@@ -11,7 +11,7 @@ import numpy as np
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import FaultSpan
-from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, Array
+from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, TIMELY, Array
 
 _SLOW_DISK_MS = 500.0
 _LOST_DISK = re.compile(r"\b(empty|old)\b")
@@ -49,14 +49,13 @@ class Faults:
     def __init__(self, case: Case, graph: Graph) -> None:
         self.effects: dict[str, list[Effect]] = defaultdict(list)
         self.restarts: list[Restart] = []
-        self.reinstated: list[list[int]] = [[] for _ in graph.names]  # rounds, by node
+        self.reinstated: list[list[int]] = []  # by node, the rounds in which an order took effect
         self._case = case
         self._graph = graph
         self._marks = {0}
         spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
-        for hit in case.hits:
-            if hit.event.do == "reinstate" and hit.node in graph.index:
-                self.reinstated[graph.index[hit.node]].append(hit.start)
+        self._orders: list[list[CaseHit]] = [[] for _ in graph.names]
+        self._add_reinstatements()
         for hit in case.hits:
             if hit.event.kind.ends_quiet:
                 self._marks |= {hit.start, hit.until}
@@ -73,9 +72,10 @@ class Faults:
         # Start-up, and each start or end of something that ends the quiet.
         self.marks = np.array(sorted(max(mark, 0) for mark in self._marks if mark < case.rounds))
 
-    def cleaned(self, node: int, hijacked: int) -> int:
-        """The round of the reinstatement that undoes a hijack of this round."""
-        return min((at for at in self.reinstated[node] if at > hijacked), default=NEVER)
+    def cleaned(self, node: int, hijack: CaseHit) -> int:
+        """The round of the reinstatement that undoes a hijack: the first that was due after it."""
+        later = (one.start for one in self._orders[node] if one.event.at > hijack.event.at)
+        return min(later, default=NEVER)
 
     def forgets(self, node: int, after: int) -> int:
         """When a node next restarts, or is hijacked or reinstated, and so may lose its marks."""
@@ -89,19 +89,33 @@ class Faults:
     ) -> None:
         self.effects[what].append(Effect(start, min(until, NEVER), where, amount))
 
+    def _add_reinstatements(self) -> None:
+        """In a live run an order can reach some nodes in its round, and others later or never."""
+        case, index = self._case, self._graph.index
+        rounds: dict[str, set[int]] = defaultdict(set)
+        for hit in case.hits:
+            if hit.event.do == "reinstate" and hit.node in index:
+                self._orders[index[hit.node]].append(hit)
+                rounds[hit.node].add(hit.start)
+        for event in case.settings.events if case.live else []:
+            for node in event.nodes if event.do == "reinstate" and event.at < case.rounds else []:
+                rounds[node].add(event.at)
+        self.reinstated = [sorted(rounds[name]) for name in self._graph.names]
+
     def _add_hit(self, hit: CaseHit, node: int) -> None:
         event, start, until = hit.event, hit.start, hit.until
         match event.do:
             case "hijack":
-                self._add("hijacked", start, self.cleaned(node, start), node)
+                self._add("hijacked", start, self.cleaned(node, hit), node)
             case "sensor":
                 self._add("broken", start, until, node)
                 self._add("mending", start, until + MENDING, node)
                 self._add("lingering", start, until + LINGERING, node)
             case "crash" | "pause":
-                self._add("stopped", start, until, node)
                 if event.do == "crash":
+                    start = min(start, until - 1)  # a late kill once left it no round
                     self.restarts.append(Restart(until, node, event.disk in ("keep", "unsynced")))
+                self._add("stopped", start, until, node)
             case "disk" if event.fault == "full":
                 self._add("disk", start, until, node, math.inf)
             case "disk":
@@ -127,7 +141,9 @@ class Faults:
 
     def _add_measured(self, fault: FaultSpan, node: int) -> None:
         start, until, margin = fault.start, fault.until, fault.margin
-        for earliest in (start, until - margin):
+        sync_rounds = until - start if fault.sync_rounds is None else fault.sync_rounds
+        brief = fault.kind == "slow_sync" and sync_rounds <= TIMELY  # it does not end the quiet
+        for earliest in () if brief else (start, until - margin):
             self._marks |= {*range(earliest, earliest + margin, QUIET), earliest + margin}
         match fault.kind:
             case "restart":
@@ -149,8 +165,7 @@ class Faults:
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)
             case "slow_sync":
-                rounds = until - start if fault.sync_rounds is None else fault.sync_rounds
-                self._add("disk", start, until, node, rounds)
+                self._add("disk", start, until, node, sync_rounds)
             case "silence" | "long_spike":
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:

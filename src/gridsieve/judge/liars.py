@@ -164,7 +164,7 @@ class Liars:
         limit = NOTICE if plainly_told else PHYSICS
         if hit.event.every > 1 and hit.event.attack != "forge":
             limit += _PER_GAP * hit.event.every
-        cleaned = self._setting.faults.cleaned(node, hit.start)
+        cleaned = self._setting.faults.cleaned(node, hit)
         hijack = Hijack(node, hit, cleaned, limit, [], [], plainly_told, bool(plainly_told))
         if hit.first_lie is None:
             return hijack

@@ -43,7 +43,7 @@ def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> l
             if kind not in _WORDS:
                 raise ValueError(f"{kind!r} is no kind of fault")
             ends = NEVER if (last := tables.whole(until)) is None else last
-            if ends - start > TIMELY or kind not in ("skipped", "slow_sync"):
+            if ends - start > TIMELY or kind != "skipped":
                 faults.append(
                     FaultSpan(kind, int(start), ends, str(node), peer or "", detail or "")
                 )

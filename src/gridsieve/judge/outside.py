@@ -18,6 +18,7 @@ from gridsieve.scenario.place import Place, parse_toml, read_text
 
 FILE_NAME = "outside.toml"
 _UNIX_SLACK_S = 1.0
+_SLOW_SYNC = 5  # rounds
 
 
 class _File(msgspec.Struct, forbid_unknown_fields=True):
@@ -105,7 +106,7 @@ def _is_fault(fault: OutsideFault, rounds: int, delay: float | None, scenario: S
         case "network":
             return rounds > TIMELY and _severs(fault, delay or 0.0, scenario)
         case "disk":
-            return (rounds if delay is None else delay) > TIMELY
+            return (rounds if delay is None else delay) > _SLOW_SYNC
     return True
 
 

@@ -13,12 +13,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridsieve.engine.node import timeline
 from gridsieve.runfolder.history import History, Incarnation
+from gridsieve.runfolder.hits import Deliveries, Signals
 from gridsieve.runfolder.segment import Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
-from gridsieve.scenario import split
 from gridsieve.scenario.model import Scenario
 
 Mask = NDArray[np.bool_]
@@ -46,7 +45,7 @@ def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hi
         if scenario.events[hit.event].kind.target == "process":
             ordered[hit.node].append((hit.round, hit.until))
     faults = [fault for host in run.hosts for fault in host.faults(ordered)]
-    faults += [*run.silences(), *run.missing_plants()]
+    faults += [*run.silences(), *run.deliveries.faults(), *run.missing_plants()]
     return Measured(hits, faults, sorted(run.failures.values()))
 
 
@@ -228,7 +227,6 @@ class _Run:
         self._scenario = scenario
         self._gaps = gaps
         self._rounds = history.rounds
-        self._injected = history.injected.keys()
         placed = history.start.hosts if history.start else []
         lives = defaultdict(list)
         for life in history.incarnations.values():
@@ -236,6 +234,9 @@ class _Run:
         self.hosts = [_Host(h.nodes, lives[at], gaps, self._rounds) for at, h in enumerate(placed)]
         self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
         self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
+        homes = {name: self.hosts[at] for name, at in (self._host_of | self._plant_of).items()}
+        self._signals = Signals(scenario, self.hosts, homes)
+        self.deliveries = Deliveries(scenario, self.hosts, homes, history.injected, self._rounds)
         self._silences: dict[tuple[int, int], _Silence] = {}
 
     def _silence(self, receiver: int, sender: int) -> "_Silence":
@@ -312,39 +313,17 @@ class _Run:
 
     def hits(self, scheduled: list[Hit]) -> Iterator[Hit]:
         """With the rounds in which signals really went out, and orders were really obeyed."""
-        steps: dict[tuple[str | None, int], int] = {}  # by node and planned round
-        for seen in (seen for host in self.hosts for seen in host.seen["step"]):
-            steps.setdefault((seen.node, int(seen.detail)), seen.round)
-        planned = {
-            (part.islands[0].nodes[step.place], step.round)
-            for part in split(self._scenario)
-            for step in timeline.steps(part)
-        }
         for hit in scheduled:
             target = self._scenario.events[hit.event].kind.target
             if target == "process":
-                if (hit.node, hit.round) in planned and (hit.node, hit.round) not in steps:
-                    continue
-                hit.round = steps.get((hit.node, hit.round), hit.round)
-                if hit.until is not None:
-                    hit.until = max(steps.get((hit.node, hit.until), hit.until), hit.round)
-            elif target != "operator" and not self._reached(hit, target):
-                continue
-            yield hit
+                if self._signals.correct(hit, self._rounds):
+                    yield hit
+            elif self.deliveries.correct(hit) and (target != "malware" or self._may_have_run(hit)):
+                yield hit
 
-    def _reached(self, hit: Hit, target: str) -> bool:
-        """Whether the event may have had an effect. Where a log is missing, it may."""
-        island = hit.node.rpartition("/")[0]
-        index = self._plant_of[island] if target == "plant" else self._host_of[hit.node]
-        host = self.hosts[index]
-        if hit.event in self._injected and host.logged[hit.round]:
-            obeyed = [seen.round for seen in host.seen["obeyed"] if seen.detail == str(hit.event)]
-            unlogged = np.flatnonzero(~host.logged[hit.round :])[:1] + hit.round
-            hit.round = int(min([*obeyed, *unlogged, self._rounds]))
-            if hit.round >= (self._rounds if hit.until is None else hit.until):
-                return False
-        span = slice(hit.round, hit.until)
-        return target != "malware" or bool(host.logged[span].any()) or self._was_heard(index, span)
+    def _may_have_run(self, hit: Hit) -> bool:
+        index, span = self._host_of[hit.node], slice(hit.round, hit.until)
+        return bool(self.hosts[index].logged[span].any()) or self._was_heard(index, span)
 
     def _was_heard(self, sender: int, span: slice) -> bool:
         """Whether any host may have heard this one in these rounds."""

@@ -15,10 +15,11 @@ from gridsieve.scenario.files import (
 )
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.parts import split
-from gridsieve.scenario.resolve import extended
+from gridsieve.scenario.resolve import amendments, extended
 
 __all__ = [
     "Scenario",
+    "amendments",
     "attachments",
     "bundled",
     "dumps",

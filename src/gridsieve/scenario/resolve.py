@@ -24,6 +24,7 @@ from gridsieve.scenario.model import Event, Island, Profile, Scenario, Settings,
 from gridsieve.scenario.place import Place
 
 POLICIES = tuple(policies.OPTIONS)
+_SHORTEST_HIJACK_ROUNDS = 12  # a live node may skip 10, and a ramp is true in its first
 
 
 class Document(Settings, kw_only=True):
@@ -180,7 +181,10 @@ def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenari
 
 
 def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place) -> Event:
-    """Check an event that is to follow the scenario's own, and draw its nodes if it asks."""
+    """Check an event that is to follow the scenario's own, and draw its nodes if it asks.
+
+    It starts in round ``at``, or as soon after as no hijack is ended before it could lie.
+    """
     if "at" in table:
         raise (place / "at").error("leave it out: an injected event starts as soon as it can")
     if isinstance(table.get("attack"), str):  # no plug-in, since that would run a file
@@ -192,31 +196,56 @@ def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place
     built = islands.Fleet({island.name: island for island in scenario.islands}, scenario.seed)
     events.check_names(event, built, place)
     listed = [*scenario.events, event]
-    place.at_most(len(listed), limits.EVENTS, "events")
     here = Place(place.file, "event")
     if wanted:
         draw.fill(listed, {len(listed) - 1: wanted}, built, scenario, here)
+    if event.kind.changes_honesty:
+        named = set(event.nodes)
+        others = [one for one in listed if one.kind.changes_honesty and named & set(one.nodes)]
+        if (later := _clear_round(event, others)) > at:
+            return injected(table, scenario, later, place)
+        if event.do == "hijack" and event.until is None:
+            cleaning = (one for one in others if one.do == "reinstate" and named <= set(one.nodes))
+            event.until = min((one.at for one in cleaning if one.at > at), default=None)
+    listed = extended(scenario, event).events
+    place.at_most(len(listed), limits.EVENTS, "events")
+    if event.kind.changes_honesty:
+        events.check_reinstatements(listed, here)
     if event.lines:
         events.check_open_lines(listed, built, here)
     return events.fitting([event], scenario.rounds)[0]
 
 
-def extended(scenario: Scenario, event: Event) -> Scenario:
-    """The scenario with an injected event. A reinstatement ends its nodes' hijacks.
+def _clear_round(event: Event, others: list[Event]) -> int:
+    """The event's round, or a later one if a reinstatement would come just after a hijack."""
+    later = event.at
+    for other in others:
+        hijack, order = (event, other) if event.do == "hijack" else (other, event)
+        soon = hijack.active(order.at) and order.at < hijack.at + _SHORTEST_HIJACK_ROUNDS
+        if soon and other.do != event.do:
+            later = max(later, other.at + (_SHORTEST_HIJACK_ROUNDS if other is hijack else 1))
+    return later
 
-    Every event keeps its index. Where a hijack has other nodes too, it goes on for them as a new
-    event, placed after the injected one.
+
+def amendments(scenario: Scenario, event: Event) -> dict[int, Event]:
+    """By index, the events that an injected one changes or adds. A reinstatement ends hijacks.
+
+    Where a hijack has other nodes too, it goes on for them as a new event, after the injected one.
     """
-    listed, rest = [], []
-    for old in scenario.events:
-        cleaned = [node for node in old.nodes if node in event.nodes]
-        ended = old.do == "hijack" and event.do == "reinstate"
-        if ended and cleaned and old.at < event.at and old.active(event.at):
-            if others := [node for node in old.nodes if node not in cleaned]:
-                rest.append(structs.replace(old, at=event.at, nodes=others))
-            old = structs.replace(old, until=event.at)
-        listed.append(old)
-    return structs.replace(scenario, events=[*listed, event, *rest])
+    ended, added = {}, [event]
+    for number, old in enumerate(scenario.events if event.do == "reinstate" else []):
+        if old.do == "hijack" and old.at < event.at and old.active(event.at):
+            others = [node for node in old.nodes if node not in event.nodes]
+            if others != old.nodes:
+                ended[number] = structs.replace(old, until=event.at)
+                added += [structs.replace(old, at=event.at, nodes=others)] * bool(others)
+    return ended | dict(enumerate(added, len(scenario.events)))
+
+
+def extended(scenario: Scenario, event: Event) -> Scenario:
+    """The scenario with an injected event. Every event keeps its index."""
+    listed = dict(enumerate(scenario.events)) | amendments(scenario, event)
+    return structs.replace(scenario, events=list(listed.values()))
 
 
 def _check_start(at: int, rounds: int, place: Place) -> None:

@@ -4,6 +4,7 @@ import os
 import pickle
 import random
 from collections.abc import Iterator
+from functools import partial
 
 from msgspec.structs import replace
 from nacl.secret import SecretBox
@@ -29,8 +30,7 @@ from gridsieve.engine.live.worker import (
     MonitorConfig,
     PlantConfig,
 )
-from gridsieve.engine.node import outfit, timeline
-from gridsieve.engine.node.timeline import Step
+from gridsieve.engine.node import outfit
 from gridsieve.runfolder import raw
 from gridsieve.runfolder.info import PublicKeys
 from gridsieve.scenario.model import Event, Scenario
@@ -50,6 +50,7 @@ class Configs:
         self._ports = ports
         self._last_rows = last_rows or {}
         self._islands = scenarios.split(part.scenario)
+        self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
         self._cores = self._deal()
@@ -81,39 +82,36 @@ class Configs:
         parts = {self._islands[n].control.policy: self._islands[n] for n in self._warm_up_keys}
         return [replace(part, islands=[], events=[], series=[]) for part in parts.values()]
 
-    def make(self, spool: Spool) -> Iterator[tuple[str, Config, list[Step]]]:
-        """By worker number: its name, its config, and its crashes and pauses."""
-        steps = {number: timeline.steps(self._islands[number]) for number in self._warm_up_keys}
+    def make(self, spool: Spool) -> Iterator[tuple[str, Config]]:
+        """By worker number: its name and its config."""
         for one in self._controllers:
             config = self._controller(one, spool)
-            yield config.kit.name, config, [s for s in steps[one.island] if s.place == one.place]
+            yield config.kit.name, config
         for plant in self._layout.plants_on(self._part.host):
             names = ", ".join(self._part.scenario.islands[n].name for n in plant.islands)
-            yield f"the plant of {names}", self._plant(plant, spool), []
-        yield "the monitor", self._monitor(), []
+            yield f"the plant of {names}", self._plant(plant, spool)
+        yield "the monitor", self._monitor()
 
-    def order(self, scenario: Scenario, event: Event, changed: list[int]) -> Order:
-        """``scenario`` holds the injected event, and these indexes are of the events it changed."""
-        order = Order(event.at, {}, {}, {})
-        touched = {name for number in changed for name in scenario.events[number].by_island()}
-        for number, part in enumerate(scenarios.split(scenario)):
-            if part.islands[0].name not in touched:
-                continue
-            order.events[number] = [(index, part.events[index]) for index in changed]
-            here = [one for one in self._controllers if one.island == number]
-            if event.kind.target == "process":
-                steps = timeline.steps(part)
-                for one in here:
-                    if self._part.nodes[number][one.place] in event.nodes:
-                        order.steps[one.worker] = [s for s in steps if s.place == one.place]
-            elif event.kind.target == "operator" and here:
-                kits, before = outfit.kits(part, self._secret), self._kits[number]
-                for one in here:
-                    new = [o for o in kits[one.place].orders if o not in before[one.place].orders]
-                    box = SecretBox(self._order_key(one))
-                    order.reinstatements[one.worker] = bytes(box.encrypt(pickle.dumps(new)))
-                self._kits[number] = kits
+    def order(self, number: int, amendments: dict[int, Event]) -> Order:
+        """The work grows with the injected event alone, as its round is already fixed."""
+        order = Order(number, {}, {})
+        for index, event in amendments.items():
+            for name, part in event.by_island().items():
+                order.events.setdefault(self._numbers[name], []).append((index, part))
+                if event.kind.target == "operator":
+                    order.reinstatements.update(self._reinstate(self._numbers[name], part))
         return order
+
+    def _reinstate(self, number: int, event: Event) -> Iterator[tuple[int, bytes]]:
+        """The signed orders for each of an island's workers here, sealed."""
+        subjects = list(map(self._part.nodes[number].index, event.nodes))
+        sign = partial(keying.reinstatement, self._secret, self._part.scenario.islands[number])
+        common = {subject: sign(subject, event.at, -1) for subject in subjects}
+        for one in self._layout.controllers[number]:
+            if one.host == self._part.host:
+                own = {at: sign(at, event.at, at) for at in subjects if at == one.place}
+                signed = pickle.dumps([(event.at, order) for order in (common | own).values()])
+                yield one.worker, bytes(SecretBox(self._order_key(one)).encrypt(signed))
 
     def _deal(self) -> list[int]:
         """Pinning saves CPU where controllers crowd the cores, and elsewhere only costs rounds.
@@ -180,6 +178,7 @@ class Configs:
             peers={at: self._address(at, layout.monitors[at]) for at in layout.peers(part.host)},
             backups=layout.backups(part.host),
             heartbeat_key=part.key(self._nonce, "heartbeats"),
+            controllers=len(self._controllers),
             cores=self._cores,
             round_s=part.period(1.0) if part.paced else None,
         )

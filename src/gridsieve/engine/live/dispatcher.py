@@ -2,17 +2,19 @@
 
 import math
 from collections.abc import Callable
-from threading import RLock
+from threading import Lock, RLock
 from typing import NamedTuple
 
+from gridsieve import attacks, plant
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.group import ProcessGroup
+from gridsieve.engine.live.loops import PLANT_LEAD
 from gridsieve.engine.live.orders import Orders, Stop
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import End, Injected, Observation
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Event, Scenario
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
 LEAD_S = 0.3  # and so long, that every host and process has it in time
@@ -34,6 +36,7 @@ class Dispatcher:
         self._obeyed = 0
         self._running: Running | None = None
         self._lock = RLock()
+        self._injecting = Lock()
 
     def merge(self, orders: Orders, own: bool = False) -> None:
         with self._lock:
@@ -61,26 +64,41 @@ class Dispatcher:
             return self._running and self._running.group.clock.position()
 
     def inject(self, table: str) -> Injected:
-        """On host 0. The event is inline TOML, without ``at``."""
-        from gridsieve import attacks
+        """On host 0. The event is inline TOML, without ``at``.
 
-        with self._lock:
-            at, end = self._ahead()
-            if at >= end:
-                raise InputError(f"it is too late for an event: the run ends at round {end}")
-            event = scenarios.read_event(table, self._scenario, at)
-            attacks.check(scenarios.extended(self._scenario, event))
-            injected = Injected(len(self._scenario.events), event)
-            self.merge(Orders([*self.orders.events, injected.event]), own=True)
-            return injected
+        Its checks need its round. If they use up half of the lead, they are made for a later one.
+        """
+        with self._injecting:
+            spent = 0
+            while True:
+                with self._lock:
+                    scenario, soonest = self._scenario, self._ahead()[0]
+                    at = self._in_time(max(soonest + 2 * spent, self._last_start()))
+                event = _checked(table, scenario, at)
+                with self._lock:
+                    spent = max(0, self._ahead()[0] - soonest)
+                    if scenario is self._scenario and at >= soonest + spent - LEAD_ROUNDS // 2:
+                        self._in_time(event.at)
+                        self.merge(Orders([*self.orders.events, event]), own=True)
+                        return Injected(len(scenario.events), event)
 
     def stop(self, end: End, failure: str | None = None, failed_round: int = 0) -> int:
         """Returns the first round that will not be run."""
         with self._lock:
             at, last = self._ahead()
+            at = max(at, self._last_start() + 1)
             if at < last:
                 self.merge(Orders(stop=Stop(at, end, failure, failed_round)), own=True)
             return min(at, last)
+
+    def _last_start(self) -> int:
+        """Orders take effect in the order in which they were confirmed."""
+        return self.orders.events[-1].at if self.orders.events else 0
+
+    def _in_time(self, at: int) -> int:
+        if at >= (end := self._ahead()[1]):
+            raise InputError(f"it is too late for an event: the run ends at round {end}")
+        return at
 
     def _ahead(self) -> tuple[int, int]:
         """The round for a new order, and the run's end."""
@@ -92,14 +110,32 @@ class Dispatcher:
 
     def _obey(self, running: Running) -> None:
         configs, group, recorder = running
-        now = max(group.clock.first, math.ceil(group.clock.position()))
+        clock = group.clock
         for event in self.orders.events[self._obeyed :]:
-            before, after = self._scenario.events, scenarios.extended(self._scenario, event)
-            changed = [n for n, new in enumerate(after.events) if before[n : n + 1] != [new]]
-            group.post(configs.order(after, event, changed))
-            obeyed = Observation("obeyed", max(event.at, now), detail=str(len(before)))
-            recorder.add(Injected(len(before), event), obeyed)
-            self._scenario, self._obeyed = after, self._obeyed + 1
-        stop = self.orders.stop
-        if stop is not None and max(stop.round, now) < group.clock.end:
-            group.clock.set_end(max(stop.round, now))
+            before, amendments = self._scenario.events, scenarios.amendments(self._scenario, event)
+            number = len(before)
+            recorder.add(Injected(number, event))
+            for old in (index for index in amendments if index < number):
+                detail = f"{old} {number}"
+                recorder.add(Observation("cut_short", event.at, before[old].until, detail=detail))
+            group.post(configs.order(number, amendments))
+            latest = max(event.at, clock.first, math.ceil(clock.position() + PLANT_LEAD))
+            recorder.add(Observation("obeyed", latest, detail=str(number)))
+            self._scenario = scenarios.extended(self._scenario, event)
+            self._obeyed += 1
+        stop, now = self.orders.stop, max(clock.first, math.ceil(clock.position()))
+        if stop is not None and max(stop.round, now) < clock.end:
+            clock.set_end(max(stop.round, now))
+
+
+def _checked(table: str, scenario: Scenario, at: int) -> Event:
+    """Refuse what a file with this event would be refused for."""
+    event = scenarios.read_event(table, scenario, at)
+    whole = scenarios.extended(scenario, event)
+    if event.kind.moves_grid:
+        touched = event.by_island()
+        for part in scenarios.split(whole):
+            if part.islands[0].name in touched:
+                plant.precheck(part)
+    attacks.check(whole, plug_ins=False)
+    return event

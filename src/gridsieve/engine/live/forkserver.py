@@ -18,17 +18,19 @@ from collections import deque
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
+from msgspec.structs import replace
+
 from gridsieve import plugins
 from gridsieve.engine.live.affinity import stand_aside, step_in
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import OrderReader
-from gridsieve.engine.live.status import DONE, StatusPages
+from gridsieve.engine.live.status import DONE, EXPECTED, PAUSED, StatusPages
 from gridsieve.engine.live.worker import Birth, Shared
-from gridsieve.engine.node.timeline import Step
+from gridsieve.engine.node.timeline import Step, steps_of
 from gridsieve.errors import InputError, SimulatorError, Superseded
 from gridsieve.runfolder.segment import Observation
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Event, Scenario
 from gridsieve.workers import die_with
 
 STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
@@ -45,7 +47,14 @@ class Child(NamedTuple):
     socket: int
     config: tuple[int, int]  # size and offset in the file of configs
     phase: float
-    steps: list[Step]  # its crashes and pauses
+
+
+class Holds(NamedTuple):
+    """A controller's crashes and pauses."""
+
+    island: int
+    place: int
+    events: list[Event]
 
 
 class Spare(NamedTuple):
@@ -61,7 +70,8 @@ class Plan(NamedTuple):
 
     scenarios: list[Scenario]  # one for each policy, without islands or events
     children: list[Child]  # by worker number
-    controllers: int  # the first so many of them
+    holds: list[Holds]  # of the first so many, which are the controllers
+    seed: int
     servers: int
     shared: Shared
     end_gate: int
@@ -78,6 +88,10 @@ class ForkServer:
         self._pages = StatusPages(shared.pages, 0, len(plan.children))
         self._orders = OrderReader(shared.orders)
         self.tell = shared.observer(len(plan.children) + number).tell
+        self._holds = {worker: plan.holds[worker] for worker in workers if worker < len(plan.holds)}
+        self._steps = {worker: self._work_out(worker) for worker in self._holds}
+        self._taken = dict.fromkeys(self._holds, -1)  # the planned round of the last step
+        self._down: dict[int, int] = {}  # by worker: the first round that its last signal stopped
         self._agenda: deque[tuple[int, Step]] = deque()
         self._unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
         self._starts: deque[tuple[int, Step]] = deque()  # due, but waiting for a fork or a death
@@ -127,29 +141,54 @@ class ForkServer:
 
     def _take_up(self) -> None:
         """A host that rejoins skips the steps that it missed, but for a kill or pause in force."""
-        self._clock.read()
-        steps = {worker: child.steps for worker, child in self._children.items()}
-        for order in self._orders.read(self._clock.orders):
-            steps |= {worker: own for worker, own in order.steps.items() if worker in steps}
-        agenda = []
-        for worker, own in steps.items():
+        self._read_orders()
+        for worker, own in self._steps.items():
             past = [step for step in own if step.round <= self._clock.first]
-            in_force = [step for step in past[-1:] if step.action in ("kill", "pause")]
-            agenda += [(worker, step) for step in in_force + own[len(past) :]]
-        self._schedule(agenda)
+            if past and past[-1].action in ("kill", "pause"):
+                past.pop()
+            self._taken[worker] = past[-1].round if past else -1
+        self._schedule(set(self._steps))
 
     def _take_orders(self) -> None:
-        self._clock.read()
-        for order in self._orders.read(self._clock.orders):
-            at, changed = order.at, order.steps.keys() & self._children.keys()
-            kept = [(w, step) for w, step in self._agenda if w not in changed or step.round < at]
-            new = [(w, step) for w in changed for step in order.steps[w] if step.round >= at]
-            self._schedule(kept + new)
+        if changed := self._read_orders():
+            self._schedule(changed)
             for worker in changed & self._spares.keys():  # it may be meant for another disk
                 os.kill(self._spares[worker].pid, signal.SIGKILL)
                 self._spares[worker] = self._spares[worker]._replace(round=-1)
 
-    def _schedule(self, agenda: list[tuple[int, Step]]) -> None:
+    def _read_orders(self) -> set[int]:
+        """Returns the workers that have got a crash or a pause."""
+        self._clock.read()
+        changed = set()
+        for order in self._orders.read(self._clock.orders):
+            for worker in self._holds.keys() & self._children.keys():
+                holds, name = self._holds[worker], self._children[worker].name
+                for number, event in order.events.get(holds.island, []):
+                    if event.kind.target == "process" and name in event.nodes:
+                        holds.events.append(self._after_last_step(worker, number, event))
+                        changed.add(worker)
+        self._steps |= {worker: self._work_out(worker) for worker in changed}
+        return changed
+
+    def _after_last_step(self, worker: int, number: int, event: Event) -> Event:
+        """An order that comes late cannot change a step that has been taken."""
+        at = self._taken[worker] + 1
+        if at <= event.at:
+            return event
+        until = event.until and max(event.until, at + 1)
+        self.tell(Observation("moved", at, until, self._children[worker].name, detail=str(number)))
+        return replace(event, at=at, until=until)
+
+    def _work_out(self, worker: int) -> list[Step]:
+        holds, name = self._holds[worker], self._children[worker].name
+        return list(steps_of(self._plan.seed, holds.place, name, holds.events))
+
+    def _schedule(self, changed: set[int]) -> None:
+        agenda = [item for item in self._agenda if item[0] not in changed]
+        for worker in changed & self._children.keys():
+            agenda += [
+                (worker, one) for one in self._steps[worker] if one.round > self._taken[worker]
+            ]
         self._agenda = deque(sorted(agenda, key=lambda item: self._position(*item)))
         starts = [item for item in agenda if item[1].action == "start"]
         self._unprovided = deque(sorted(starts, key=lambda item: self._fork_due(*item)))
@@ -189,6 +228,7 @@ class ForkServer:
         """Signals go out at once. Starts may need a fork, so they queue behind any signal."""
         if worker not in self._children or step.round >= self._clock.end:
             return
+        self._taken[worker] = step.round
         waiting = any(worker == other for other, _ in self._starts)
         if waiting or step.action == "start":
             self._starts.append((worker, step))
@@ -197,6 +237,8 @@ class ForkServer:
 
     def _signal(self, worker: int, step: Step) -> None:
         pid = self._pids[worker]
+        self._pages.set(worker, PAUSED, float(step.action == "pause"))
+        self._expect(worker, step.action == "wake")
         if step.action == "wake":
             first = self._round(worker)
             self._paused.discard(worker)
@@ -209,7 +251,13 @@ class ForkServer:
                     self._aside[worker] = time.monotonic() + LOOK_S
             os.kill(pid, signal.SIGKILL if step.action == "kill" else signal.SIGSTOP)
             first = max(int(self._pages.get(worker, DONE)), self._clock.first)  # it ran until now
+            self._down[worker] = max(first, step.round)
         self._tell_step(worker, step, first)
+
+    def _expect(self, worker: int, running: bool) -> None:
+        """Tell the monitor whether a controller that lags is one to slow down for."""
+        if worker in self._holds:
+            self._pages.set(worker, EXPECTED, self._round(worker) if running else math.inf)
 
     def _hasten(self, awaited: set[int]) -> None:
         """Let the killed end like any process, if they are waited for or have had no idle time."""
@@ -223,10 +271,15 @@ class ForkServer:
         self.tell(Observation("step", max(step.round, first), node=name, detail=planned))
 
     def _start_next(self) -> bool:
-        """Carry out the first step in the queue, unless the process before it is still dying."""
+        """Carry out the first step in the queue, unless the process before it is still dying.
+
+        However late a kill was, the node stays down for a round, so no round has two processes.
+        """
         worker, step = self._starts[0]
         spare = self._spares.get(worker)
         if worker in self._killed or (spare is not None and spare.round < 0):
+            return False
+        if self._round(worker) <= self._down[worker] and step.action == "start":
             return False
         self._starts.popleft()
         if step.action != "start":
@@ -249,6 +302,8 @@ class ForkServer:
                 return
             worker = next((worker for worker, known in self._pids.items() if known == pid), None)
             if os.WIFSTOPPED(status) or os.WIFCONTINUED(status):
+                if worker in self._paused and os.WIFCONTINUED(status):
+                    os.kill(pid, signal.SIGSTOP)  # as after Ctrl-Z, when the shell wakes all
                 if worker is not None:
                     self._see_stop(worker, os.WIFSTOPPED(status) and worker not in self._paused)
             elif worker is not None:
@@ -260,11 +315,13 @@ class ForkServer:
     def _see_stop(self, worker: int, stopped: bool) -> None:
         if stopped != (worker in self._stopped):
             self._stopped ^= {worker}
+            self._expect(worker, not stopped and worker not in self._paused)
             what, name = "stopped" if stopped else "continued", self._children[worker].name
             self.tell(Observation(what, self._round(worker), node=name))
 
     def _see_exit(self, worker: int, code: int) -> None:
         self._see_stop(worker, False)
+        self._expect(worker, False)
         self._paused.discard(worker)
         del self._pids[worker]
         if worker in self._killed:
@@ -276,13 +333,12 @@ class ForkServer:
         for queue in (self._agenda, self._unprovided, self._starts):
             for item in [item for item in queue if item[0] == worker]:
                 queue.remove(item)
-        if code == -signal.SIGKILL and self._started and worker < self._plan.controllers:
+        if -code in (signal.SIGKILL, signal.SIGTERM) and self._started and worker in self._holds:
             self.tell(Observation("killed", round, node=name))
         elif code != _TOLD:
             how = signal.strsignal(-code) if code < 0 else f"exit status {code}"
             text = f"{name} ended in round {round} ({how})"
-            what = "terminated" if code == -signal.SIGTERM else "failed"
-            self.tell(Observation(what, round, node=name, detail=text))
+            self.tell(Observation("failed", round, node=name, detail=text))
 
     def _wait(self, gates: list[int], wait_s: float) -> list[int]:
         """The open gates. poll counts in milliseconds, so a shorter wait is a sleep."""
@@ -324,7 +380,7 @@ class ForkServer:
             die_with(parent)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            if birth.worker < plan.controllers:
+            if birth.worker < len(plan.holds):
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)
             config = pickle.loads(os.pread(plan.configs, *child.config))
             self._clock.close()

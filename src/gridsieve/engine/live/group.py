@@ -13,13 +13,13 @@ from gridsieve.engine.live import clock, status
 from gridsieve.engine.live.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.configs import Configs
-from gridsieve.engine.live.forkserver import Child, Plan
+from gridsieve.engine.live.forkserver import Child, Holds, Plan
 from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool, memory_file
 from gridsieve.engine.live.status import DONE, STAGE, StatusPages
-from gridsieve.engine.live.worker import WARM_UP_ROUNDS, Shared
+from gridsieve.engine.live.worker import WARM_UP_ROUNDS, ControllerConfig, Shared
 from gridsieve.workers import cores
 
 ENDING_S = 10.0
@@ -66,15 +66,20 @@ class ProcessGroup:
                 for name in ("configs", "plan")
             )
             children: list[Child] = []
-            for (name, config, steps), own in zip(configs.make(self.spool), sockets, strict=True):
+            holds: list[Holds] = []
+            for (name, config), own in zip(configs.make(self.spool), sockets, strict=True):
                 offset = told.tell()
                 extent = told.write(pickle.dumps(config)), offset
-                children.append(Child(name, own.fileno(), extent, config.phase, steps))
+                children.append(Child(name, own.fileno(), extent, config.phase))
+                if isinstance(config, ControllerConfig):
+                    events = [one for one in config.kit.events() if one.kind.target == "process"]
+                    holds.append(Holds(config.island, config.kit.place, events))
             self._names = [child.name for child in children]
             plan = Plan(
                 scenarios=configs.policies(),
                 children=children,
-                controllers=self._controllers,
+                holds=holds,
+                seed=part.scenario.seed,
                 servers=servers,
                 shared=shared,
                 end_gate=self._end_gate,

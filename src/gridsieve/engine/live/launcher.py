@@ -23,7 +23,7 @@ from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores, survey
 from gridsieve.engine.live.status import CALM_COST, FORKED, LEAST_SLOWDOWN, MEAN_COST, WARM
 from gridsieve.engine.live.worker import COLD_ROUNDS, WARM_UP_ROUNDS
-from gridsieve.engine.progress import Injections, Progress, Silent
+from gridsieve.engine.progress import Detached, Progress, Silent
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
@@ -142,7 +142,7 @@ class Launcher:
     def __init__(self, part: Part, peers: Peers, progress: Progress | None) -> None:
         self._part = part
         self._peers = peers
-        self._progress = progress or Silent()
+        self._progress = Detached(progress or Silent())
         self._interrupts = Interrupts()
         self._dispatcher = Dispatcher(part.scenario)
         self._nodes = part.own_nodes()
@@ -151,12 +151,13 @@ class Launcher:
         self._shown: set[str] = set()
         self._injections = 0  # that have been shown
         self._epoch = self._slowdown = 0.0  # at the start
+        self._paced = 0.0  # the last slowdown that has been shown
         self._least = 0.0  # slowdown, on an idle machine
         self._sound = 0  # the rounds that are known to have been run before any failure
 
     def run(self) -> None:
         """Ctrl-C and a failure end the run early, and are raised once the log is complete."""
-        with self._interrupts.listening(), ExitStack() as exits:
+        with self._progress, self._interrupts.listening(), ExitStack() as exits:
             self._held = held = HostLog(self._part.folder, self._part.host)
             exits.callback(held.close)
             exits.callback(self._peers.close)
@@ -266,7 +267,7 @@ class Launcher:
         """Until the first round, any death ends the start."""
         failure = group.failure()
         for seen in group.spool.take_observations():
-            if seen.what in ("failed", "terminated"):
+            if seen.what == "failed":
                 raise SimulatorError(seen.detail)
         if failure is not None:
             raise SimulatorError(failure)
@@ -287,10 +288,10 @@ class Launcher:
         workers = part.layout.workers[part.host]
         period, moment = self._agree(pacing.warm_up_round_s(workers, cores, part.networked))
         group.warm_up(moment + lead_s + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
-        busy_s = self._busy_s(group) if part.networked else 0.0
+        busy_s = 0.0 if part.alone else self._busy_s(group)
         self._call_roll(group, WARM)
         start_s, calm_s = (sum(group.pages.column(cell)) for cell in (MEAN_COST, CALM_COST))
-        if busy_s > start_s:  # the network's work is not in the workers' CPU time
+        if busy_s > start_s:  # the network's work, and that of other hosts on this machine
             start_s, calm_s = busy_s, calm_s + busy_s - start_s
         least, crowded = (
             pacing.least_slowdown(start_s, calm_s, count, scenario.round_ms, scenario.rounds)
@@ -437,18 +438,19 @@ class Launcher:
         """Log what the processes have observed, and show what the user should know."""
         recorder, shown = running.recorder, []
         for seen in running.group.spool.take_observations():
-            if seen.what == "terminated" and self._interrupts.interrupted:
-                seen.what = "killed"  # the same signal has reached the controllers
-                recorder.add(seen)
+            if seen.what == "killed" and self._interrupts.interrupted:
+                recorder.add(seen)  # the same signal has reached the controllers
             elif seen.what == "superseded":
                 self._failure, self._superseded = seen.detail, True
-            elif seen.what in ("failed", "terminated"):
+            elif seen.what == "failed":
                 self._fail(recorder, seen.detail)
             elif seen.what == "paced":
-                due, slowdown = map(float, seen.detail.split())
+                due, slowdown, paced = map(float, seen.detail.split())
                 recorder.add_pace(Pace(0, 0.0, self._slowdown))
                 recorder.add_pace(Pace(seen.round, due - self._epoch, slowdown))
-                self._progress.note(f"round {seen.round}: the slowdown is now {slowdown:g}")
+                if paced != (self._paced or self._slowdown):  # else a few rounds are stretched
+                    self._paced = paced
+                    self._progress.note(f"round {seen.round}: the slowdown is now {paced:g}")
             else:
                 if seen.what != "isolated":
                     recorder.add(seen)
@@ -456,8 +458,7 @@ class Launcher:
                     shown.append(seen)
         for event in self._dispatcher.orders.events[self._injections :]:
             self._injections += 1
-            if isinstance(self._progress, Injections):
-                self._progress.injected(event)
+            self._progress.injected(event)
         for seen in shown + self._peers.exchange(shown):
             self._show(seen)
 

@@ -4,6 +4,7 @@ import math
 import os
 import resource
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -65,10 +66,12 @@ def idle_cores() -> float:
 
 
 def busy_s() -> float:
-    """The time that this process's cores have so far been busy, or kept by a hypervisor."""
+    """Grows by the time that this process's cores are not idle.
+
+    The kernel times idleness exactly. Busy time it samples at ticks, and misses short bursts.
+    """
     cores, every = os.sched_getaffinity(0), enumerate(psutil.cpu_times(percpu=True))
-    own = (times for core, times in every if core in cores)
-    return sum(t.user + t.nice + t.system + t.irq + t.softirq + t.steal for t in own)
+    return sum(time.monotonic() - t.idle - t.iowait for core, t in every if core in cores)
 
 
 def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:

@@ -11,6 +11,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable
+from time import thread_time
 from typing import Final, final
 
 from librt.strings import read_f64_le
@@ -27,7 +28,7 @@ from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.observer import CoreWaits, Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
-from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, StatusPages
+from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, PAUSED, StatusPages
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
@@ -39,10 +40,13 @@ _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
 _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 _CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7 is still timely
+_PAUSED_LOOK: Final = 0.1  # of a round
 _SURVEY_ROUNDS: Final = 1024  # between two looks at which objects a round uses
 _FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
 # Bound once, so that compiled callers look nothing up.
 _copy: Final = memory.copy
+
+Obey = Callable[[int, int], object]
 
 
 @final
@@ -66,7 +70,7 @@ class Lag:
 
 @final
 class ControllerLoop:
-    """``obey`` is called with the size of the file of orders, whenever that has grown."""
+    """``obey`` gets the size of the file of orders whenever that has grown, and the round."""
 
     def __init__(
         self,
@@ -81,6 +85,7 @@ class ControllerLoop:
     ) -> None:
         self._clock = clock
         self._affinity = Affinity(core)
+        self._page = page
         self._lag = Lag(page, 0)
         self._observer = observer
         self._timer = SyncTimer(observer, name)
@@ -106,9 +111,7 @@ class ControllerLoop:
         self._shared_samples = shared[FRAMES : FRAMES + self._samples_view.nbytes]
         self._shared_command = shared[:COMMAND_SIZE]
 
-    def run(
-        self, node: Node, writer: Writer, obey: Callable[[int], object], first: i64, end: i64
-    ) -> int:
+    def run(self, node: Node, writer: Writer, obey: Obey, first: i64, end: i64) -> int:
         """Run the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
         frames = [frame.buffer for frame in node.frames]
         clock, phase, timer = self._clock, self._phase, self._timer
@@ -118,11 +121,15 @@ class ControllerLoop:
         count: i64 = 0
         obeyed: i64 = 0
         late = 0.0
+        cpu_s, spent_s = thread_time(), 0.0  # slow code makes its own waits for a core
         unthreaded = threading.active_count() <= 2  # but for the writer
         while round < end:
             clock.alone = unthreaded and node.is_idle()
             clock.wait(float(round) + phase)
             skipped = max(0, i64(clock.reached - phase) - round)
+            if skipped and round + skipped < clock.end and self._page.get(0, PAUSED):
+                clock.wait(clock.reached + _PAUSED_LOOK)  # somebody else has woken it
+                continue
             inbox: list[bytes] | None = None
             if skipped or not node.is_plain():
                 inbox = self._take_all()  # first, so that none is from after the round
@@ -132,14 +139,14 @@ class ControllerLoop:
                 skipped = max(0, i64(clock.position() - phase) - round)
             self._lag.note(skipped)
             if skipped > TIMELY_ROUNDS:
-                waited = self._waits.rounds(clock.period)
+                waited = self._waits.rounds(clock.period) if spent_s < clock.period else 0.0
                 self._observer.gap(self._name, round, round + skipped, waited, late > clock.period)
             round += skipped
             if round >= end or round >= clock.end:
                 break
             if clock.orders != obeyed:
                 obeyed = clock.orders
-                obey(obeyed)
+                obey(obeyed, round)
                 if inbox is None:  # it may have been hijacked
                     continue
             sample = self._newest(round, sample, node.is_plain())
@@ -167,6 +174,8 @@ class ControllerLoop:
                 timer.see(round, writer.disk_call)
             while node.is_isolating() and node.confirm(round, max(0.0, due + period - clock.now())):
                 pass  # an isolation may have waited behind that write
+            spent_s = thread_time() - cpu_s
+            cpu_s += spent_s
             round += 1
             count += 1
             if count % _SURVEY_ROUNDS == self._survey_at:
@@ -258,7 +267,7 @@ class PlantLoop:
         self._read_at: i64 = -1 - _OLDEST_COMMAND
         self._places = {int(link.number): place for place, (link, _) in enumerate(links)}
 
-    def run(self, logs: list[Ring], obey: Callable[[int], object], first: i64, end: i64) -> int:
+    def run(self, logs: list[Ring], obey: Obey, first: i64, end: i64) -> int:
         """Step through the rounds from ``first`` up to ``end``, and return their number."""
         clock, pages = self._clock, self._pages
         clock.read()
@@ -272,7 +281,7 @@ class PlantLoop:
                 return round - first
             if clock.orders != obeyed:
                 obeyed = clock.orders
-                obey(obeyed)
+                obey(obeyed, round)
             self._follow(round)
             rig = self.rig
             if rig is None:  # waiting for a rig is no load, and must not slow the run

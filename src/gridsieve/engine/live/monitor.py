@@ -20,13 +20,14 @@ from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overl
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.observer import CoreWaits, Observer
-from gridsieve.engine.live.pacing import LOOK_ROUNDS, Pacer
+from gridsieve.engine.live.pacing import LOOK_ROUNDS, Pacer, braked
 from gridsieve.engine.live.scheduler import StealWatch
 from gridsieve.engine.live.status import (
     BACKUP,
     BACKUP_INCARNATION,
     BEHIND,
     DONE,
+    EXPECTED,
     FRAMES,
     PAGE,
     StatusPages,
@@ -83,7 +84,14 @@ class Monitor:
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
         self.pacing = False
-        self.pacer: Pacer | None = None
+        self._pacer: Pacer | None = None
+        self._slowdown = self._round_s = 0.0
+        self._controllers = 0
+
+    def govern(self, pacer: Pacer, round_s: float, controllers: int) -> None:
+        """Have the pace follow the load. ``round_s`` is a round at slowdown 1."""
+        self._pacer, self._slowdown = pacer, pacer.slowdown
+        self._round_s, self._controllers = round_s, controllers
 
     def run(self, first: i64, end: i64) -> int:
         """Serve the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
@@ -103,6 +111,8 @@ class Monitor:
                 self._review(beats, round)
             if self.pacing and round % LOOK_ROUNDS == 0:
                 self._pace(round, self._pages.take(BEHIND))
+            if self._pacer is not None:
+                self._adjust(self._pacer, round)
             count += 1
             round = self._next(round + 1)
             if self.pacing and (round >= self._steal_due or round >= clock.end):
@@ -176,17 +186,20 @@ class Monitor:
             self._clock.set_overloaded(overload.until)
         if worst >= CROWDED_ROUNDS and round >= overload.until:
             self._clock.set_roaming(round + ROAMING_ROUNDS)
-        if self.pacer is not None:
-            self._adjust(self.pacer, behind)
+        if self._pacer is not None:
+            self._pacer.see(max(self._clock.position(), 0.0), behind)
 
-    def _adjust(self, pacer: Pacer, behind: list[float]) -> None:
-        clock, before = self._clock, pacer.slowdown
+    def _adjust(self, pacer: Pacer, round: i64) -> None:
+        clock, pages, round_s = self._clock, self._pages, self._round_s
+        present = map(max, pages.column(DONE)[: self._controllers], pages.column(EXPECTED))
+        gaps = [float(round) - since for since in set(present)]
+        before = self._slowdown
+        self._slowdown = braked(before, pacer.slowdown, gaps, round_s)
         now = time.monotonic()
         position = (now - clock.epoch) / clock.period
-        pacer.see(max(position, 0.0), behind)
-        if pacer.slowdown != before and position < float(clock.end):
-            period = clock.period * pacer.slowdown / before
+        if self._slowdown != before and position < float(clock.end):
+            period = self._slowdown * round_s
             clock.set(now - position * period, period)
             first = math.ceil(position)
-            detail = f"{clock.due(float(first))} {pacer.slowdown}"
+            detail = f"{clock.due(float(first))} {self._slowdown} {pacer.slowdown}"
             self._observer.tell(Observation("paced", first, detail=detail))

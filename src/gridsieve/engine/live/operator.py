@@ -122,7 +122,10 @@ def _connect(folder: Path) -> Connection:
             end.connect(_address(own))
             if is_own_user(end):
                 return Connection(end.detach())
-    raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
+    raise InputError(
+        f"{folder}: no live run of yours is going on in this folder, on this machine. "
+        "On a host that was given --data, name that folder"
+    )
 
 
 def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from gridsieve.engine.node.timeline import Step
 from gridsieve.runfolder.segment import End
 from gridsieve.scenario.model import Event
 
@@ -34,9 +33,8 @@ class Orders(Struct, frozen=True):
 class Order(NamedTuple):
     """An injected event, as one host's workers need it."""
 
-    at: int
+    number: int  # its index in the scenario
     events: dict[int, list[tuple[int, Event]]]  # by island: the new and the changed, with indexes
-    steps: dict[int, list[Step]]  # by worker: all of its crashes and pauses, if they have changed
     reinstatements: dict[int, bytes]  # by worker, sealed with its key: they may hold new keys
 
 

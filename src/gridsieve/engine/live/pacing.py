@@ -2,6 +2,8 @@
 
 import math
 
+from gridsieve.control.params import TIMELY_ROUNDS
+
 # The most of the cores that a calm round and a round of the start-up may take. Real time is
 # worth a tight fit, and in a long run even some rounds missed at its start. A slowed run is not.
 _CALM_LOAD, _REAL_CALM_LOAD = 0.5, 0.6
@@ -26,6 +28,10 @@ _SETTLING = 4  # rounds for which workers still report the pace before
 _CALM_ROUNDS = 150
 _CALM_DEBT = 0.5
 _SLOWEST = 20  # times the first slowdown
+
+_BRAKING_GAP = TIMELY_ROUNDS - 3  # rounds; an idle machine has gaps of up to 5
+_BRAKING = 4.0  # in each round
+_LONGEST_BRAKED_S = 0.25  # a round; the monitor looks only once in each
 
 
 def warm_up_round_s(workers: int, cores: float, networked: bool) -> float:
@@ -108,6 +114,17 @@ class Pacer:
     def _change(self, slowdown: float) -> None:
         self.slowdown, self._debt = rounded_up(slowdown), 0.0
         self._changed = self._calm_since = self._round
+
+
+def braked(slowdown: float, paced: float, gaps: list[float], round_s: float) -> float:
+    """The next round's slowdown: the pacer's, unless a gap is about to grow too long.
+
+    The pacer hears of a gap only when it is over. ``gaps`` has the rounds for which each
+    controller has not run. The brake eases off by degrees, as a sleeper goes by the last pace.
+    """
+    if any(_BRAKING_GAP <= gap <= TIMELY_ROUNDS for gap in gaps):
+        return max(paced, rounded_up(min(slowdown * _BRAKING, _LONGEST_BRAKED_S / round_s)))
+    return max(paced, rounded_up(slowdown / _FASTER))
 
 
 def rounded_up(slowdown: float, digits: int = 2) -> float:

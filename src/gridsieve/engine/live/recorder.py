@@ -28,6 +28,7 @@ class Recorder:
         self._held = held
         self._nonce = nonce
         self._start = start
+        self._injected: list[Injected] = []
         self._lock = Lock()
         self._next = Segment(key, start=start)
         self._cpu_s = {"": -time.process_time()}  # by fork server
@@ -37,6 +38,7 @@ class Recorder:
             for item in items:
                 if isinstance(item, Injected):
                     self._next.injected.append(item)
+                    self._injected.append(item)
                 elif item.what == "cpu":
                     self._cpu_s[item.node or ""] = float(item.detail)
                 else:
@@ -64,7 +66,8 @@ class Recorder:
             _trim_memory()
 
     def close(self, rounds: int, end: End, stores: Stores, *, stopped: bool = False) -> None:
-        """The last segment repeats the start, in case that the first is lost."""
+        """The last segment repeats the start and the injected events, in case one is lost."""
+        self._next.injected = self._injected
         self._next.stopped = stopped
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
         self.cut(rounds)

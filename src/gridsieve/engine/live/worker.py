@@ -31,11 +31,12 @@ from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.loops import ControllerLoop, PlantLoop, Terminal
 from gridsieve.engine.live.monitor import LinkEnd, Monitor
 from gridsieve.engine.live.observer import Observer
-from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.orders import Order, OrderReader
 from gridsieve.engine.live.pacing import Pacer, rounded_up
 from gridsieve.engine.live.spool import Area, Ring, SpooledRoundLog
 from gridsieve.engine.live.status import (
     CALM_COST,
+    EXPECTED,
     FORKED,
     LEAST_SLOWDOWN,
     MEAN_COST,
@@ -131,7 +132,7 @@ class ControllerConfig(NamedTuple):
             clock, page, port, observer, kit.name, self.core, self.phase, self.lines
         )
         if warm_up:
-            _warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), int))
+            _warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), _no_orders))
             self._limber_up(kit)
 
         def announce(round: int, subject: int, reason: str) -> None:
@@ -152,16 +153,31 @@ class ControllerConfig(NamedTuple):
         if birth.restart is None:
             clock.wait(float(first - 1) - _LINE_UP_ROUNDS * (birth.worker * _GOLDEN % 1))
         port.receive()  # what was sent while it was down is lost
-        obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker)
+        obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker, observer)
+        if birth.restart is not None:  # it is down until its store, program and orders are read
+            obey(clock.orders, max(first, math.floor(clock.position() - self.phase)))
+            ready = max(first, math.floor(clock.position() - self.phase))
+            observer.tell(Observation("ready", ready, node=kit.name, detail=str(first)))
+            page.set(0, EXPECTED, float(ready))
         loop.run(node, writer, obey, first, kit.scenario.rounds)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
 
-    def _obey(self, node: Node, reader: OrderReader, worker: int, size: int) -> None:
-        for order in reader.read(size):
+    def _obey(
+        self,
+        node: Node,
+        reader: OrderReader,
+        worker: int,
+        observer: Observer,
+        size: int,
+        round: int,
+    ) -> None:
+        orders = [order for order in reader.read(size) if self.island in order.events]
+        for order in orders:
             sealed = order.reinstatements.get(worker)
             signed = pickle.loads(SecretBox(self.order_key).decrypt(sealed)) if sealed else []
-            for number, event in order.events.get(self.island, []):
+            for number, event in order.events[self.island]:
                 node.apply(number, event, signed if event.kind.target == "operator" else [])
+        _tell_read(observer, self.kit.name, orders, round)
 
     def _limber_up(self, kit: Kit) -> None:
         """Take the page faults of a start and of an isolation, with nothing sent or stored."""
@@ -222,13 +238,15 @@ class PlantConfig(NamedTuple):
         plants = {number: self._plant(number) for number in self.parts}
         if shared.warm_up:
             stand_ins = [Plant(_calm(part), part.islands[0]) for part in self.parts.values()]
-            _warm_up(pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], int))
+            _warm_up(
+                pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], _no_orders)
+            )
         rig = self._rig(plants, observer)
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         _wait(birth.gate)
         clock.read()
-        obey = partial(self._obey, plants, OrderReader(shared.orders))
+        obey = partial(self._obey, plants, OrderReader(shared.orders), observer)
         real = loop(list(plants.values()), clock.first)
         real.rig = rig
         real.run(rings, obey, clock.first, clock.end)
@@ -250,11 +268,21 @@ class PlantConfig(NamedTuple):
             plant.resume(*(raw.plant_column(row, name, count) for name in names))
         return plant
 
-    def _obey(self, plants: dict[int, Plant], reader: OrderReader, size: int) -> None:
-        for order in reader.read(size):
-            for island, plant in plants.items():
-                for number, event in order.events.get(island, []):
+    def _obey(
+        self,
+        plants: dict[int, Plant],
+        reader: OrderReader,
+        observer: Observer,
+        size: int,
+        round: int,
+    ) -> None:
+        new = reader.read(size)
+        for island, plant in plants.items():
+            orders = [order for order in new if island in order.events]
+            for order in orders:
+                for number, event in order.events[island]:
                     plant.apply(number, event)
+            _tell_read(observer, self.parts[island].islands[0].name, orders, round)
 
 
 class LinkEndConfig(NamedTuple):
@@ -276,6 +304,7 @@ class MonitorConfig(NamedTuple):
     peers: dict[int, Address]  # their monitors, by host
     backups: list[int]
     heartbeat_key: bytes
+    controllers: int  # the first so many workers
     cores: list[int]  # of the controllers, by worker; none if they are not pinned
     round_s: float | None  # at slowdown 1, if it is to adjust the pace
     phase: float = 0.0
@@ -307,8 +336,19 @@ class MonitorConfig(NamedTuple):
             real.backups = self.backups
         if self.round_s is not None:
             first = rounded_up(clock.period / self.round_s)
-            real.pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
+            pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
+            real.govern(pacer, self.round_s, self.controllers)
         real.run(min(now, clock.first), clock.end)
+
+
+def _tell_read(observer: Observer, name: str, orders: list[Order], round: int) -> None:
+    """A node, or an island's plant, has every order up to the last of these from this round on."""
+    if orders:
+        observer.tell(Observation("read", round, node=name, detail=str(orders[-1].number)))
+
+
+def _no_orders(size: int, round: int) -> None:
+    """A warm-up has none."""
 
 
 def _go_first() -> None:

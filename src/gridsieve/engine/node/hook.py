@@ -16,7 +16,7 @@ class Hook(Protocol):
     """Malware reads what the controller read and gave. It never writes into the controller."""
 
     def apply(self, number: int, event: Event) -> None:
-        """Take an event that was injected. Those that concern no malware are ignored."""
+        """Take an injected or changed event. Those that concern no malware are ignored."""
 
     def hear(self, round: int, inbox: list[bytes]) -> list[bytes]:
         """What the controller is to read. ``intercept`` gets the inbox as it arrived."""

@@ -38,12 +38,13 @@ def steps(part: Scenario) -> list[Step]:
     return sorted(
         step
         for index, node in enumerate(part.islands[0].nodes)
-        for step in _steps(part.seed, index, node, held[node])
+        for step in steps_of(part.seed, index, node, held[node])
         if step.round < part.rounds
     )
 
 
-def _steps(seed: int, index: int, node: str, events: list[Event]) -> Iterator[Step]:
+def steps_of(seed: int, index: int, node: str, events: list[Event]) -> Iterator[Step]:
+    """Of one node, from the crashes and pauses that name it."""
     edges: dict[int, list[Event]] = defaultdict(list)
     for event in events:
         edges[event.at].append(event)

@@ -134,8 +134,15 @@ class ThreadWriter(Writer):
             written = self._write(round, setpoint, notices, retired)
             if delay_ms := self._delay_ms(round):
                 self.disk_call = 0
-                time.sleep(delay_ms / self._round_ms * self._period())
+                self._sleep(delay_ms / self._round_ms)
                 self.disk_call = calls = calls + 1
             synced = written and self._sync()
             self.disk_call = 0
             self._results.put(synced)
+
+    def _sleep(self, rounds: float) -> None:
+        """Round by round, since the pace may change meanwhile."""
+        while rounds > 0.0:
+            period, began = self._period(), time.monotonic()
+            time.sleep(min(rounds, 1.0) * period)
+            rounds -= (time.monotonic() - began) / period

@@ -1,0 +1,171 @@
+"""The rounds in which a live run's events really began and ended, from what its hosts observed.
+
+An order can come late, as after a partition, and so can a signal.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache
+from typing import Protocol
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from gridsieve.engine.node import timeline
+from gridsieve.runfolder.segment import Fault, Observation
+from gridsieve.runfolder.tables import Hit
+from gridsieve.scenario.model import Event, Scenario
+
+
+class Witness(Protocol):
+    """One host's log."""
+
+    seen: dict[str, list[Observation]]
+    logged: NDArray[np.bool_]  # by round
+    firsts: set[int]  # the first round of each of its starts
+
+
+def _by_node(hosts: Iterable[Witness], what: str) -> dict[str | None, list[Observation]]:
+    found = defaultdict(list)
+    for host in hosts:
+        for seen in host.seen[what]:
+            found[seen.node].append(seen)
+    return found
+
+
+class Signals:
+    """Crashes and pauses. ``homes`` has each node's host."""
+
+    def __init__(
+        self, scenario: Scenario, hosts: Sequence[Witness], homes: Mapping[str, Witness]
+    ) -> None:
+        self._seed = scenario.seed
+        self._homes = homes
+        self._told, self._ready = _by_node(hosts, "step"), _by_node(hosts, "ready")
+        self._events: dict[str, dict[int, Event]] = defaultdict(dict)  # by node and number
+        for number, event in enumerate(scenario.events):
+            for node in event.nodes if event.kind.target == "process" else []:
+                self._events[node][number] = event
+        for seen in (seen for host in hosts for seen in host.seen["moved"]):
+            own, number = self._events[seen.node or ""], int(seen.detail)
+            if number in own:
+                own[number] = replace(own[number], at=seen.round, until=seen.until)
+        self._steps = cache(self._find_steps)
+
+    def correct(self, hit: Hit, rounds: int) -> bool:
+        """Whether it happened. Each edge waits for the last step before it, its own or not."""
+        event, steps = self._events[hit.node][hit.event], self._steps(hit.node)
+
+        def real(round: int) -> int | None:
+            taken = steps[bisect_right(steps, round, key=lambda step: step[0]) - 1][1]
+            return None if taken is None else max(round, taken)
+
+        if (start := real(event.at)) is None:
+            return False
+        hit.round = start
+        if event.until is not None:
+            until = max(real(event.until) or event.until, start)
+            hit.until = until if until <= rounds else None
+        return True
+
+    def _find_steps(self, node: str) -> list[tuple[int, int | None]]:
+        """Each step's planned round, and the real one if it was taken."""
+        told = {int(seen.detail): seen.round for seen in reversed(self._told[node])}
+        steps = []
+        for step in timeline.steps_of(self._seed, 0, node, list(self._events[node].values())):
+            real = told.get(step.round)
+            if real is not None and step.action == "start":
+                real = self._back(node, step.round, real)
+            steps.append((step.round, real))
+        return steps
+
+    def _back(self, node: str, planned: int, started: int) -> int:
+        """A node is down until it has opened its store and its program, if it ever does."""
+        ready = (one.round for one in self._ready[node] if int(one.detail) >= planned)
+        back = max(started, min(ready, default=started))
+        rebooted = any(started < first <= back for first in self._homes[node].firsts)
+        return started if rebooted else back
+
+
+class Deliveries:
+    """Every other event. ``homes`` has the host of each node, and of each island's plant."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        hosts: Sequence[Witness],
+        homes: Mapping[str, Witness],
+        injected: Iterable[int],
+        rounds: int,
+    ) -> None:
+        self._events = scenario.events
+        self._islands = {island.name: island for island in scenario.islands}
+        self._homes = homes
+        self._injected = sorted(injected)
+        self._rounds = rounds
+        self._read = _by_node(hosts, "read")
+        # By hijack: the reinstatement that ended it, and the end that it had before.
+        self._cut_short: dict[int, tuple[int, int | None]] = {}
+        for seen in (seen for host in hosts for seen in host.seen["cut_short"]):
+            hijack, order = map(int, seen.detail.split())
+            if order < len(self._events):
+                self._cut_short[hijack] = order, seen.until
+        self._obeyed = cache(self._find_obeyed)
+        self._partial: set[tuple[int, int, str, str]] = set()
+
+    def correct(self, hit: Hit) -> bool:
+        """Whether it may have had an effect. Where a log is missing, it may.
+
+        An event that several nodes carry out is in force once the last of them has it.
+        """
+        event, island = self._events[hit.event], hit.node.rpartition("/")[0]
+        if hit.event in self._cut_short:
+            order, until = self._cut_short[hit.event]
+            until = min(self._obeyed(order, hit.node), until or self._rounds)
+            hit.until = until if until < self._rounds else None
+        before = self._injected[: bisect_right(self._injected, hit.event)]
+        if not before:
+            return True
+        order, end = before[-1], hit.until or self._rounds  # a hijack may go on as a new event
+        hit.round = self._obeyed(order, island if event.kind.target == "plant" else hit.node)
+        if hit.round >= end:
+            return False
+        if event.kind.target == "operator":
+            last = max(self._obeyed(order, node) for node in self._islands[island].nodes)
+            hit.round = min(last, end - 1)
+        elif event.kind.target == "network":
+            links = list(self._links(event, island))
+            obeyed = [hit.round, *(self._obeyed(order, node) for link in links for node in link)]
+            first, hit.round = min(obeyed), min(max(obeyed), end - 1)
+            self._partial |= {(first, hit.round, *link) for link in links if first < hit.round}
+        return True
+
+    def faults(self) -> Iterator[Fault]:
+        """The links on which a `cut` or `link` was in force at some ends, and not yet at all."""
+        for start, until, a, b in sorted(self._partial):
+            yield Fault(start, until, a, b, "silence", "order")
+            yield Fault(start, until, b, a, "silence", "order")
+
+    def _links(self, event: Event, island: str) -> Iterator[tuple[str, str]]:
+        named, pairs = set(event.nodes), set(map(frozenset, event.links))
+        for a, b in self._islands[island].links:
+            link = f"{island}/{a}", f"{island}/{b}"
+            if named.intersection(link) or frozenset(link) in pairs:
+                yield link
+
+    def _find_obeyed(self, order: int, name: str) -> int:
+        """The first round in which a node or a plant had an order; the run's end if it never had.
+
+        Its host logs by when all had it. One that ran meanwhile says exactly when.
+        """
+        host, at = self._homes[name], self._events[order].at
+        if at >= self._rounds or not host.logged[at]:
+            return at
+        posted = [seen.round for seen in host.seen["obeyed"] if seen.detail == str(order)]
+        if at in posted:
+            return at
+        read = [seen.round for seen in self._read[name] if int(seen.detail) >= order]
+        unlogged = np.flatnonzero(~host.logged[at:])[:1] + at
+        return max(at, int(min([*posted, *read, *unlogged, self._rounds])))

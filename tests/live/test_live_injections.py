@@ -1,0 +1,151 @@
+"""Injected events do what the same events in a file would, however late they come."""
+
+from contextlib import suppress
+from random import Random
+
+import pytest
+from live_rigs import ENDLESS, hijack, scenario
+
+import gridsieve
+from gridsieve import keying
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import operator
+from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.part import Part
+from gridsieve.errors import InputError
+
+pytestmark = pytest.mark.serial
+
+A, B = "isle-0/1", "isle-0/4"
+LIE = {"do": "hijack", "attack": "offset", "share": 0.1}
+TABLES = [
+    LIE,
+    LIE | {"attack": "two_faced"},
+    {"do": "reinstate"},
+    {"do": "reinstate"},
+    {"do": "crash", "until": 30},
+    {"do": "crash", "until": 15, "disk": "empty"},
+    {"do": "pause", "until": 30},
+    {"do": "cut", "until": 40},
+    {"do": "load", "scale": 0.9},
+    {"do": "load", "scale": 500},
+]
+
+# An order takes this long to reach the workers, once its round is fixed.
+LATE = """
+import time
+from gridsieve.engine.live.group import ProcessGroup
+post = ProcessGroup.post
+ProcessGroup.post = lambda group, order: (time.sleep(2.6), post(group, order))
+"""
+
+
+def repeat(run, tmp_path):
+    model = gridsieve.load(run.out / "scenario.toml", rounds=run.summary["rounds_run"])
+    return gridsieve.run(model, tmp_path / "again", engine="virtual", report=False)
+
+
+def finish(run, round):
+    run.reach(round)
+    operator.stop(run.out)
+    run.ends(0)
+
+
+@pytest.fixture
+def late(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(LATE)
+    return {"PYTHONPATH": str(tmp_path)}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_any_accepted_sequence_repeats_on_the_virtual_engine(start, write, tmp_path, seed):
+    """The first three events put every promise that the rest can touch to the test."""
+    cut = {"at": 60, "until": 100, "do": "cut", "nodes": ["isle-0/2"]}
+    mended = {"at": 180, "do": "reinstate", "nodes": [A]}
+    write(scenario(ENDLESS, hijack(20, A) | {"until": 180}, cut, mended, controllers=6))
+    run, random, confirmed = start("out", "--slowdown", 1), Random(seed), []
+    run.reach(60)
+    for _ in range(24):
+        table = random.choice(TABLES) | {"nodes": random.choice([[A], [A], [B], [A, B]])}
+        last = max([run.round() + 55, *(one.event.at for one in confirmed)])
+        table |= {"until": last + table["until"]} if "until" in table else {}
+        with suppress(InputError):
+            confirmed.append(operator.inject(run.out, table))
+        run.wait(random.choice([0, 0, 12]))
+    last = operator.inject(run.out, {"do": "reinstate", "nodes": [A, B]}).event.at
+    finish(run, last + 270)
+    again = repeat(run, tmp_path)
+    assert len(confirmed) > 12
+    for one in confirmed:
+        kept = again.scenario.events[one.number]
+        assert (kept.at, kept.do, kept.nodes) == (one.event.at, one.event.do, one.event.nodes)
+    assert again.verdict.promises == run.summary["promises"]
+
+
+def test_a_restart_reads_all_orders_as_they_stand(start, write):
+    """The reinstated node comes back clean, and its accomplice lies as before."""
+    write(scenario(ENDLESS, LIE | {"at": 10, "nodes": [A, B]}, controllers=6))
+    run = start("out", "--slowdown", 1)
+    run.says("started")
+    operator.inject(run.out, LIE | {"nodes": [A]})
+    run.wait(2)
+    mended = operator.inject(run.out, {"do": "reinstate", "nodes": [A]})
+    run.wait(20)
+    back = run.round() + 90
+    operator.inject(run.out, {"do": "crash", "nodes": [A, B], "until": back})
+    finish(run, back)
+    claims = [row for row in run.rows("claims") if row["round"] >= back]
+    assert {(row["node"], row["event"]) for row in claims} == {(B, mended.number + 1)}
+
+
+def test_a_load_that_a_file_may_not_have_is_refused(start, write):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.says("started")
+    with pytest.raises(InputError, match="cannot carry its load"):
+        operator.inject(run.out, {"do": "load", "island": "isle-0", "scale": 50})
+    finish(run, 0)
+
+
+def test_late_orders_are_recorded_when_they_were_obeyed(start, write, late):
+    write(scenario(ENDLESS, hijack(10, A), controllers=6))
+    run = start("out", "--slowdown", 1, env=late)
+    run.says("started")
+    tables = {"do": "reinstate", "nodes": [A]}, LIE | {"nodes": [B]}, {"do": "cut", "nodes": [A]}
+    orders = [operator.inject(run.out, table) for table in tables]
+    finish(run, run.round())
+    rows = {row["event"]: row for row in run.rows("events")}
+    assert all(rows[one.number]["round"] > one.event.at + 60 for one in orders)
+    assert 0 < rows[0]["until"] - max(row["round"] for row in run.rows("claims", node=A)) <= 11
+    assert rows[2]["round"] <= rows[2]["first_lie"]
+
+
+def test_a_late_pause_does_not_undo_a_crash_that_came_meanwhile(start, write, late):
+    write(scenario(ENDLESS, {"at": 130, "until": 240, "do": "crash", "nodes": [A]}))
+    run = start("out", "--slowdown", 1, env=late)
+    run.reach(10)
+    assert operator.inject(run.out, {"do": "pause", "nodes": [A], "until": 280}).event.at < 130
+    finish(run, 280)
+    crash, pause = run.rows("events")
+    assert crash["round"] <= pause["round"] and pause["until"] >= 280
+    assert not run.rounds_of(A) & set(range(crash["round"] + 1, 280))
+
+
+def test_a_stop_comes_after_every_confirmed_event(start, write):
+    write(scenario(ENDLESS))
+    run = start("out", "--slowdown", 2)
+    run.says("started")
+    at = operator.inject(run.out, {"do": "load", "nodes": [A], "scale": 0.9}).event.at
+    assert operator.stop(run.out) > at
+    run.ends(0)
+    assert [row["round"] for row in run.rows("events")] == [at]
+
+
+def test_an_order_signs_only_its_own_reinstatement(tmp_path, monkeypatch):
+    earlier = [{"at": at, "do": "reinstate", "nodes": [B]} for at in range(100, 200, 10)]
+    model = scenarios.loads(scenario(500, *earlier, controllers=6))
+    configs, signed = Configs(Part(model, tmp_path), "run", [], None), []
+    monkeypatch.setattr(keying, "sign_order", lambda *words: signed.append(words) or b"order")
+    event = scenarios.read_event(f'{{do = "reinstate", nodes = ["{A}"]}}', model, 50)
+    order = configs.order(len(earlier), scenarios.amendments(model, event))
+    assert len(order.reinstatements) == 6 and len(signed) == 2

@@ -1,0 +1,143 @@
+"""Signals from outside, slow starts and a stalled terminal cost no verdict."""
+
+import signal
+import time
+
+import pytest
+from live_rigs import scenario, wait_for
+
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live import launcher
+from gridsieve.engine.node import outfit
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.writers import ThreadWriter
+from gridsieve.engine.progress import Silent
+from gridsieve.runfolder import log
+
+pytestmark = pytest.mark.serial
+
+A = "isle-0/1"
+FIXED = "--slowdown", 1
+CRASH = {"at": 40, "until": 80, "do": "crash", "nodes": [A]}
+
+POLICY = """
+import os, time
+from gridsieve.control.screened import Screened
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        self.due = True
+        {start}
+    def judge(self, own, neighbor):
+        {round}
+        return super().judge(own, neighbor)
+"""
+
+
+def policy(folder, start="pass", round="pass"):
+    (folder / "mine.py").write_text(POLICY.format(start=start, round=round))
+    return "--policy", "mine.py:Mine"
+
+
+def test_a_plain_kill_is_a_measured_fault(start, write):
+    write(scenario(120))
+    run = start("out", *FIXED)
+    run.reach(20)
+    run.controllers()[A].terminate()
+    run.ends(0)
+    assert [row["node"] for row in run.faults("lost")] == [A]
+    assert run.summary["rounds_run"] == 120
+
+
+def test_a_paused_node_stays_so_when_the_shell_wakes_the_whole_run(start, write):
+    write(scenario(160, CRASH | {"do": "pause", "at": 20, "until": 140}))
+    run = start("out", *FIXED)
+    run.reach(50)
+    node = run.controllers()[A]
+    server = node.parent()
+    server.suspend()  # so that the node is awake before its parent can see that
+    node.resume()
+    run.wait(10)
+    server.resume()
+    wait_for(lambda: node.status() == "stopped", 1)
+    run.ends(0)
+    assert not run.rounds_of(A) & set(range(45, 140))
+
+
+def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write):
+    write(scenario(120, CRASH | {"at": 60, "until": 61, "disk": "old"}))
+    run = start("out", *FIXED)
+    run.reach(20)
+    server = run.controllers()[A].parent()
+    server.suspend()
+    run.reach(66)
+    server.resume()
+    run.ends(0)
+    (crash,) = run.rows("events")
+    assert 61 < crash["round"] < crash["until"] and crash["round"] not in run.rounds_of(A)
+
+
+def test_a_crash_lasts_until_a_slow_disk_has_let_the_node_start(start, write, mishaps):
+    write(scenario(200, CRASH | {"disk": "empty"}))
+    run = start("out", *FIXED, env=mishaps.env())
+    run.reach(50)
+    mishaps.slow_disk.touch()
+    run.ends(0)
+    (crash,) = run.rows("events")
+    assert 90 < crash["until"] <= min(round for round in run.rounds_of(A) if round > 80)
+
+
+def test_or_until_its_policy_is_ready(start, write, tmp_path):
+    write(scenario(160, CRASH))
+    run = start("out", *FIXED, *policy(tmp_path, "time.sleep(0.5 * os.path.exists('slow'))"))
+    run.reach(10)
+    (tmp_path / "slow").touch()
+    run.ends(0)
+    assert run.rows("events")[0]["until"] > 100
+
+
+def test_rounds_are_stretched_before_a_gap_grows_too_long(start, write, tmp_path):
+    """Nothing stops the controller, so that no witness could excuse a gap of 20 rounds."""
+    write(scenario(150))
+    once = "if own.round >= 60 and self.due and self.site.index == 1: self.due = time.sleep(0.45)"
+    run = start("out", *policy(tmp_path, "self.site = site", once))
+    run.ends(0)
+    assert not run.faults("skipped") and not run.summary["real_time"]
+
+
+def test_slow_code_does_not_pass_for_the_thaw_after_a_freeze(start, write, tmp_path):
+    """Each burns 4 rounds of the one core that all share, and so waits for 12."""
+    write(scenario(200))
+    burn = "end = time.thread_time() + 0.08 * self.due * os.path.exists('slow')"
+    burn += "\n        self.due &= not os.path.exists('slow')"
+    burn += "\n        while time.thread_time() < end: pass"
+    run = start("out", *FIXED, *policy(tmp_path, round=burn))
+    run.reach(20)
+    for process in run.controllers().values():
+        process.cpu_affinity(process.cpu_affinity()[:1])
+    run.signal_all(signal.SIGSTOP)
+    (tmp_path / "slow").touch()
+    run.wait(60)
+    run.signal_all(signal.SIGCONT)
+    run.ends(3)
+    assert "no fault accounts for that" in run.text
+
+
+def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):
+    class Stalled(Silent):
+        def advanced(self, round):
+            waits.append(wait_for(lambda: len(log.index([tmp_path])) > 4, 10))
+
+    waits = []
+    launcher.run(scenarios.loads(scenario(150)), tmp_path, slowdown=1, progress=Stalled())
+    assert waits
+
+
+def test_a_slow_disks_delay_is_in_rounds_while_the_pace_changes():
+    slow = {"at": 0, "do": "disk", "fault": "slow", "delay_ms": 2000, "nodes": ["isle-0/0"]}
+    kit = outfit.kits(scenarios.loads(scenario(200, slow)), bytes(32))[0]
+    periods = iter([0.3])  # for the first of 100 rounds
+    writer = ThreadWriter(kit, Drive.simulated(), lambda: next(periods, 0.001))
+    began = time.monotonic()
+    writer.submit(0, 1.0, [])
+    assert writer.poll(100, 10.0) and time.monotonic() - began > 0.39
