@@ -34,6 +34,7 @@ def _count_option(flag: str, default: int, words: str) -> Callable[[Callable[...
 @click.option(
     "--start", type=click.IntRange(0, 2**62), metavar="SEED", help="The first seed.  [default: 0]"
 )
+@click.option("--wide", is_flag=True, help="Also draw unusual data sheets, droops and limits.")
 @click.option("--out", type=shell.PATH, metavar="DIR", help="Keep the failures here, shrunk.")
 @shell.policy_option
 @shell.workers_option
@@ -41,6 +42,7 @@ def fuzz(
     files: tuple[Path, ...],
     seeds: int | None,
     start: int | None,
+    wide: bool,
     out: Path | None,
     policy: str | None,
     workers: int | None,
@@ -48,13 +50,18 @@ def fuzz(
     """Look for a broken promise in seeded random scenarios, or in the given files."""
     from gridsieve.tools import fuzz
 
-    if files and (seeds, start) != (None, None):
+    if files and (wide or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
     sources = files or range(start or 0, (start or 0) + (seeds or SEEDS))
     done = itertools.count(1)
     with Bar("scenario") as bar:
         result = fuzz.run(
-            sources, out, workers, lambda _: bar.count(next(done), len(sources)), policy=policy
+            sources,
+            out,
+            workers,
+            lambda _: bar.count(next(done), len(sources)),
+            policy=policy,
+            wide=wide,
         )
     return Answer(result, fuzz.describe(result), result.exit_code)
 

@@ -27,7 +27,9 @@ def carries(island: Island, events: list[Event], settings: Settings) -> bool:
         stage.steady is not None
         and max(abs(stage.load), abs(stage.steady.share)) <= MOST_LOAD
         and (stage.steady.hot_voltage_margin or 0.0) >= VOLTAGE_ROOM
-        for stage in margins.stages(island, events, settings.sensors.line_error)
+        for stage in margins.stages(
+            island, events, settings.sensors.line_error, (), settings.limits
+        )
     )
 
 

@@ -26,6 +26,11 @@ LISTED = 10  # seeds on a line of the summary
 Source = int | Path  # a seed, or a scenario's file
 
 
+class _Draw(Struct, frozen=True):
+    policy: str | None
+    wide: bool
+
+
 class FailedCase(Struct, kw_only=True):
     """A scenario that failed."""
 
@@ -63,6 +68,7 @@ def run(
     progress: Callable[[Trial], None] | None = None,
     *,
     policy: str | None = None,
+    wide: bool = False,
 ) -> FuzzOutcome:
     """Try each seed or file. Failures are kept in the new folder `out`, or in a temporary one.
 
@@ -72,26 +78,27 @@ def run(
         probe = scenarios.from_dict({"island": [{"controllers": 1}]}, policy=policy)
         load_plug_ins(probe)
         policy = probe.control.policy
-    command = _command(sources, policy) + "\n"
+    draw = _Draw(policy, wide)
+    command = _command(sources, draw) + "\n"
     with folders.claim(out / "command.txt", command) if out else nullcontext():
-        outcome, failed = _try_all(sources, policy, workers, progress)
+        outcome, failed = _try_all(sources, draw, workers, progress)
         if failed:
             folder = out or Path(tempfile.mkdtemp(prefix="gridsieve-fuzz-"))
             _name_files(failed, folder, SHRUNK_PER_KIND if out or len(sources) == 1 else 0)
-            list(each(partial(_write, policy), failed, workers))
+            list(each(partial(_write, draw), failed, workers))
     return outcome
 
 
 def _try_all(
     sources: Sequence[Source],
-    policy: str | None,
+    draw: _Draw,
     workers: int | None,
     progress: Callable[[Trial], None] | None,
 ) -> tuple[FuzzOutcome, list[tuple[Source, FailedCase]]]:
-    outcome = FuzzOutcome(first_seed=_seed(sources[0]), cases=len(sources), policy=policy)
+    outcome = FuzzOutcome(first_seed=_seed(sources[0]), cases=len(sources), policy=draw.policy)
     failed = []
     caused: Counter[str] = Counter()
-    for source, trial in zip(sources, each(partial(_try, policy), sources, workers), strict=True):
+    for source, trial in zip(sources, each(partial(_try, draw), sources, workers), strict=True):
         name = source if isinstance(source, int) else str(source)
         for promise, status in trial.promises.items():
             outcome.held[promise] += status == "held"
@@ -106,7 +113,7 @@ def _try_all(
                 seed=_seed(source),
                 source=f"seed {source}" if isinstance(source, int) else str(source),
                 failures=trial.failures,
-                replay=_command([source], policy),
+                replay=_command([source], draw),
             )
             failed.append((source, case))
         if progress:
@@ -121,16 +128,16 @@ def _seed(source: Source) -> int | None:
     return source if isinstance(source, int) else None
 
 
-def _scenario(policy: str | None, source: Source) -> Scenario:
+def _scenario(draw: _Draw, source: Source) -> Scenario:
     if isinstance(source, int):
-        return generate(source, policy or Control().policy)
-    scenario = scenarios.load(source, policy=policy)
+        return generate(source, draw.policy or Control().policy, wide=draw.wide)
+    scenario = scenarios.load(source, policy=draw.policy)
     precheck(scenario, str(source), plug_ins=True)
     return scenario
 
 
-def _try(policy: str | None, source: Source) -> Trial:
-    return attempt(_scenario(policy, source))
+def _try(draw: _Draw, source: Source) -> Trial:
+    return attempt(_scenario(draw, source))
 
 
 def _name_files(failed: list[tuple[Source, FailedCase]], out: Path, shrunk_per_kind: int) -> None:
@@ -142,17 +149,18 @@ def _name_files(failed: list[tuple[Source, FailedCase]], out: Path, shrunk_per_k
         case.file = str(out / f"{stem}.toml")
 
 
-def _write(policy: str | None, job: tuple[Source, FailedCase]) -> None:
+def _write(draw: _Draw, job: tuple[Source, FailedCase]) -> None:
     source, case = job
-    scenario, failure = _scenario(policy, source), case.failures[0]
+    scenario, failure = _scenario(draw, source), case.failures[0]
     if case.shrunk and len(scenario.islands) == 1:
         scenario, failure = shrink(scenario, failure, attempt)
     keep(scenario, Path(case.file), [failure])
 
 
-def _command(sources: Sequence[Source], policy: str | None) -> str:
+def _command(sources: Sequence[Source], draw: _Draw) -> str:
+    policy = draw.policy
     if isinstance(sources[0], int):
-        words = ["--start", str(sources[0]), "--seeds", str(len(sources))]
+        words = ["--start", str(sources[0]), "--seeds", str(len(sources)), *["--wide"] * draw.wide]
         policy = None if policy == Control().policy else policy
     else:
         words = list(map(str, sources))

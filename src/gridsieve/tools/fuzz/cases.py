@@ -14,7 +14,7 @@ from gridsieve.scenario.events import ATTACKS, CRASH_DISKS, SENSORS
 from gridsieve.scenario.generate import rounded
 from gridsieve.scenario.kinds import SENSOR_FAULTS
 from gridsieve.scenario.model import Event, Island, Scenario, Settings
-from gridsieve.tools.fuzz import bounds, gangs, grids, lies, metering, profiles
+from gridsieve.tools.fuzz import bounds, gangs, grids, lies, metering, profiles, sheets
 
 BURST = 120  # rounds in which a burst's events start, and its short ones end
 QUIET = 260  # rounds after a burst: the promises' 200, and some to judge
@@ -29,10 +29,11 @@ _ATTACKS = {
 }
 
 
-def generate(seed: int, policy: str = "screened") -> Scenario:
+def generate(seed: int, policy: str = "screened", *, wide: bool = False) -> Scenario:
     random = Random(f"fuzz/{seed}")
     settings = grids.settings(seed, policy, random)
-    island = grids.island(settings, random)
+    sheet = sheets.Wide(seed) if wide else sheets.Usual()
+    island = grids.island(settings, random, sheet)
     first = random.choice((0, 30, 230, 230))
     starts = [first + burst * (BURST + QUIET) for burst in range(random.choice((1, 2, 2, 3)))]
     settings.rounds = starts[-1] + BURST + QUIET + random.choice((0, LASTING))
@@ -56,7 +57,7 @@ def generate(seed: int, policy: str = "screened") -> Scenario:
     return Scenario(
         **structs.asdict(settings),
         islands=[island],
-        events=sorted(events, key=lambda event: event.at),
+        events=sorted(sheet.events(events), key=lambda event: event.at),
         series=series,
     )
 

@@ -17,6 +17,7 @@ from gridsieve.scenario.model import (
     Settings,
 )
 from gridsieve.tools.fuzz import bounds
+from gridsieve.tools.fuzz.sheets import Usual
 
 NAME = "isle"
 BUSBAR_DROP = 0.002  # per unit, at the rated current
@@ -52,7 +53,7 @@ def settings(seed: int, policy: str, random: Random) -> Settings:
     )
 
 
-def island(settings: Settings, random: Random) -> Island:
+def island(settings: Settings, random: Random, sheet: Usual) -> Island:
     size = random.choice((16, round(4 * 16 ** random.random()), round(4 * 16 ** random.random())))
     recipe = generate.Recipe(
         volts=random.choice((380.0, 380.0, 48.0, 750.0)),
@@ -64,9 +65,11 @@ def island(settings: Settings, random: Random) -> Island:
         rating_spread=random.choice((1, 4, 4, 10, 50)),
         load_spread=random.choice((1, 3, 3, 20)),
     )
-    made = generate.island(recipe, NAME, settings.seed)
+    made = generate.island(sheet.recipe(recipe, settings), NAME, settings.seed)
     _unbalance(made, random)
-    random.choice((_as_it_is,) * 5 + (_busbars, _far_buses))(made, random)
+    rewire = random.choice((_as_it_is,) * 5 + (_busbars, _far_buses))
+    (_far_buses if sheet.has_far_buses() else rewire)(made, random)
+    sheet.darken(made)
     while not bounds.carries(made, [], settings):
         for line in made.lines:
             line.ohm = generate.rounded(0.8 * line.ohm)
@@ -74,7 +77,8 @@ def island(settings: Settings, random: Random) -> Island:
         names = [bus.name for bus in made.converters]
         if random.random() < 0.4:  # the links then have nothing to do with the wires
             random.shuffle(names)
-        made.links = [(names[a], names[b]) for a, b in random.choice(_GRAPHS)(size, random)]
+        links = sheet.links(random.choice(_GRAPHS)(size, random), size)
+        made.links = [(names[a], names[b]) for a, b in links]
         if bounds.linked(made):
             return made
 

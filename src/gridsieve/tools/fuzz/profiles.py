@@ -18,6 +18,7 @@ def solar(island: Island, random: Random) -> list[str]:
         return []
     size, sun = len(island.converters), random.choice((0.2, 0.5, 0.95))
     fields = random.sample(island.converters, random.choice((1, size // 4, size // 2)))
+    fields = [bus for bus in fields if bus.max_kw is None]
     for bus in fields:
         bus.min_kw, bus.max_kw = 0.0, rounded(sun * (bus.rating_kw or 0.0))
     return [f"{island.name}/{bus.name}" for bus in fields]
