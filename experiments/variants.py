@@ -99,7 +99,7 @@ class Spelled(Screened):
 
     def steer(self, own, m):
         grid, shed = self.site.grid, SHED_PER_ROUND
-        move = params.PULL_PER_ROUND * grid.share_gains[m.sender] * share_error(m)
+        move = params.PULL_PER_ROUND * grid.gains.shares[m.sender] * share_error(m)
         error = 1 - m.est_voltage
         move += m.lift * params.LIFT_PER_ROUND * grid.droop * error
         move += m.lift * self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))

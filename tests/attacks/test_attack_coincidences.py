@@ -139,11 +139,14 @@ def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other
     unbroken(island("wLabc", "wa wb ac bc aL", events, 460, control={"f": 2}))
 
 
-@miss("the filter assumes that other converters move slowly, and a false majority steers them")
-def test_a_false_majority_overloads_no_honest_converter():
+STEERED = miss("the filter assumes that other converters move slowly, and liars steer them")
+
+
+@pytest.mark.parametrize("large_kw", [100, pytest.param(300, marks=STEERED)])
+def test_a_false_majority_overloads_no_honest_converter(large_kw):
     up, down = ({"voltage": way, "share": 100 * way, "relay": "none"} for way in (1, -1))
     events = [hijack("XYZ", 0, "byzantine", first=up, second=down, switch="clock", period=60)]
-    case = island("abXYZ", "ab bX XY YZ", events, 500, kw={"a": 10, "b": 100})
+    case = island("abXYZ", "ab bX XY YZ", events, 500, kw={"a": 10, "b": large_kw})
     assert [each for each in attempt(case).failures if "a share" in each.kind] == []
 
 

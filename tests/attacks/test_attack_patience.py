@@ -122,6 +122,10 @@ def with_the_dawdler():
     return overloaded_behind_a_pausing_neighbor(dawdle)
 
 
+def test_a_bus_is_safe_through_repeated_overloads(without_the_dawdler):
+    assert without_the_dawdler.failures == []
+
+
 def test_nor_can_it_overload_a_converter_by_keeping_its_only_neighbor_joining(with_the_dawdler):
     trial = with_the_dawdler
     others = [each for each in trial.failures if not each.kind.startswith("safe: a voltage")]
@@ -204,7 +208,7 @@ UNTOLD = miss("a node cannot tell that its piece is a majority before it has a r
 @pytest.mark.parametrize(
     "absence",
     [
-        {"do": "cut"},  # holds on these figures, though no rule ensures it
+        {"do": "cut"},
         pytest.param({"do": "sensor", "sensor": "current", "fault": "dead"}, marks=UNTOLD),
     ],
     ids=["cut", "sensor"],
@@ -228,11 +232,6 @@ def test_the_readings_of_liars_that_are_down_make_no_majority():
         hijack("e", 201, "byzantine", first={"share": -1.0}),
     ]
     assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 300)).promises["range"] == "held"
-
-
-@miss("after an overload a bus recovers slowly")
-def test_a_bus_is_safe_through_repeated_overloads(without_the_dawdler):
-    assert without_the_dawdler.failures == []
 
 
 @miss("the overloaded node holds for as long as the liar keeps its only neighbor joining")

@@ -171,7 +171,6 @@ def test_a_liar_that_comes_and_goes_cannot_overload_a_node_with_a_very_slow_disk
     unbroken(island("wLabc", "wL La ab bc ca", events, 700))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece of two follows its liar")
 def test_two_nodes_behind_a_liar_that_withholds_an_order_agree():
     events = [
         hijack("L", 100, "Heir"),

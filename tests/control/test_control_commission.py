@@ -24,7 +24,7 @@ def star(lag_ms=8.6):
 
 def figures(scenario):
     grid = commission.sites(scenario, scenario.islands[0])[0].grid
-    return grid.lag, list(grid.impedances), list(grid.share_gains)
+    return grid.lag, list(grid.impedances)
 
 
 @pytest.mark.parametrize("off", [1 - 2**-50, 1 + 2**-50])
@@ -46,6 +46,6 @@ def test_no_figure_depends_on_the_last_bits_of_a_librarys_routines(
 
 @pytest.mark.parametrize("lag_ms", [1e-300, 0.001, 8.6, 1e12])
 def test_the_figures_are_the_true_ones(lag_ms):
-    lag, impedances, _ = figures(star(lag_ms))
+    lag, impedances = figures(star(lag_ms))
     assert lag == pytest.approx(math.exp(-10 / lag_ms), rel=1e-15)
     assert impedances == pytest.approx([0.12375] * 9, rel=5e-4)

@@ -7,6 +7,7 @@ import pytest
 from control_rig import Disk, Rig
 
 from gridsieve.control import gate, screen
+from gridsieve.control.baselines import Average
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import GATE_LIFE_ROUNDS
 from gridsieve.control.records import Record
@@ -198,3 +199,22 @@ def test_an_isolation_outlasts_good_behaviour_and_is_nobody_elses():
     assert rig.run(300).story("b", "a") == "suspect hijacked"
     assert not rig.uses("b", "a")
     assert rig.uses("c", "a")
+
+
+@pytest.mark.parametrize("field", ["setpoint_before", "setpoint_after", "est_share", "gate_stamp"])
+def test_a_rule_sees_the_same_message_at_both_ends(field):
+    class Reads(Screened):
+        def rule(self, message):
+            voltage, share = super().rule(message)
+            return voltage, share + 1e-6 * (getattr(message, field) % 7)
+
+    assert Rig(policy=Reads).run(30).isolations() == set()
+
+
+def test_a_baseline_whose_rule_has_state_may_not_screen():
+    class Screening(Average):
+        def screens(self):
+            return True
+
+    with pytest.raises(ValueError, match="depends on the node's state"):
+        Rig(policy=Screening)

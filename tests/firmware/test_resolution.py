@@ -66,7 +66,6 @@ def test_steps_widen_what_is_asked_of_the_grid_but_not_of_the_estimates():
     assert limits["mean voltage off"] == pytest.approx(0.01 + voltage_step / 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a share that flickers by a step reaches the nodes in turn")
 def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
     tables = {
         "seed": 2,

@@ -13,11 +13,9 @@ FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart"
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
-    "a-hijack-as-two-nodes-restart": "a node cannot tell that its piece is still a majority",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
-    "two-steps-to-nearly-full-load": "each step keeps a bus low for nearly all of its 20 rounds",
 }
 
 

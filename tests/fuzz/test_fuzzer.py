@@ -12,6 +12,7 @@ from gridsieve.errors import InputError
 from gridsieve.scenario import events, kinds
 from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz import bounds, campaign
+from gridsieve.tools.fuzz.cases import generate_wide
 from gridsieve.tools.fuzz.shrink import shrink
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, keep
 
@@ -171,3 +172,21 @@ def test_files_are_counted_by_kind_and_an_incident_with_a_cause_is_no_failure(sh
     assert "by cause: overload 1" in words
     assert "not both" in shell("fuzz", "small.toml", "--seeds", 2, expect=2).stderr
     assert "no such file" in shell("fuzz", "none.toml", expect=2).stderr
+
+
+def test_the_wide_draw_reaches_what_the_usual_one_does_not():
+    def reached(cases):
+        islands = [case.islands[0] for case in cases]
+        return [
+            any(case.converters.lag_ms >= 20 * case.round_ms for case in cases),
+            any(case.sensors.current_noise > 0.005 for case in cases),
+            any(case.sensors.resolution_a for case in cases),
+            any(case.limits.voltage[0] > 0.95 for case in cases),
+            any(island.droop == 0.01 for island in islands),
+            any(island.droop == 0.2 for island in islands),
+            any(min(map(len, island.neighbors())) > 10 for island in islands),
+            any(2 * sum(b.max_kw == 0 for b in i.buses) > len(i.converters) for i in islands),
+        ]
+
+    assert all(reached([generate_wide(seed) for seed in range(60)]))
+    assert not any(reached([fuzz.generate(seed) for seed in range(60)]))

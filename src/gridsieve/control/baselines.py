@@ -67,6 +67,8 @@ class Average(Consensus):
 
     def __init__(self, site: Site, options: dict[str, Any]) -> None:
         super().__init__(site, options)
+        if self.screens() and type(self).rule is Average.rule:
+            raise ValueError("it cannot screen with this rule, which depends on the node's state")
         degree = len(site.neighbors)
         self._weights = vec[float]([1.0 / (1 + max(degree, len(row))) for row in site.grid.links])
         self.smoothing = float(options.get("smoothing", 0.15))  # the newest reading's part

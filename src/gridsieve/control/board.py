@@ -14,6 +14,7 @@ from mypy_extensions import i64
 from gridsieve.control.doubts import Supposition
 from gridsieve.control.params import (
     LARGEST,
+    MARGIN,
     READING_LIFE_ROUNDS,
     UNVOUCHED_SHARE,
     between,
@@ -104,11 +105,13 @@ class Board:
         self.entries = [Entry() for _ in range(size)]  # by index
         self.majority = False  # over half of the island is counted
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
+        self.leeway = 0.0  # by which the mean should be under nominal, for a bus near a limit
         self.median_gap = 0.0  # of the shares, likewise
         self.median_share = 0.0
         self.common_voltage = 1.0  # which connected nodes can all report
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
         self.low_share = self.high_share = 0.0
+        self.sure_low = self.sure_high = 1.0  # the voltages', even if a healthy node is unheard of
         self._grid = site.grid
         self._me = site.index
         self._mine = self.entries[site.index]
@@ -122,6 +125,7 @@ class Board:
         self._lines_away = vec[i64]([0] * size)  # from those
         self._outward = vec[i64]()  # the nodes that have some, the nearest first
         self._astray = vec[bool]([False] * size)  # it is disputed, and apart from the bulk
+        self._blamed = vec[bool]([False] * size)  # the fewest lies explain its disputes so
         self._lowest, self._highest = vec[float]([0.0] * size), vec[float]([0.0] * size)
         self._floor = self._ceiling = 1.0  # no voltage counts for more
         self._awaited: i64 = size
@@ -192,6 +196,7 @@ class Board:
         # can be false, and the point of that interval that is nearest to nominal is safe too.
         rest = max(0, voltages.count + self._awaited - (size >> 1) - 1)
         self.low_voltage, self.high_voltage = voltages.low(minority), voltages.high(minority)
+        self.sure_low, self.sure_high = self.low_voltage, self.high_voltage
         self.common_voltage = self._mine.voltage
         if 2 * rest < voltages.count:
             common = self.common_voltage = clip(1.0, voltages.low(rest), voltages.high(rest))
@@ -204,6 +209,7 @@ class Board:
             self.median_share = self._converters_median(self.median_share)
         self.majority = 2 * voltages.count > size
         self.mean_offset = self._mean_offset()
+        self.leeway = self._leeway() if self.majority else 0.0
         self._vouched_low = self._vouched_high = nan
 
     def vouched_low(self) -> float:
@@ -285,19 +291,25 @@ class Board:
     def _find_stand_ins(self) -> None:
         """A voltage needs none if it is undisputed, or an undisputed one bears it out.
 
-        Liars side by side bear each other out too, so that counts only in the bulk of the island.
+        Liars side by side bear each other out too, so that counts only in the bulk of the island,
+        or where the fewest lies that explain the disputes are all of its opponents'.
         """
         entries, wired, size = self.entries, self._grid.wired, self._grid.size
         disputed = [entry.is_heard() and entry.disputed for entry in entries]
         tied = _tied_to_most(wired, disputed) if True in disputed else disputed
+        borne_out = [
+            disputed[node] and any(entries[far].is_heard() and not disputed[far] for far in row)
+            for node, row in enumerate(wired)
+        ]
+        blamed = _blamed(wired, disputed, borne_out) if True in disputed else disputed
         for node in range(size):
             entry = entries[node]
             full = entry.is_heard()
+            self._blamed[node] = blamed[node]
             if disputed[node]:
-                borne_out = any(
-                    entries[far].is_heard() and not disputed[far] for far in wired[node]
-                )
-                full = tied[node] and borne_out
+                opponents = [blamed[far] for far in wired[node] if disputed[far]]
+                cleared = bool(opponents) and all(opponents) and not blamed[node]
+                full = cleared or (tied[node] and borne_out[node])
             self._lines_away[node] = 0 if full else _UNREACHED
             self._astray[node] = disputed[node] and not tied[node]
             self._doubtful[node] = entry.disputed or not full
@@ -322,8 +334,26 @@ class Board:
             else:
                 low, high = self._rebuilt(node)
                 near = clip(typical, low, high) if low <= high else typical
-                total += between(near, offset, typical) if self.entries[node].is_heard() else near
+                if self._blamed[node]:  # but those who blame it may be the liars
+                    near = (near + typical) / 2.0
+                elif self.entries[node].is_heard():
+                    near = between(near, offset, typical)
+                total += near
         return total / float(self._grid.converters)
+
+    def _leeway(self) -> float:
+        """A filter that holds a bus inside the limits parts the shares, so the mean yields first.
+
+        Only an undisputed voltage can ask for that, and for half of the mean's tolerance at most.
+        """
+        grid, low, high = self._grid, 0.0, 0.0
+        for node in range(grid.size):
+            inside = grid.low_voltage < self._plain[2 * node] < grid.high_voltage
+            if inside and not self._doubtful[node]:
+                above_mean = self._offset(node, 0.0) - self.mean_offset
+                low, high = min(low, above_mean), max(high, above_mean)
+        down = clip(1.0 + high - (grid.high_voltage - MARGIN), 0.0, MARGIN / 2.0)
+        return down - clip(grid.low_voltage + MARGIN - (1.0 + low), 0.0, MARGIN / 2.0)
 
     def _offset(self, node: i64, drop: float) -> float:
         voltage, my_voltage = self._plain[2 * node], self._plain[2 * node + 1]
@@ -350,6 +380,18 @@ class Board:
                 offset = self._offset(far, drop_at(entry.drops, place_of(node, wired[i64(far)])))
                 low, high = min(low, offset), max(high, offset)
         return low, high
+
+
+def _blamed(wired: list[list[int]], disputed: list[bool], borne_out: list[bool]) -> list[bool]:
+    """Who is at odds with several far ends, one of them borne out and at odds with no other."""
+    opponents = [[far for far in row if disputed[far]] for row in wired]
+    return [
+        disputed[node]
+        and not borne_out[node]
+        and len(row) > 1
+        and any(borne_out[far] and len(opponents[far]) == 1 for far in row)
+        for node, row in enumerate(opponents)
+    ]
 
 
 def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:

@@ -16,11 +16,14 @@ from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
     BLOCK_ROUNDS,
     EASE_PER_ROUND,
+    FLOOD_BLOCKS,
+    FOLLOW_PER_ROUND,
     INPUT_WEIGHT,
     LARGEST,
     LIFE_BLOCKS,
     MARGIN,
     NEVER,
+    OVERDRAW_SHARE,
     REACH_SHARE,
     SAFE_BLOCKS,
     between,
@@ -36,9 +39,13 @@ def pull(last: float, quoted: vec[float], aim: float) -> float:
     return total
 
 
-def average(last: float, own_input: float, quoted: vec[float], aim: float) -> float:
-    step = pull(last, quoted, aim) + INPUT_WEIGHT * (own_input - last)
-    return last + step / (1.0 + float(len(quoted)) + INPUT_WEIGHT)
+def average(
+    last: float, own_input: float, quoted: vec[float], aim: float, follow: float = 0.0
+) -> float:
+    """Neighbors that all lag alike pull nowhere, so the input weighs ``follow`` for each node."""
+    nodes = 1.0 + float(len(quoted))
+    weight = max(INPUT_WEIGHT, follow * nodes)
+    return last + (pull(last, quoted, aim) + weight * (own_input - last)) / (nodes + weight)
 
 
 @final
@@ -82,15 +89,18 @@ class Estimator:
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
         self._unsure = Hull(LIFE_BLOCKS)  # what the shares' safe interval has left out of late
+        self._stood = Hull(FLOOD_BLOCKS)  # the same for the voltages
 
     def fill(self, board: Board, message: Message) -> None:
+        """The message's inputs come as the node's sample, with less of its noise."""
         voltage, share, round = message.voltage, message.share, message.round
         ease = EASE_PER_ROUND
         if self._round == NEVER:
             ease = 1.0
             self._unsure.widen(round, -LARGEST, LARGEST)
         self._round = round
-        self._mean_offset += ease * (board.mean_offset - self._mean_offset)
+        offset = board.mean_offset + board.leeway
+        self._mean_offset += max(ease, FOLLOW_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
         doubts_itself = message.flags & SENSOR_FAULT != 0
@@ -102,14 +112,18 @@ class Estimator:
 
         # The wires show a load step at once and the board later, so only a gap that has lasted
         # is followed in full.
-        least = share + min(self._lasting_gap, 0.0) - REACH_SHARE
-        most = share + max(self._lasting_gap, 0.0) + REACH_SHARE
+        least = message.input_share + min(self._lasting_gap, 0.0) - REACH_SHARE
+        most = message.input_share + max(self._lasting_gap, 0.0) + REACH_SHARE
         message.aim_share = board.median_share
         message.target_share = clip(board.median_share, least, most)
-        message.input_voltage = voltage + self._mean_offset
-        # A share that stands still, or that the filter sets, says nothing of the others'.
+        message.input_voltage += self._mean_offset
+        if restores:
+            self._temper_far_ends(message)
+        # A share that stands still, or that a limit or the filter sets, says nothing of others'.
         stuck = (
             not message.steering
+            or message.at_floor
+            or message.at_ceiling
             or message.lowest_voltage <= self._grid.low_voltage + MARGIN
             or message.highest_voltage >= self._grid.high_voltage - MARGIN
         )
@@ -122,7 +136,7 @@ class Estimator:
             low = min(low, board.vouched_low())
         elif board.median_share > max(high, share):
             high = max(high, board.vouched_high())
-        reach = REACH_SHARE + self._grid.noise_discount * self._grid.share_noise
+        reach = REACH_SHARE + self._grid.gains.noise_room(message.sender)
         message.room_down, message.room_up = -reach, reach
         if not doubts_itself:  # or a broken sample that passes by chance could kick the island
             # The links vouch for nothing at a hijacked node, whose converter is on the grid too.
@@ -135,9 +149,26 @@ class Estimator:
         unsure.widen(round, max(high, share), min(low, share))
         low, high = min(board.low_share, unsure.high), max(board.high_share, unsure.low)
         shares.widen(round, min(low, share), max(high, share))
-        voltages.widen(round, min(board.low_voltage, voltage), max(board.high_voltage, voltage))
+        # A node may have come back just as another was hijacked. Until a flood has brought its
+        # reading, the board allows for too few liars. So what rests on that count must outlast one.
+        self._stood.widen(round, board.high_voltage, board.low_voltage)
+        low, high = min(board.sure_low, self._stood.high), max(board.sure_high, self._stood.low)
+        voltages.widen(round, min(low, voltage), max(high, voltage))
         message.low_voltage, message.high_voltage = voltages.low, voltages.high
         message.low_share, message.high_share = shares.low, shares.high
+
+    def _temper_far_ends(self, message: Message) -> None:
+        """A far end's voltage rests on one line sensor, which may be broken where none can tell.
+
+        So it may work the filter toward a nominal mean, but else only so far from the aim.
+        """
+        grid, voltage, error = self._grid, message.voltage, 1.0 - message.input_voltage
+        gap = message.aim_share - message.share
+        rise = max(error, grid.droop * (OVERDRAW_SHARE + gap))
+        fall = max(-error, grid.droop * (OVERDRAW_SHARE - gap))
+        lowest, highest = grid.low_voltage + MARGIN / 2.0, grid.high_voltage - MARGIN / 2.0
+        message.lowest_voltage = max(message.lowest_voltage, min(lowest - rise, voltage))
+        message.highest_voltage = min(message.highest_voltage, max(highest + fall, voltage))
 
     def in_range(self, message: Message) -> tuple[float, float]:
         """The estimates to report. The eased interval is the same at all nodes, so they agree."""

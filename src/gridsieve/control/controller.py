@@ -30,6 +30,7 @@ from gridsieve.control.params import (
 )
 from gridsieve.control.policy import Policy
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
+from gridsieve.control.screen import estimates_of
 from gridsieve.control.secondary import near_a_limit, setpoint_bounds
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site
@@ -121,13 +122,14 @@ class Controller:
         self._describe(message)
         if self._screens and self.sensors.round >= 0:
             links.flooding.check_some(round)
-            links.flooding.publish(round, message.voltage, message.share)
+            links.flooding.publish(round, message.voltage, self.sensors.steady_share)
         links.review(round)
         own.board.refresh(round)
         self.mode = mode = self._choose_mode()
         if own.joined and links.relays > 0:
             self.isolation.commits.release()
         message.steering = mode is STEER
+        message.setpoint_before = 0.0 if isnan(own.setpoint) else own.setpoint
         if mode is CATCHING_UP:
             self._abstain(message)
         else:
@@ -182,6 +184,7 @@ class Controller:
         message.input_voltage = message.low_voltage = message.high_voltage = message.voltage
         message.input_share = message.low_share = message.high_share = message.share
         message.aim_share = message.target_share = message.share
+        own.steady_voltage, own.steady_share = sensors.steady_voltage, sensors.steady_share
 
     def _choose_mode(self) -> Mode:
         own, commits, round = self.own, self.isolation.commits, self.own.round
@@ -227,7 +230,7 @@ class Controller:
         message.keep_quotes(quotes)
         self.policy.prepare(own, message)
         _make_lawful(message)
-        voltage, share = self.policy.rule(message)
+        voltage, share = estimates_of(message, self.policy)
         if self._screens and not (abs(voltage) <= LARGEST and abs(share) <= LARGEST):
             raise ValueError(f"the policy's estimates are {voltage} and {share}")
         message.est_voltage, message.est_share = _sendable(voltage), _sendable(share)
@@ -238,7 +241,6 @@ class Controller:
 
     def _drive(self, mode: Mode, message: Message) -> None:
         own, committed = self.own, self.isolation.commits.committed
-        message.setpoint_before = 0.0 if isnan(own.setpoint) else own.setpoint
         program = self.program
         asked = 0.0 if program is None else program(own, message)
         if mode is STEER:

@@ -256,7 +256,7 @@ class Flooding:
             self._doubts.disregard(node)
         else:
             self.standing[node], origin.second, origin.holders = reading, None, holders
-            my_voltage, my_share = sensors.voltage_at(date), sensors.share_at(date)
+            my_voltage, my_share = sensors.steady_voltage_at(date), sensors.share_at(date)
             self._board.post(
                 node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share
             )

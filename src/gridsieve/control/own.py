@@ -22,6 +22,7 @@ class Own:
         self.board = Board(site)
         self.round: i64 = NEVER
         self.sample = Sample(NEVER, 0.0, 0.0, 0.0, 0.0, [])  # the newest, as the sensors gave it
+        self.steady_voltage = self.steady_share = 0.0  # the same, with less of their noise
         self.est_voltage = 0.0  # as last sent
         self.est_share = 0.0
         self.setpoint = nan

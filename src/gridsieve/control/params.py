@@ -86,6 +86,14 @@ UNVOUCHED_SHARE: Final = 0.5 * 0.005
 """How far the aim may lie from the median of all nodes: half of what estimates may differ by."""
 WANDER_SHARE: Final = MARGIN / 6.0
 """The deviation that noise may give a true share: three of them either way span a margin."""
+WANDER_VOLTAGE: Final = NEWS_VOLTAGE / 10.0
+"""The same for a voltage estimate."""
+FOLLOW_PER_ROUND: Final = 1.0 / TIMELY_ROUNDS
+"""Of its input, by a voltage estimate: it trails by no more than a timely message may."""
+UNSEEN_SHARE: Final = REACH_SHARE / 5.0
+"""What counts of a share's error that no neighbor shows: about the sensors' noise."""
+OVERDRAW_SHARE: Final = 2.0 * STRIDE_SHARE
+"""The most that a node gives beyond the others, or its rating, to save a bus."""
 OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
 """With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3
@@ -100,8 +108,12 @@ BLOCK_ROUNDS: Final = 2 * MOST_AHEAD_ROUNDS
 """The grain of the memory of safe intervals: one block covers any skew of the clocks."""
 SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS - 1
 """That are remembered, with one left over for that skew."""
+STEADY_SAMPLES: Final = BLOCK_ROUNDS - MOST_AHEAD_ROUNDS + 1
+"""A smoothed reading lies among so many samples: what that block leaves beside the skew."""
 LIFE_BLOCKS: Final = READING_LIFE_ROUNDS // BLOCK_ROUNDS + 1
 """That always span a reading's life."""
+FLOOD_BLOCKS: Final = FLOOD_ROUNDS // BLOCK_ROUNDS + 1
+"""That always span a flood."""
 OVERDUE_ROUNDS: Final = UNCOMMITTED_ROUNDS - 4
 """With no commit for so long, the setpoint stops. A few rounds are left for lateness."""
 COMMIT_ROUNDS: Final = OVERDUE_ROUNDS // 2

@@ -33,10 +33,22 @@ LONGEST_REASON: Final = FORGED_GATE
 _ROUNDING: Final = 1e-12
 
 
+def estimates_of(message: Message, policy: Policy) -> tuple[float, float]:
+    """The policy's rule. It must see the same at both ends, so what comes after it is 0."""
+    voltage, share, setpoint = message.est_voltage, message.est_share, message.setpoint_after
+    gate, stamp = message.gate, message.gate_stamp
+    message.est_voltage = message.est_share = message.setpoint_after = 0.0
+    message.gate = message.gate_stamp = 0
+    estimates = policy.rule(message)
+    message.est_voltage, message.est_share, message.setpoint_after = voltage, share, setpoint
+    message.gate, message.gate_stamp = gate, stamp
+    return estimates
+
+
 def wrong_result(message: Message, policy: Policy) -> bool:
     if message.flags & JOINING:
         return message.est_voltage != 0.0 or message.est_share != 0.0
-    voltage, share = policy.rule(message)
+    voltage, share = estimates_of(message, policy)
     return voltage != message.est_voltage or share != message.est_share
 
 

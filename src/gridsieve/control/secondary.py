@@ -4,12 +4,13 @@ Both are functions of the message alone, so each neighbor can redo them.
 """
 
 from math import inf
+from typing import Final
 
 from gridsieve.control.consensus import pull
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
-    LIFT_PER_ROUND,
     MARGIN,
+    OVERDRAW_SHARE,
     PULL_PER_ROUND,
     REACH_SHARE,
     SAG_VOLTAGE,
@@ -20,6 +21,8 @@ from gridsieve.control.params import (
     clip,
 )
 from gridsieve.control.site import Grid
+
+_FLOOR_VOLTAGE: Final = 3.0 * MARGIN  # so far outside its limits, a bus comes before its converter
 
 
 def share_error(message: Message) -> float:
@@ -42,24 +45,39 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     A minority's board may be all lies, so it restores no voltage, but for a mean that nears the
     limits. Below that, a converter at its rating could shed no more, and would get no help.
     """
-    error_share -= grid.noise_discount * clip(error_share, -grid.share_noise, grid.share_noise)
+    gains = grid.gains
+    # With no lift to anchor the voltage, noise must not move the setpoints at all.
+    discount = max(gains.noise_discounts[message.sender], 1.0 - message.lift)
+    error_share -= discount * clip(error_share, -gains.share_noise, gains.share_noise)
     # Liars can choose a hijacked node's errors, and its converter must not outrun the others'
     # filters. So a sag counts only as far as its own bus shows one, and the share has a stride.
     error = clip(1.0 - message.est_voltage, -SAG_VOLTAGE, SAG_VOLTAGE)
     sag = between(1.0 - message.est_voltage - error, 0.0, 1.0 - message.voltage)
-    lift = message.lift * (LIFT_PER_ROUND * grid.droop * (error + sag) + URGE_PER_ROUND * sag)
+    lift = message.lift * (gains.lift * (error + sag) + URGE_PER_ROUND * sag)
     if sag != 0.0 and not message.flags & SENSOR_FAULT:
         low, high = grid.low_voltage + 2.0 * MARGIN, grid.high_voltage - 2.0 * MARGIN
         beyond = clip(message.est_voltage, low, high) - message.est_voltage
         lift += (1.0 - message.lift) * URGE_PER_ROUND * between(beyond, 0.0, sag)
-    gain = PULL_PER_ROUND * grid.share_gains[message.sender]
-    limited = message.at_floor or message.at_ceiling  # then a move changes no current
-    stride = inf if limited else gain * STRIDE_SHARE
+    if _is_limited(message):
+        # Its share answers at once, and by the droop alone. Were it to outrun the converters that
+        # set the voltage, it would swing the median that they follow.
+        return gains.pace * (PULL_PER_ROUND * grid.droop * error_share + lift)
+    gain = PULL_PER_ROUND * gains.shares[message.sender]
+    stride = gain * STRIDE_SHARE
     return clip(gain * error_share + lift, min(lift, 0.0) - stride, max(lift, 0.0) + stride)
 
 
 def filtered(grid: Grid, message: Message, move: float) -> float:
-    """The next setpoint, kept safe by the node's own sensors. Each clip overrules those before."""
+    """The next setpoint: the move as far as it is safe, less some of what is still under way."""
+    move = safe_move(grid, message, move, _most_output(grid, message))
+    if not _is_limited(message):
+        move -= grid.gains.damping * (message.setpoint_before - message.reference)
+    lowest, highest = setpoint_bounds(grid, grid.share_limit)
+    return clip(message.setpoint_before + move, lowest, highest)
+
+
+def safe_move(grid: Grid, message: Message, move: float, most_output: float) -> float:
+    """The nearest move that the node's own sensors allow. Each clip overrules those before."""
     voltage, share = message.voltage, message.share
 
     # The buses in reach stay inside their limits, and its own before all.
@@ -67,18 +85,34 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
     move = _keeping_inside(grid, message, move, voltage, voltage)
 
     # The converter stays inside its rating ...
-    most_share = grid.share_limit - 2.0 * MARGIN - grid.accuracy.current_rounding
     gain = SHED_PER_ROUND * grid.impedances[message.sender]
-    down, up = _hastened(grid, most_share + share), _hastened(grid, most_share - share)
+    down, up = _hastened(grid, most_share(grid) + share), _hastened(grid, most_output - share)
     move = clip(move, -gain * down, gain * up)
 
     # ... unless shedding more would only bring its bus down.
-    least = SHED_PER_ROUND * (grid.low_voltage - 3.0 * MARGIN - voltage)
-    most = SHED_PER_ROUND * (grid.high_voltage + 3.0 * MARGIN - voltage)
-    move = clip(move, min(least, 0.0), max(most, 0.0))
+    least = SHED_PER_ROUND * (grid.low_voltage - _FLOOR_VOLTAGE - voltage)
+    most = SHED_PER_ROUND * (grid.high_voltage + _FLOOR_VOLTAGE - voltage)
+    return clip(move, min(least, 0.0), max(most, 0.0))
 
-    lowest, highest = setpoint_bounds(grid, grid.share_limit)
-    return clip(message.setpoint_before + move, lowest, highest)
+
+def most_share(grid: Grid) -> float:
+    return grid.share_limit - 2.0 * MARGIN - grid.accuracy.current_rounding
+
+
+def _most_output(grid: Grid, message: Message) -> float:
+    """Where all are as loaded, shedding relieves nobody, and a sag raises every current.
+
+    So the share may keep up with the estimate, as far as its own bus's sag explains that: a load
+    that is 5% under the limit at nominal voltage, and more once the bus is outside.
+    """
+    explained = grid.share_limit * (1.0 - 5.0 * MARGIN) / clip(message.voltage, 0.5, 1.0)
+    explained += OVERDRAW_SHARE * max(grid.low_voltage - message.voltage, 0.0) / _FLOOR_VOLTAGE
+    return max(most_share(grid), min(message.est_share + REACH_SHARE, explained))
+
+
+def _is_limited(message: Message) -> bool:
+    """Then a move changes no current."""
+    return message.at_floor or message.at_ceiling
 
 
 def _hastened(grid: Grid, room: float) -> float:

@@ -20,11 +20,14 @@ from gridsieve.control.params import (
     NOISE_SIGMAS,
     READING_LIFE_ROUNDS,
     STUCK_SAMPLES,
+    WANDER_SHARE,
+    WANDER_VOLTAGE,
     clip,
 )
 from gridsieve.control.residual import MEAN_NOISE, Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Grid, Site
+from gridsieve.control.steady import Steady
 
 _KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
 _FULL_SCALE: Final = LARGEST / 2.0
@@ -53,8 +56,9 @@ class Sensors:
         self.faulty = False  # for as long as a reading of an unsound sample could count
         self.voltage = 1.0
         self.share = 0.0
+        self.steady_voltage, self.steady_share = 1.0, 0.0  # the same, with less of their noise
         self.asked_share = nan
-        self.reference = 1.0  # the nearest to the readings that the lag allows
+        self.reference = 1.0  # as far behind the setpoint as the lag and the readings allow
         self.at_floor = self.at_ceiling = self.limited = False
         self.low_voltage = self.high_voltage = 1.0  # of this bus and the far ends of its lines
         grid = self._grid = site.grid
@@ -68,13 +72,15 @@ class Sensors:
             sure if 0 <= line.far < grid.converters else 1.0 for line in grid.feeders[site.index]
         ]
         self._heeded = vec[float](self._parts)
-        self._low_reference = self._high_reference = 1.0
+        self._low_reference = self._high_reference = self._slowest_reference = 1.0
         self._smooth_voltage, self._smooth_drop = 1.0, 0.0
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
         self._raw_voltage = self._raw_current = 0.0
         self._repeats: i64 = 0
         self._residual = Residual(grid)
         accuracy = grid.accuracy
+        self._voltmeter = Steady(accuracy.voltage_noise, accuracy.voltage_rounding, WANDER_VOLTAGE)
+        self._ammeter = Steady(accuracy.current_noise, accuracy.current_rounding, WANDER_SHARE)
         noise = accuracy.voltage_noise + grid.droop * accuracy.current_noise
         self._noise_room = NOISE_SIGMAS * noise
         # A sensor that reads in steps repeats itself in good health.
@@ -86,6 +92,7 @@ class Sensors:
         )
         self._dates = vec[i64]([NEVER] * _KEPT_ROUNDS)
         self._voltages = vec[float]([1.0] * _KEPT_ROUNDS)
+        self._steady_voltages = vec[float]([1.0] * _KEPT_ROUNDS)
         self._shares = vec[float]([0.0] * _KEPT_ROUNDS)
         self._currents = vec[float]([0.0] * (_KEPT_ROUNDS * len(self._resistances)))
 
@@ -102,7 +109,8 @@ class Sensors:
         self.faulty = sample.round - self.unsound_at < READING_LIFE_ROUNDS
         place = sample.round & (_KEPT_ROUNDS - 1)
         self._dates[place] = sample.round
-        self._voltages[place], self._shares[place] = self.voltage, self.share
+        self._voltages[place], self._shares[place] = self.voltage, self.steady_share
+        self._steady_voltages[place] = self.steady_voltage
         lines: i64 = len(self.lines)
         for line in range(lines):
             self._currents[place * lines + line] = self.lines[line]
@@ -118,6 +126,9 @@ class Sensors:
     def voltage_at(self, date: i64) -> float:
         """In that round, or in the next that has a sample."""
         return self._voltages[self._place(date)]
+
+    def steady_voltage_at(self, date: i64) -> float:
+        return self._steady_voltages[self._place(date)]
 
     def share_at(self, date: i64) -> float:
         return self._shares[self._place(date)]
@@ -136,9 +147,11 @@ class Sensors:
         if sample.round != self.round + 1:
             self._low_reference = 1.0 - _UNSEEN_SETPOINT
             self._high_reference = 1.0 + _UNSEEN_SETPOINT
+            self._slowest_reference = sample.setpoint
         lag, setpoint = self._grid.lag, sample.setpoint
         self._low_reference = setpoint + lag * min(self._low_reference - setpoint, 0.0)
         self._high_reference = setpoint + lag * max(self._high_reference - setpoint, 0.0)
+        self._slowest_reference = setpoint + lag * (self._slowest_reference - setpoint)
 
     def _passes(self, sample: Sample) -> bool:
         grid, voltage, current = self._grid, sample.voltage, sample.share
@@ -149,8 +162,10 @@ class Sensors:
         self._repeats = self._repeats + 1 if repeated else i64(0)
         self._raw_voltage, self._raw_current = voltage, current
         most_current = CURRENT_LIMIT + accuracy.current_tolerance(CURRENT_LIMIT)
-        if not (0.0 < abs(voltage) <= _FULL_SCALE and abs(current) <= most_current):
-            return False  # a dead voltmeter reads 0 or NaN
+        if not (abs(voltage) <= _FULL_SCALE and abs(current) <= most_current):
+            return False
+        if voltage == 0.0 and not self._may_be_dark(sample):
+            return False  # a dead voltmeter
         room = droop_room(grid, voltage, current)
         implied = voltage + grid.droop * current
         over = -inf if sample.at_floor else implied - self._high_reference
@@ -161,14 +176,25 @@ class Sensors:
             return True  # it says too little for a mean
         return self._residual.passes(sample.round, voltage, current, over, -under)
 
+    def _may_be_dark(self, sample: Sample) -> bool:
+        """Whether a healthy voltmeter could read exactly 0: in steps, where nothing flows."""
+        idle = self._grid.accuracy.current_tolerance(0.0)
+        flows = any(abs(current) > idle for current in [sample.share, *sample.lines])
+        return not (self._voltage_jitters or flows)
+
     def _adopt(self, sample: Sample) -> None:
         grid = self._grid
         voltage, current = _on_scale(sample.voltage), _on_scale(sample.share)
         self.voltage = voltage
         self.at_floor, self.at_ceiling = sample.at_floor, sample.at_ceiling
         self.limited = sample.at_floor or sample.at_ceiling
-        implied = voltage + grid.droop * current
-        self.reference = clip(implied, self._low_reference, self._high_reference)
+        implied, room = voltage + grid.droop * current, droop_room(grid, voltage, current)
+        if not self.limited:
+            self._slowest_reference = clip(self._slowest_reference, implied - room, implied + room)
+            # Or after a gap a slow converter's bounds would let any sample pass for long.
+            self._low_reference = max(self._low_reference, implied - room)
+            self._high_reference = min(self._high_reference, implied + room)
+        self.reference = self._slowest_reference
         # Dividing by the droop would make much of the voltmeter's noise. But a smooth voltage lags,
         # so its drop must be near those that were read of late, or between them and this one.
         noise, drop = NOISE_SIGMAS * grid.accuracy.voltage_noise, sample.setpoint - voltage
@@ -183,9 +209,11 @@ class Sensors:
             self.share = self.asked_share = clip(asked - self._mismatch_share, least, most)
         else:
             # No more than the fixed errors explain, so that no transient is remembered.
-            most = max(droop_room(grid, voltage, current) - self._noise_room, 0.0) / grid.droop
+            most = max(room - self._noise_room, 0.0) / grid.droop
             self._mismatch_share = clip(asked - current, -most, most)
             self.share, self.asked_share = current, nan
+        self.steady_voltage = self._voltmeter.take(sample.round, voltage)
+        self.steady_share = self._ammeter.take(sample.round, self.share)
         low = high = voltage
         for line in range(i64(len(self.lines))):
             self.lines[line] = _on_scale(sample.line_currents[line])

@@ -1,21 +1,19 @@
 """What a controller is told when it is commissioned. Nothing here changes during a run."""
 
 import copyreg
-from math import fsum
 from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
+from gridsieve.control.gains import Gains
 from gridsieve.control.params import (
     HEARTBEAT_ROUNDS,
     NOISE_SIGMAS,
     PATIENCE_PER_NODE,
-    PULL_PER_ROUND,
     SHORTEST_TURN_ROUNDS,
     SMALL_ISLAND,
     TURNS_PER_ROUND,
-    WANDER_SHARE,
 )
 
 _ROUNDING: Final = 1e-9
@@ -139,19 +137,7 @@ class Grid:
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
         self.impedances = vec[float](impedances)
-        # The share loop's gain: the droop, unless long lines would leave it under half its speed.
-        # A converter that is large against the rest gains nothing, as its step is theirs too.
-        gains = [
-            max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings[: self.converters])))
-            for impedance, rating in zip(impedances, ratings, strict=True)
-        ]
-        self.share_gains = vec[float](gains)
-        # An integrator of gain g turns noise of variance n into a wander of n g / 2. So of an error
-        # that may be the ammeter's noise, only so much counts as keeps that wander small.
-        noise = max(accuracy.current_noise, _ROUNDING)
-        self.share_noise = NOISE_SIGMAS * noise
-        most_gain = 2.0 * (WANDER_SHARE / noise) * (WANDER_SHARE / noise)
-        self.noise_discount = max(1.0 - most_gain / PULL_PER_ROUND, 0.0)
+        self.gains = Gains(droop, lag, accuracy.current_noise, impedances, ratings, self.converters)
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]

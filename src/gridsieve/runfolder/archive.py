@@ -90,6 +90,7 @@ class Dossier:
     settings: Scenario  # without islands and events
     island: Island
     cut_short: bool  # the run did not end in good order
+    version: str  # of the release that ran it; empty for those that did not record it
     public: list[bytes]  # by index; all zeros where keys.json has no key
     operator: bytes
     hits: dict[str, list[DossierHit]]  # by full name
@@ -165,6 +166,7 @@ class Archive:
             settings=msgspec.structs.replace(self.scenario, islands=[], events=[]),
             island=island,
             cut_short=run.interrupted or bool(run.failures) or any(h.lost for h in hosts.of(run)),
+            version=run.mark.version if run.mark else "",
             public=[_key(self._keys.nodes.get(node, "")) for node in island.nodes],
             operator=_key(self._keys.operators.get(island.name, "")),
             hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},

@@ -22,7 +22,7 @@ from gridsieve.runfolder.archive import MEASURED, Change, Dossier, DossierHit
 from gridsieve.runfolder.manifest import is_format_1
 from gridsieve.tools.explain.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
 from gridsieve.tools.explain.format1 import Format1
-from gridsieve.tools.explain.format2 import Format2
+from gridsieve.tools.explain.format2 import FirstFormat2, Format2
 
 _SLANDER = (
     "Malware had this observer's key and could sign any bytes and date, so this counts for nothing."
@@ -90,7 +90,8 @@ class Audit:
         self._unfinished = unfinished
         self._names = dossier.island.nodes
         self._links = dossier.island.neighbors()
-        reader = Format1 if is_format_1(dossier.folder) else Format2
+        format_2 = Format2 if dossier.version else FirstFormat2
+        reader = Format1 if is_format_1(dossier.folder) else format_2
         self._reader: Reader = reader(
             dossier.settings, dossier.island, dossier.public, dossier.operator
         )

@@ -1,6 +1,7 @@
 """The evidence in stores of format 2, checked with the controller's own proofs."""
 
 from functools import cache, cached_property
+from typing import ClassVar
 
 from gridsieve import commission, plugins
 from gridsieve.control import gate, screen
@@ -25,11 +26,14 @@ from gridsieve.tools.explain.evidence import (
     estimates,
     outside_gate,
 )
+from gridsieve.tools.explain.first_law import FirstLaw
 
 _NO_FAULT = Evidence("refuted", "The bytes show no fault.")
 
 
 class Format2:
+    _policies: ClassVar = plugins.POLICIES
+
     def __init__(
         self, scenario: Scenario, island: Island, public: list[bytes], operator: bytes
     ) -> None:
@@ -45,7 +49,7 @@ class Format2:
 
     @cached_property
     def _policy(self) -> Policy | None:
-        built_in = plugins.POLICIES.get(self._control.policy)
+        built_in = self._policies.get(self._control.policy)
         return None if built_in is None else built_in(self._site, self._control.options)
 
     def shelf(self, holder: int, stored: list[bytes]) -> Shelf:
@@ -193,6 +197,12 @@ class Format2:
         if key is None:
             return Evidence("observers_word", words)
         return _NO_FAULT if self._signed_by(key, signed) else Evidence("proven", words)
+
+
+class FirstFormat2(Format2):
+    """The same bytes, from a release that had other gains."""
+
+    _policies: ClassVar = {**plugins.POLICIES, "screened": FirstLaw}
 
 
 def _said(packet: Packet) -> Estimates:

@@ -15,7 +15,7 @@ from gridsieve.judge.verdict import PROMISES
 from gridsieve.precheck import load_plug_ins, precheck
 from gridsieve.runfolder import folders
 from gridsieve.scenario.model import Control, Scenario
-from gridsieve.tools.fuzz.cases import generate
+from gridsieve.tools.fuzz.cases import generate, generate_wide
 from gridsieve.tools.fuzz.shrink import shrink
 from gridsieve.tools.fuzz.trial import Failure, Trial, attempt, exit_code, keep
 from gridsieve.workers import each
@@ -130,7 +130,7 @@ def _seed(source: Source) -> int | None:
 
 def _scenario(draw: _Draw, source: Source) -> Scenario:
     if isinstance(source, int):
-        return generate(source, draw.policy or Control().policy, wide=draw.wide)
+        return (generate_wide if draw.wide else generate)(source, draw.policy or Control().policy)
     scenario = scenarios.load(source, policy=draw.policy)
     precheck(scenario, str(source), plug_ins=True)
     return scenario

@@ -29,10 +29,17 @@ _ATTACKS = {
 }
 
 
-def generate(seed: int, policy: str = "screened", *, wide: bool = False) -> Scenario:
+def generate(seed: int, policy: str = "screened") -> Scenario:
+    return _generate(seed, policy, sheets.Usual())
+
+
+def generate_wide(seed: int, policy: str = "screened") -> Scenario:
+    return _generate(seed, policy, sheets.Wide(seed))
+
+
+def _generate(seed: int, policy: str, sheet: sheets.Usual) -> Scenario:
     random = Random(f"fuzz/{seed}")
     settings = grids.settings(seed, policy, random)
-    sheet = sheets.Wide(seed) if wide else sheets.Usual()
     island = grids.island(settings, random, sheet)
     first = random.choice((0, 30, 230, 230))
     starts = [first + burst * (BURST + QUIET) for burst in range(random.choice((1, 2, 2, 3)))]

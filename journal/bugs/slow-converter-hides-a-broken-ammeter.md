@@ -1,0 +1,6 @@
+# Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause
+
+A model that tested the controller found it, at `lag_ms = 200`. After a gap in its samples a node knows nothing of its converter's reference, and those bounds shrank only by the lag.
+
+A sound sample now narrows them too: if the sensors are healthy, the reference lies where they put it. A bias then shows as a miss that does not decay, within about one time constant instead of five.
+The test is `test_a_slow_converter_hides_no_broken_ammeter_after_a_gap`. By that reckoning, a lag of over 50 rounds is still too slow.

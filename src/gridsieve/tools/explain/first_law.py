@@ -1,0 +1,40 @@
+"""`screened` as releases without a run's mark had it, to redo the proofs in their stores."""
+
+from math import inf, nan
+
+from gridsieve.control.consensus import average
+from gridsieve.control.message import SENSOR_FAULT, Message
+from gridsieve.control.params import between, clip
+from gridsieve.control.screened import Screened
+from gridsieve.control.secondary import most_share, safe_move, setpoint_bounds, share_error
+
+
+class FirstLaw(Screened):
+    def rule(self, message: Message) -> tuple[float, float]:
+        aim = message.input_voltage
+        voltage = average(message.last_voltage, aim, message.quoted_voltages, aim)
+        return voltage, super().rule(message)[1]
+
+    def redo_setpoint(self, message: Message) -> float:
+        grid = self.site.grid
+        if grid.programmed[message.sender]:
+            return nan
+        move = safe_move(grid, message, self._move(message), most_share(grid))
+        return clip(message.setpoint_before + move, *setpoint_bounds(grid, grid.share_limit))
+
+    def _move(self, message: Message) -> float:
+        """Its constants are written out, as they must not change with today's."""
+        grid, mean = self.site.grid, message.est_voltage
+        noise, error = max(grid.accuracy.current_noise, 1e-9), share_error(message)
+        wander = 0.01 / 6.0 / noise
+        discount = max(1.0 - 2.0 * wander * wander / 0.5, 0.0)
+        error -= discount * clip(error, -4.0 * noise, 4.0 * noise)
+        off = clip(1.0 - mean, -0.02, 0.02)
+        sag = between(1.0 - mean - off, 0.0, 1.0 - message.voltage)
+        lift = message.lift * (0.7 * grid.droop * (off + sag) + 0.5 * sag)
+        if sag != 0.0 and not message.flags & SENSOR_FAULT:
+            beyond = clip(mean, grid.low_voltage + 0.02, grid.high_voltage - 0.02) - mean
+            lift += (1.0 - message.lift) * 0.5 * between(beyond, 0.0, sag)
+        gain = 0.5 * grid.gains.shares[message.sender]
+        stride = inf if message.at_floor or message.at_ceiling else gain * 0.1
+        return clip(gain * error + lift, min(lift, 0.0) - stride, max(lift, 0.0) + stride)

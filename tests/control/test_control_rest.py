@@ -1,0 +1,146 @@
+"""An honest island comes to rest, and its sensors get the right marks, on any data sheet."""
+
+from itertools import combinations, pairwise
+
+import numpy as np
+import pytest
+from test_control_law import by_round, simulate
+
+import gridsieve
+from gridsieve.tools.fuzz.trial import attempt
+
+
+def generated(*events, rounds=500, controllers=6, tables=None, **recipe):
+    island = {"name": "i", "controllers": controllers} | recipe
+    return {"rounds": rounds, "island": [island], "event": list(events)} | (tables or {})
+
+
+def written(loads, lines, *events, rounds=500, kw=50, links=None, plain=(), **keys):
+    """Converters with these loads, by name. Each line is two names and its ohms."""
+    buses = [{"name": name, "rating_kw": kw, "load_kw": load} for name, load in loads.items()]
+    island = {
+        "name": "i",
+        "buses": buses + [{"name": name, "load_kw": load} for name, load in plain],
+        "lines": [{"from": a, "to": b, "ohm": ohm} for a, b, ohm in lines],
+        "links": [list(pair) for pair in links or combinations(loads, 2)],
+    }
+    return {"rounds": rounds, "island": [island | keys], "event": list(events)}
+
+
+def chain(names, ohm):
+    return [(a, b, ohm) for a, b in pairwise(names)]
+
+
+def event(at, do, nodes, **keys):
+    return {"at": at, "do": do, "nodes": [f"i/{node}" for node in nodes]} | keys
+
+
+def all_is_well(tables):
+    trial = attempt(gridsieve.build(tables))
+    assert (trial.failures, trial.caused, trial.excused, trial.false_alarms) == ([], [], [], 0)
+    return trial
+
+
+def comes_to_rest(tables):
+    assert all_is_well(tables).promises["agreement"] == "held"
+
+
+def lag(ms):
+    return {"converters": {"lag_ms": ms}}
+
+
+@pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 200), (0.1, 100), (0.2, 200)])
+def test_slow_converters(droop, lag_ms):
+    comes_to_rest(generated(droop=droop, load=0.7, tables=lag(lag_ms)))
+
+
+@pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 30), (0.05, 100)])
+def test_most_converters_at_a_limit(droop, lag_ms):
+    night = event(0, "limit", "123", min_kw=0, max_kw=0)
+    recipe = {"droop": droop, "load": 0.175, "rating_spread": 1}
+    comes_to_rest(generated(night, controllers=4, tables=lag(lag_ms), **recipe))
+
+
+@pytest.mark.parametrize(("controllers", "droop"), [(16, 0.1), (12, 0.15)])
+def test_many_links(controllers, droop):
+    late = event(0, "link", range(controllers), delay_ms=10)
+    recipe = {"degree": controllers - 1, "droop": droop, "load": 0.7}
+    comes_to_rest(generated(late, controllers=controllers, **recipe))
+
+
+@pytest.mark.parametrize(("droop", "load_kw"), [(0.1, 45), (0.15, 42.5), (0.2, 45)])
+def test_a_start_up_sag_that_overloads_every_converter(droop, load_kw):
+    comes_to_rest(written(dict.fromkeys("abcd", load_kw), chain("abcda", 0.05), droop=droop))
+
+
+def test_noisy_ammeters():
+    sensors = {"sensors": {"current_noise": 0.015}}
+    comes_to_rest(generated(rounds=700, count=2, degree=[2, 3], tables=sensors))
+
+
+@pytest.mark.xfail(strict=True, reason="the gain that this noise allows is too low for 200 rounds")
+def test_very_noisy_ammeters_at_a_small_droop():
+    sensors = {"sensors": {"current_noise": 0.02}}
+    comes_to_rest(generated(controllers=16, droop=0.01, rounds=300, tables=sensors))
+
+
+def test_stepped_voltmeters_beside_converters_at_a_limit():
+    cloud = event(0, "limit", "12", min_kw=0, max_kw=2)
+    sensors = {"sensors": {"resolution_v": 0.5}}
+    comes_to_rest(generated(cloud, controllers=8, volts=48, rounds=900, tables=sensors))
+
+
+def test_the_mean_yields_before_a_far_bus_parts_the_shares():
+    loads = dict.fromkeys("abcdefg", 15) | dict.fromkeys("pq", -5)
+    lines = [*chain("abcdefg", 0.004), ("a", "p", 0.46), ("c", "q", 0.46)]
+    tables = written(loads, lines, kw=30) | {"seed": 3}
+    trial = attempt(gridsieve.build(tables))
+    assert (trial.failures, trial.excused, trial.promises["agreement"]) == ([], [], "held")
+
+
+def test_two_halves_without_a_majority_stay_where_they_were(tmp_path):
+    tables = generated(event(300, "cut", "01"), controllers=4, rounds=4000)
+    run = simulate(tmp_path / "run", tables | {"sensors": {"current_noise": 0.003}})
+    assert np.ptp(by_round(run, "plant", "voltage")[300:].mean(axis=1)) < 0.005
+
+
+def test_a_broken_sensor_on_the_line_to_a_plain_bus_moves_only_its_own_share(tmp_path):
+    fault = event(250, "sensor", "a", sensor="line", fault="bias", size=-1.5)
+    lines = [("a", "far", 0.2), *chain("abcdea", 0.03)]
+    tables = written(dict.fromkeys("abcde", 32), lines, fault, plain=[("far", 10)], rounds=600)
+    run = simulate(tmp_path / "run", tables)
+    assert np.ptp(by_round(run, "plant", "share")[-1]) < 0.25
+    assert run.verdict.status == "held"
+
+
+def test_a_blackout_marks_no_stepped_voltmeter():
+    blackout = event(300, "trip", range(6), until=400)
+    tables = generated(blackout, tables={"sensors": {"resolution_v": 0.1}})
+    assert attempt(gridsieve.build(tables)).false_alarms == 0
+
+
+@pytest.mark.parametrize("sensor", ["voltage", "current"])
+def test_a_dead_stepped_sensor_under_load_is_still_marked(sensor):
+    dead = event(250, "sensor", "2", sensor=sensor, fault="dead")
+    tables = generated(dead, rounds=350, tables={"sensors": {"resolution_v": 0.1}})
+    assert attempt(gridsieve.build(tables)).promises["caught"] == "held"
+
+
+@pytest.mark.parametrize("gap", ["crash", "pause"])
+def test_a_slow_converter_hides_no_broken_ammeter_after_a_gap(gap):
+    fault = event(250, "sensor", "2", sensor="current", fault="bias", size=0.2)
+    tables = generated(fault, event(400, gap, "2", until=410), load=0.3, rounds=560)
+    trial = attempt(gridsieve.build(tables | lag(200)))
+    assert (trial.promises["caught"], trial.false_alarms) == ("held", 0)
+
+
+def test_a_dead_ammeter_on_an_idle_island_reads_just_as_a_healthy_one(tmp_path):
+    """So no controller can mark it, unless it marks the healthy one too."""
+    sensors = {"sensors": {"resolution_a": 0.1, "current_noise": 0, "voltage_noise": 0}}
+    dead = event(100, "sensor", "2", sensor="current", fault="dead")
+    worlds = [
+        simulate(tmp_path / name, generated(*events, load=0, rounds=300, tables=sensors))
+        for name, events in (("healthy", []), ("dead", [dead]))
+    ]
+    for column in ("sensed_voltage", "sensed_share"):
+        assert np.array_equal(*(by_round(run, "plant", column) for run in worlds))
