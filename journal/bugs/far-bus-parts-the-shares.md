@@ -5,7 +5,8 @@ A model that tested the controller found it. At equal shares and a nominal mean,
 The mean now yields first, by up to 0.005, as far as a bus on the board would be within 0.01 of a limit. This enters as a lean of the offset, so the voltage estimate is off by as much meanwhile.
 The second form, with exact lines, was the old aim of [the start-up sag](screened-never-leaves-start-up-sag.md), and went with it.
 
-At first any undisputed reading could ask for that. Two `stealth` liars on busbars then gained all of it, and a kept case broke `safe`. Now only a voltage inside the limits asks, and only on a board with a majority.
-A liar with no witness on the wires can still gain those 0.005. A bus without a converter or a meter is not on the board, so the mean does not yield for it.
+At first any undisputed reading could ask for that. Two `stealth` liars on busbars then gained all of it, and a kept case broke `safe`. Asking for a voltage inside the limits mended that case and not its kind:
+the site study's search then raised one unwitnessed liar's harm from 30% of the room to 37%. Now only a voltage that a line's far end bears out can ask, on a board with a majority.
+So a far converter that hangs on a bare busbar still parts the shares. A meter on that busbar is a witness.
 
 The test is `test_the_mean_yields_before_a_far_bus_parts_the_shares`.

@@ -125,6 +125,7 @@ class Board:
         self._lines_away = vec[i64]([0] * size)  # from those
         self._outward = vec[i64]()  # the nodes that have some, the nearest first
         self._astray = vec[bool]([False] * size)  # it is disputed, and apart from the bulk
+        self._witnessed = vec[bool]([False] * size)  # it and a far end are heard, and undisputed
         self._blamed = vec[bool]([False] * size)  # the fewest lies explain its disputes so
         self._lowest, self._highest = vec[float]([0.0] * size), vec[float]([0.0] * size)
         self._floor = self._ceiling = 1.0  # no voltage counts for more
@@ -297,15 +298,16 @@ class Board:
         entries, wired, size = self.entries, self._grid.wired, self._grid.size
         disputed = [entry.is_heard() and entry.disputed for entry in entries]
         tied = _tied_to_most(wired, disputed) if True in disputed else disputed
-        borne_out = [
-            disputed[node] and any(entries[far].is_heard() and not disputed[far] for far in row)
-            for node, row in enumerate(wired)
-        ]
+        sound = [entry.is_heard() and not entry.disputed for entry in entries]
+        borne_out = [any(sound[far] for far in row) for row in wired]
         blamed = _blamed(wired, disputed, borne_out) if True in disputed else disputed
         for node in range(size):
             entry = entries[node]
             full = entry.is_heard()
-            self._blamed[node] = blamed[node]
+            self._blamed[node], self._witnessed[node] = (
+                blamed[node],
+                sound[node] and borne_out[node],
+            )
             if disputed[node]:
                 opponents = [blamed[far] for far in wired[node] if disputed[far]]
                 cleared = bool(opponents) and all(opponents) and not blamed[node]
@@ -344,12 +346,11 @@ class Board:
     def _leeway(self) -> float:
         """A filter that holds a bus inside the limits parts the shares, so the mean yields first.
 
-        Only an undisputed voltage can ask for that, and for half of the mean's tolerance at most.
+        Only a voltage that a far end bears out can ask for that, and for half of its tolerance.
         """
         grid, low, high = self._grid, 0.0, 0.0
         for node in range(grid.size):
-            inside = grid.low_voltage < self._plain[2 * node] < grid.high_voltage
-            if inside and not self._doubtful[node]:
+            if self._witnessed[node]:
                 above_mean = self._offset(node, 0.0) - self.mean_offset
                 low, high = min(low, above_mean), max(high, above_mean)
         down = clip(1.0 + high - (grid.high_voltage - MARGIN), 0.0, MARGIN / 2.0)
