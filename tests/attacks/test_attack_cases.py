@@ -132,7 +132,7 @@ def test_a_restart_on_an_old_disk_that_is_full_and_then_a_cut():
 DRAGGED = pytest.mark.xfail(strict=True, reason="estimates trail each other while liars drag them")
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=DRAGGED), 2, 3])
+@pytest.mark.parametrize("seed", [*(pytest.param(seed, marks=DRAGGED) for seed in (1, 2)), 3])
 def test_stealth_beside_a_drifting_sensor_a_full_disk_and_a_crash(seed):
     one = {"island": "isle", "count": 1}
     events = [

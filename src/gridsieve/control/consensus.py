@@ -17,12 +17,12 @@ from gridsieve.control.params import (
     BLOCK_ROUNDS,
     EASE_PER_ROUND,
     FLOOD_BLOCKS,
-    FOLLOW_PER_ROUND,
     INPUT_WEIGHT,
     LARGEST,
     LIFE_BLOCKS,
     MARGIN,
     NEVER,
+    OFFSET_PER_ROUND,
     OVERDRAW_SHARE,
     REACH_SHARE,
     SAFE_BLOCKS,
@@ -100,7 +100,7 @@ class Estimator:
             self._unsure.widen(round, -LARGEST, LARGEST)
         self._round = round
         offset = board.mean_offset + board.leeway
-        self._mean_offset += max(ease, FOLLOW_PER_ROUND) * (offset - self._mean_offset)
+        self._mean_offset += max(ease, OFFSET_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
         doubts_itself = message.flags & SENSOR_FAULT != 0

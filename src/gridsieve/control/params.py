@@ -90,6 +90,8 @@ WANDER_VOLTAGE: Final = NEWS_VOLTAGE / 10.0
 """The same for a voltage estimate."""
 FOLLOW_PER_ROUND: Final = 1.0 / TIMELY_ROUNDS
 """Of its input, by a voltage estimate: it trails by no more than a timely message may."""
+OFFSET_PER_ROUND: Final = 1.5 * EASE_PER_ROUND
+"""The easing of the mean's offset. With less, far nodes answer a heavy step too late."""
 UNSEEN_SHARE: Final = REACH_SHARE / 5.0
 """What counts of a share's error that no neighbor shows: about the sensors' noise."""
 OVERDRAW_SHARE: Final = 2.0 * STRIDE_SHARE

@@ -30,6 +30,10 @@ T = TypeVar("T")
 
 _SHARED = 12  # the most attacks that one search hands on to another
 _DRIVEN_TO = (0.5, 1.5)  # setpoints that hold a converter at its least and its greatest current
+# What a node that cuts its island's links can do. A short search finds that only by luck.
+_CUT = AttackPlan(
+    0, (), 20, {"attack": "byzantine", "options": {"first": {"share": -1.0, "relay": "none"}}}
+)
 
 
 def study(
@@ -65,7 +69,7 @@ def study(
         Siege(structs.replace(peace, seed=peace.seed ^ number << 20), node)
         for number, node in enumerate(now.nodes)
     ]
-    known = _best(spread(search, scouts))
+    known = [*_best(spread(search, scouts)), _CUT]
     found = spread(search, [Siege(site, node, known) for site, node in pairs])
     finals = []
     for (site, node), own in zip(pairs, found, strict=True):
