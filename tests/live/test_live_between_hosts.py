@@ -255,6 +255,20 @@ def test_hosts_that_are_all_told_to_end_leave_their_logs_with_host_0(three):
     assert first.rounds_of("isle-1/0")
 
 
+def test_a_host_that_has_left_rejoins_while_it_is_cut_off(three, part, amiss, tmp_path):
+    first, second, _ = three(1, CUT_OFF)
+    second.process.terminate()
+    second.ends(0)
+    amiss.touch()
+    second = part(1, 3, *PACE, env={"PYTHONPATH": str(tmp_path)})
+    wait_for(lambda: "started" in second.text, 20)
+    back = first.round()
+    amiss.unlink()
+    operator.stop(first.out)
+    first.ends(0)
+    assert max(first.rounds_of("isle-1/0")) > back
+
+
 def test_a_host_that_leaves_does_not_say_that_host_0_has_what_it_has_not(three):
     first, second, _ = three(0, "")
     first.kill()

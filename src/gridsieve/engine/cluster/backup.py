@@ -21,7 +21,7 @@ CONNECTIONS = 8  # to each backup: a lost packet holds up only the segment on it
 _BACKLOG_CONNECTIONS = 2  # so that a new backup's old segments leave room for the new ones
 _RECENT = 16  # segments
 _PATIENCE_S = 3 * SEGMENT_S  # so that a packet or two may be lost
-_LOOKS = 4  # at a host, before it counts as away
+_COMPARING_S = 3.0  # between two looks at the second copy of an absent host's log
 _OLD_AT_ONCE = 32
 _KEYS_AT_ONCE = 512
 
@@ -157,25 +157,26 @@ class Backup:
 
 
 class Keeper:
-    """While a host stays away, its backup has the only copy of its log. This makes a second.
+    """While a host is away, its backup has the only copy of its log. This makes a second.
 
     ``others`` are its other candidates. As each of them does the same, two copies are kept up.
     """
 
-    def __init__(self, caller: Caller, held: HostLog, others: list[int], wait_s: float) -> None:
+    def __init__(self, caller: Caller, held: HostLog, others: list[int]) -> None:
         self._caller = caller
         self._held = held
         self._others = others
-        self._wait_s = wait_s
-        self._heard = time.monotonic()
+        self._due = 0.0  # the next comparison of the copies
 
     def step(self, client: Client) -> None:
-        time.sleep(self._wait_s / _LOOKS)
-        with suppress(OSError):
+        time.sleep(_PATIENCE_S)
+        try:
             client.ask(self._caller.hello(), Welcome)
-            self._heard = time.monotonic()
-        if time.monotonic() > self._heard + self._wait_s:
-            self._copy(client.host)
+        except OSError:
+            if time.monotonic() > self._due:
+                self._copy(client.host)
+        else:
+            self._due = 0.0
 
     def _copy(self, absent: int) -> None:
         keys = self._held.of_host(absent)
@@ -184,6 +185,7 @@ class Keeper:
                 lacking = {*keys} - {*client.ask(List(absent), Listing).keys()}
                 for _ in send(client, self._held, sorted(lacking), synced=True):
                     pass
+                self._due = time.monotonic() + _COMPARING_S
                 return
 
 

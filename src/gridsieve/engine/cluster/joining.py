@@ -46,7 +46,7 @@ class Joiner:
         self._roll_call = roll_call
         self._asked = sorted({0, *part.layout.peers(part.host)} - {part.host})
         self._troubles: dict[int, OSError] = {}
-        self._done = False
+        self._waited = self._done = False
 
     def find(self, interrupts: Interrupts, turned_away: Iterable[str]) -> Found:
         wait_s = self._part.wait_s
@@ -55,7 +55,8 @@ class Joiner:
         try:
             if self._past.file.saved is not None:
                 interrupts.until(self._all_tried, ASKING_S)
-            if not interrupts.until(self._decide, wait_s) and self.is_called():
+            self._waited = not interrupts.until(self._decide, wait_s)
+            if self._waited and self.is_called():
                 interrupts.until(self._decide, 2 * wait_s)
             if (found := self._decide()) is None:
                 raise SimulatorError(self._no_answer(list(turned_away)))
@@ -110,7 +111,7 @@ class Joiner:
     def _started(self) -> list[Found]:
         """What this host's own disk and each answer say of a run that it can rejoin."""
         part, past, saved, runs = self._part, self._past, self._past.file.saved, []
-        trusted = saved is not None and not (past.judged or saved.left)
+        trusted = saved is not None and not past.judged and not (saved.left and self._may_be_over())
         if saved is not None and trusted and (saved.ended or saved.boot == boot_id()):
             epoch = -math.inf if saved.ended else saved.epoch
             runs.append(Found(saved.terms.nonce, saved.origin, saved.terms, epoch))
@@ -130,6 +131,14 @@ class Joiner:
                 runs.append(Found(terms.nonce, origin, terms, epoch, welcome.orders))
         return runs
 
+    def _may_be_over(self) -> bool:
+        """For a host that has left: whether to wait for a new run. Not if it is only cut off."""
+        chair, troubles = self.welcomes.get(0), list(self._troubles.values())
+        if not self._all_tried() or (chair and chair[0].calling):
+            return True
+        down = all(isinstance(one, ConnectionRefusedError | Refusal) for one in troubles)
+        return down and not self._waited
+
     def _no_answer(self, turned_away: list[str]) -> str:
         hosts = self._caller.hosts
         if self._roll_call is not None:
@@ -137,7 +146,7 @@ class Joiner:
         if self._past.run:
             return (
                 f"no other host has told this one the run's time in {hosts.wait_s:g} s, which it "
-                "needs after a reboot, on an empty disk or once it has left. Try again, or finish "
+                "needs after a reboot or on an empty disk. Try again, or finish "
                 f"the run with `gridsieve gather`. Its records are in {self._part.folder}"
             )
         error = self._troubles.get(0)

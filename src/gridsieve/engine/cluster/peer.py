@@ -227,7 +227,7 @@ class Cluster(Peers):
         for host in self._others:
             if part.host in (candidates := part.layout.backups(host)) and len(candidates) > 1:
                 candidates.remove(part.host)
-                keeper = Keeper(self._caller, self._held, candidates, part.wait_s * SILENT_SHARE)
+                keeper = Keeper(self._caller, self._held, candidates)
                 self._spawn(host, keeper.step, lambda: not self._ended)
         if part.host == 0:  # its terminal shows the isolations of the whole fleet
             for host in self._others:
