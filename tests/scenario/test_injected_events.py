@@ -31,6 +31,7 @@ def test_a_scheduled_reinstatement_ends_an_injected_hijack():
     scenario = planned('at = 500, do = "reinstate", nodes = ["a/3"]')
     assert inject(scenario, f'{LIE}, nodes = ["a/3"]', 250)[1].until == 500
     assert inject(scenario, f'{LIE}, nodes = ["a/3"]', 500)[1].at == 501
+    assert inject(scenario, f'{LIE}, nodes = ["a/3"], for = 30', 495)[1].until == 531
     for keys in ('nodes = ["a/3"], until = 600', 'nodes = ["a/3", "a/4"]'):
         with pytest.raises(InputError, match="'a/3' is still hijacked in round 500"):
             inject(scenario, f"{LIE}, {keys}", 250)

@@ -96,10 +96,6 @@ def read_event(text: str, scenario: Scenario, at: int) -> Event:
     data = parse_toml(f"event = {text.strip()}", place) if text.strip().startswith("{") else {}
     if list(data) != ["event"]:
         raise place.error('write one inline table, such as {do = "trip", nodes = ["harris/quay"]}')
-    if (rounds := data["event"].pop("for", None)) is not None:
-        if type(rounds) is not int or rounds < 1 or "until" in data["event"]:
-            raise (place / "for").error("expected 1 or more whole rounds, in place of until")
-        data["event"]["until"] = at + rounds
     return injected(data["event"], scenario, at, place)
 
 

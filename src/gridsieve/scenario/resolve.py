@@ -189,7 +189,12 @@ def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place
         raise (place / "at").error("leave it out: an injected event starts as soon as it can")
     if isinstance(table.get("attack"), str):  # no plug-in, since that would run a file
         (place / "attack").choose("attack", table["attack"], events.ATTACKS)
-    event, wanted = events.read({**table, "at": at}, None, place)
+    timed = {**table, "at": at}
+    if (rounds := timed.pop("for", None)) is not None:
+        if type(rounds) is not int or rounds < 1 or "until" in table:
+            raise (place / "for").error("expected 1 or more whole rounds, in place of until")
+        timed["until"] = at + rounds
+    event, wanted = events.read(timed, None, place)
     _check_start(at, scenario.rounds, place)
     if scenario.rig:
         rigs.check_event(event, place)
