@@ -244,3 +244,10 @@ def test_too_few_descriptors_are_refused_with_the_fix(start, write):
     run.ends(2)
     assert "ulimit -n" in run.text
     assert not run.out.exists()
+
+
+def test_so_is_a_limit_on_the_size_of_files(start, write):
+    write(scenario(100))
+    run = start("out", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 27,) * 2))
+    run.ends(2)
+    assert "ulimit -f unlimited" in run.text

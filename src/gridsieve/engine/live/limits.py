@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from gridsieve.engine.live.spool import RING_BYTES
 from gridsieve.errors import InputError
 
 WORKER_BYTES = 6 << 20
@@ -26,6 +27,12 @@ _CGROUPS = Path("/sys/fs/cgroup")
 def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
     """Refuse a run that this machine cannot hold. Soft limits are raised where that is enough."""
     _raise_limit(resource.RLIMIT_NOFILE, descriptors + SPARE_DESCRIPTORS, "open files", "-n")
+    largest = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
+    if largest != resource.RLIM_INFINITY and largest < 4 * workers * RING_BYTES:
+        raise InputError(
+            "a live run passes its records through a very large sparse file in memory, and files "
+            f"are limited to {_size(largest)}. Give `ulimit -f unlimited`, or use --engine virtual"
+        )
     threads = 2 * workers + 16
     if os.geteuid() != 0:
         _raise_limit(resource.RLIMIT_NPROC, threads, "processes and threads", "-u")
