@@ -443,3 +443,16 @@ def test_hijacks_that_are_far_off_or_over_cost_a_round_nothing(monkeypatch):
         *range(10, 420, 100)
     ]
     assert max(map(watched.count, range(420))) == 3
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [{"attack": "spoof", "voltage": 1000}],
+        [{"attack": "spoof", "voltage": -1e300, "share": 1e300}],
+        [{"attack": "offset", "share": 2000}, {"attack": "garbage"}],
+    ],
+)
+def test_a_lie_beyond_what_a_packet_holds_is_still_told(events):
+    bench = Bench(island_with(*events)).run_until(70)
+    assert bench.holders(LIAR, "hijacked", "faulty", "suspect") == bench.liar.site.neighbors

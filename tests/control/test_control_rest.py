@@ -7,6 +7,7 @@ import pytest
 from test_control_law import by_round, simulate
 
 import gridsieve
+from gridsieve import commission
 from gridsieve.tools.fuzz.trial import attempt
 
 
@@ -144,3 +145,29 @@ def test_a_dead_ammeter_on_an_idle_island_reads_just_as_a_healthy_one(tmp_path):
     ]
     for column in ("sensed_voltage", "sensed_share"):
         assert np.array_equal(*(by_round(run, "plant", column) for run in worlds))
+
+
+def test_the_mean_is_restored_in_time_beside_a_large_converter_with_a_dead_ammeter():
+    dead = event(250, "sensor", "a", sensor="current", fault="dead")
+    step = event(400, "load", "abcdef", scale=0.1)
+    tables = written(dict.fromkeys("abcdef", 5), chain("abcdefa", 0.03), dead, step, kw=10)
+    tables["island"][0]["buses"][0] |= {"rating_kw": 100, "load_kw": 50}
+    assert attempt(gridsieve.build(tables | {"rounds": 700})).failures == []
+
+
+def test_a_node_stops_doubting_itself_as_the_liars_beside_it_are_reinstated():
+    spoof = event(250, "hijack", "02", until=350, attack="spoof", voltage=0.03)
+    events = spoof, event(350, "reinstate", "02"), event(0, "link", "1", delay_ms=10)
+    tables = generated(*events, rounds=400, degree=[3, 5], tables={"network": {"loss": 0.05}})
+    assert attempt(gridsieve.build(tables)).false_alarms == 0
+
+
+def test_a_node_with_the_most_links_can_still_doubt_each_far_end():
+    wired, linked = ([f"{kind}{k}" for k in range(32)] for kind in "wl")
+    lines = [("hub", name, 0.05) for name in wired] + chain([wired[-1], *linked], 0.05)
+    links = [("hub", name) for name in linked] + list(zip(wired, linked, strict=True))
+    scenario = gridsieve.build(
+        written(dict.fromkeys(["hub", *wired, *linked], 1), lines, links=links)
+    )
+    grid = commission.sites(scenario, scenario.islands[0])[0].grid
+    assert set(grid.wired[0]) <= set(grid.witnessed[0])

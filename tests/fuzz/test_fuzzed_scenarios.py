@@ -40,3 +40,11 @@ def test_a_shrunk_failure_stays_fixed(path, request):
     if path.stem in KNOWN_MISSES:
         request.applymarker(pytest.mark.xfail(strict=True, reason=KNOWN_MISSES[path.stem]))
     holds_without_excuse(scenario.load(path))
+
+
+@pytest.mark.xfail(strict=True, reason="two sags in 200 rounds outlast the 20 that are allowed")
+def test_two_steps_to_nearly_full_load_with_slow_converters():
+    path = Path(__file__).parent / "cases/two-steps-to-nearly-full-load.toml"
+    for seed in range(6):
+        case = scenario.load(path, seed=seed, overrides={"converters.lag_ms": 20})
+        assert attempt(case).failures == []

@@ -4,6 +4,7 @@ import struct
 from math import inf, nan, nextafter
 
 from gridsieve.attacks.attack import Attack
+from gridsieve.attacks.disguise import bounded
 from gridsieve.control.frame import LARGEST_BODY, WORD_BYTES
 from gridsieve.control.message import Message
 from gridsieve.control.packet import Packet, decode_packet, encode_packet
@@ -31,6 +32,9 @@ class Garbage(Attack):
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes]:
         draw, message = self.random, packet.message
+        # Another attack on this node may have left estimates that no packet can hold.
+        message.est_voltage = bounded(2 * message.est_voltage) / 2
+        message.est_share = bounded(2 * message.est_share) / 2
         body = encode_packet(packet)
         wrong = _falsified(decode_packet(body, self.site.grid))
         makers = (

@@ -163,6 +163,7 @@ class Controller:
                 if node == self.site.index:
                     # It has lost no record, and the grid counts on it, so it does not wait again.
                     self.own.joined, self._woke_at = False, self.own.round
+            self.own.sensor_fault = self.links.doubts.doubts_itself()
 
     def _rejoin(self) -> None:
         """After a start, a pause or a time without samples, nothing known is current."""

@@ -140,6 +140,8 @@ class Doubts:
             self._early.pop(other, None)
             self._at_odds.discard(other)
         self._mine_until = self._signed_until = NEVER
+        far_ends = set(self._until).intersection(self._grid.wired[self._me])
+        self._outvoted &= refuted(self._grid, self._me, far_ends)
 
     def mine(self, round: i64) -> tuple[int, ...]:
         """The doubts to sign. A node that doubts itself doubts nobody else."""

@@ -6,7 +6,7 @@ from typing import Any
 from mypy_extensions import mypyc_attr
 
 from gridsieve.control.consensus import Estimator, average
-from gridsieve.control.message import Message
+from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.own import Own
 from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE, UNSEEN_SHARE
 from gridsieve.control.policy import Policy
@@ -39,13 +39,13 @@ class Screened(Policy):
     def _compare_with_neighbors(self, own: Own, message: Message) -> None:
         """The aim is old, so all may be off it alike, and steering to it moves only the voltage.
 
-        The neighbors' shares are new. While all of them steer, an error counts as far as one of
-        them shows it. A liar can only widen that.
+        The neighbors' shares are new. While all with sound sensors steer, an error counts as far
+        as one of them shows it. A liar can only widen that.
         """
         low = high = message.share
         heard = False
         for neighbor in own.neighbors:
-            if neighbor.timely:
+            if neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
                 if not (neighbor.trusted and neighbor.message.steering):
                     return
                 low, high = min(low, neighbor.message.share), max(high, neighbor.message.share)

@@ -141,9 +141,9 @@ class Grid:
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]
-        # Whom a node can doubt: itself, its neighbors, and those far ends.
+        # Whom a node can doubt: itself, those far ends, and as many neighbors as there is room for.
         self.witnessed = [
-            list(dict.fromkeys([node, *links[node], *self.wired[node]]))[:_MOST_WITNESSED]
+            list(dict.fromkeys([node, *self.wired[node], *links[node]]))[:_MOST_WITNESSED]
             for node in range(len(ratings))
         ]
         self.turn_rounds: i64 = min(
