@@ -12,5 +12,9 @@ plug-in's load or start, which had no limit, has 10 minutes.
 **Ruled out.** A live program that stops answering in the last 5 rounds gives 0. It has not used up its `timeout_s`, and a gap of up to 10 rounds is
 no fault.
 
+**What failed.** A model that tested the fix saw the kill of a slow worker take up to 100 finished rounds with it, and a broken promise among them.
+Writing the log by the clock was not enough, as the first slow round can follow many quick ones. A signal now makes the worker leave its round and log
+the rest; it is killed only if native code ignores that.
+
 **Test.** `tests/firmware/test_gate.py::test_a_timeout_holds_against_slow_code_on_the_virtual_engine`;
 `tests/firmware/test_program.py::test_an_answer_that_comes_byte_by_byte_has_no_more_time`.

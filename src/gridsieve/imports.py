@@ -2,6 +2,7 @@
 
 import ast
 import hashlib
+import os
 import sys
 from contextlib import ExitStack, suppress
 from importlib.machinery import ModuleSpec, PathFinder
@@ -20,18 +21,31 @@ def is_local(name: str, file: object) -> bool:
         name.partition(".")[0] not in {*sys.stdlib_module_names, __package__}
         and isinstance(file, str)
         and file.endswith(".py")
+        and os.path.isfile(file)
         and _INSTALLED.isdisjoint(Path(file).parts)
     )
 
 
 def local_modules() -> dict[str, ModuleType]:
-    """Those that this process has imported."""
+    """Those that this process has imported. A package with native code is a library, wherever it
+    lies, and cannot be imported twice."""
     modules = {name: one for name, one in sys.modules.copy().items() if type(one) is ModuleType}
+    files = {name: vars(module).get("__file__") for name, module in modules.items()}
+    native = {name.partition(".")[0] for name, file in files.items() if str(file).endswith(".so")}
     return {
         name: module
         for name, module in modules.items()
-        if module.__name__ == name != "__main__" and is_local(name, vars(module).get("__file__"))
+        if module.__name__ == name != "__main__"
+        and name.partition(".")[0] not in native
+        and is_local(name, files[name])
     }
+
+
+def drop(name: str) -> None:
+    """Have the next import run the module's file again."""
+    module, (parent, _, last) = sys.modules.pop(name, None), name.rpartition(".")
+    if module and getattr(sys.modules.get(parent), "__dict__", {}).get(last) is module:
+        delattr(sys.modules[parent], last)
 
 
 def replace(owner: object, name: str, value: object) -> None:
@@ -58,7 +72,7 @@ def local_imports(file: Path) -> dict[str, Path]:
 
 def digest(name: str) -> str | None:
     """Of the file that importing this name would run here."""
-    if (spec := _find(name)) is None or not spec.has_location:
+    if (spec := _find(name)) is None or not os.path.isfile(spec.origin or ""):
         return None
     return hashlib.sha256(Path(str(spec.origin)).read_bytes()).hexdigest()
 
@@ -70,9 +84,10 @@ def _named(file: Path, package: str | None) -> set[str]:
         for node in ast.walk(ast.parse(file.read_bytes())):
             if isinstance(node, ast.Import):
                 names += [alias.name for alias in node.names]
-            elif isinstance(node, ast.ImportFrom) and (package or not node.level):
-                base = resolve_name("." * node.level + (node.module or ""), package)
-                names += [f"{base}.{alias.name}" for alias in node.names]
+            elif isinstance(node, ast.ImportFrom):
+                with suppress(ImportError):  # a relative one that reaches above its package
+                    base = resolve_name("." * node.level + (node.module or ""), package)
+                    names += [f"{base}.{alias.name}" for alias in node.names]
     return {name.rsplit(".", cut)[0] for name in names for cut in range(name.count(".") + 1)}
 
 

@@ -5,11 +5,13 @@ whatever the user's own modules hold that an import does not give, such as a cha
 """
 
 import base64
+import dis
 import functools
 import hashlib
 import importlib
 import inspect
 import io
+import keyword
 import pickle
 import re
 import sys
@@ -59,11 +61,12 @@ def as_source(plug_in: type) -> Source:
     _originals[copy.fingerprint] = plug_in
     modules = copy.modules & imports.local_modules().keys()
     state = _state(modules)
+    named = sorted(name for name in copy.modules if all(map(_is_name, name.split("."))))
     folders = [str(Path(path).resolve()) for path in sys.path]
     lines = [
         "import sys",
         f"sys.path += [path for path in {folders!r} if path not in sys.path]",
-        *(f"import {name}" for name in sorted(modules)),
+        *(f"if False: import {name}" for name in named),  # for a sweep to find and watch
         f"from {__name__} import load",
         f"{plug_in.__name__} = load({base64.b64encode(pickle.dumps((copy, state)))!r})\n",
     ]
@@ -139,10 +142,12 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: object) -> Any:
         if isinstance(value, _CACHED) and value.__module__ == "__main__":  # else sent by name
             return _make_cached, (value.__wrapped__, value.cache_parameters())
+        if isinstance(value, CodeType):
+            self.modules.update(_imported_by(value))
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             named = value.__name__ if isinstance(value, ModuleType) else None
-            self.modules.add(named or getattr(value, "__module__", ""))
+            self.modules.add(str(named or getattr(value, "__module__", "")))
         if reduced is NotImplemented or not isinstance(value, type):
             return reduced
         if issubclass(value, msgspec.Struct):
@@ -168,6 +173,20 @@ class _Canonical(_Copier):
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names
         return None
+
+
+def _imported_by(code: CodeType) -> Iterator[str]:
+    """The modules that a function's import statements name, or may name."""
+    module = ""
+    for step in dis.get_instructions(code):
+        if step.opname == "IMPORT_NAME":
+            yield (module := step.argval)
+        elif step.opname == "IMPORT_FROM":
+            yield f"{module}.{step.argval}"
+
+
+def _is_name(word: str) -> bool:
+    return word.isidentifier() and not keyword.iskeyword(word)
 
 
 def _make_cached(function: FunctionType, parameters: dict[str, Any]) -> object:

@@ -136,5 +136,5 @@ def _run(path: Path, source: bytes) -> dict[str, Any]:
         exec(compile(source, path, "exec"), vars(module))
     finally:
         for name in imports.local_modules().keys() - before:
-            imports.changes.callback(sys.modules.pop, name, None)
+            imports.changes.callback(imports.drop, name)
     return vars(module)

@@ -130,13 +130,15 @@ def test_a_refusal_leaves_the_run_folder_free_for_the_corrected_command(shell):
     assert (shell.folder / "out/ci/junit.xml").exists()
 
 
-@pytest.mark.parametrize("wrong", ["--set=loss", "--engine=real", "--no-such-option"])
+@pytest.mark.parametrize("wrong", ["--set=loss", "--engine=real", "--no-such-option", "--json"])
 def test_no_green_file_outlives_a_refused_command(shell, wrong):
     path = shell.folder / "ci/junit.xml"
     path.parent.mkdir()
     path.write_text('<testsuites><testsuite errors="0"/></testsuites>')
-    shell(*VIRTUAL, wrong, expect=2)
-    assert not path.exists() or cases(shell, "error")
+    before = path.stat().st_ino
+    shell(*([wrong, *VIRTUAL] if wrong == "--json" else [*VIRTUAL, wrong]), expect=2)
+    assert cases(shell, "error")
+    assert path.stat().st_ino == before  # it may be mounted by itself, and so not be removable
 
 
 SLOW_POLICY = """
@@ -162,6 +164,15 @@ def test_a_timeout_holds_against_slow_code_on_the_virtual_engine(shell, seconds)
         process.kill()
     assert process.returncode == 3
     assert cases(shell, "error") == ["the run gives a verdict"]
+
+
+def test_the_rounds_that_slow_code_has_finished_are_judged_after_a_stop(shell):
+    slow = "if own.round >= 30: open(f'round-{own.round}', 'w').close(); time.sleep(9)"
+    (shell.folder / "slow.py").write_text(SLOW_POLICY.replace("time.sleep(0.2)", slow))
+    with shell.start(*VIRTUAL, "--policy=slow.py:Slow", "--json") as process:
+        eventually((shell.folder / "round-30").exists)
+        process.terminate()
+        assert json.loads(process.communicate()[0])["rounds_run"] == 30
 
 
 def test_a_sweep_holds_each_run_against_the_gate(shell):

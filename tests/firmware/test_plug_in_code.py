@@ -1,8 +1,11 @@
 """A run uses the code, the globals and the options that the user has at the call."""
 
+import shutil
 import subprocess
 import sys
 import textwrap
+import zipfile
+from importlib.util import find_spec
 
 import pytest
 
@@ -298,3 +301,41 @@ def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path)
     (tmp_path / "detector.py").write_text(DETECTOR + editing)
     assert "changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 1))")
     assert not (tmp_path / "out/finished.jsonl").exists()
+
+
+def test_a_sweep_watches_what_a_cells_method_imports(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    late = DETECTOR.replace("        own.record", "        from tuning import LIMIT; own.record")
+    assert script(late, SWEEP, "print(swept(Mine, 1))") == "0"
+    (tmp_path / "tuning.py").write_text("LIMIT = 3.0")
+    assert "holds another sweep" in script(late, SWEEP, "print(swept(Mine, 2))")
+
+
+def test_a_sweep_takes_imports_that_it_cannot_follow(script, tmp_path):
+    with zipfile.ZipFile(tmp_path / "lib.zip", "w") as archive:
+        archive.writestr("zipped.py", "")
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/__init__.py").write_text("try: from ..up import X\nexcept ImportError: pass")
+    (tmp_path / "detector.py").write_text(f"import lab, zipped\n{DETECTOR}")
+    body = "sys.path.append('lib.zip'); print(swept('detector.py:Mine', 1))"
+    assert script(SWEEP, body) == "0"
+
+
+def test_a_library_with_native_code_is_not_imported_twice(script, tmp_path):
+    shutil.copytree(find_spec("markupsafe").submodule_search_locations[0], tmp_path / "library")
+    (tmp_path / "detector.py").write_text(f"import library._speedups\n{DETECTOR}")
+    assert script("used('detector.py:Mine'); print('library' in sys.modules)") == "True"
+
+
+def test_an_edited_module_of_a_package_that_the_caller_has_is_run_afresh(script, tmp_path):
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/__init__.py").touch()
+    (tmp_path / "lab/tuning.py").write_text("LIMIT = 2.0")
+    body = """
+        import lab
+        edit("detector.py", "LIMIT = 1.0", "from lab import tuning; LIMIT = tuning.LIMIT")
+        first = used("detector.py:Mine")
+        edit("lab/tuning.py", "2.0", "3.0")
+        print(first, used("detector.py:Mine"))
+    """
+    assert script(body) == "[2.0] [3.0]"

@@ -11,13 +11,14 @@ from gridsieve.cli import junit, operator, records, runs, scenarios, searches, s
 
 
 class _Commands(click.Group):
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        ctx.meta["words"] = list(args)
+        with junit.cleared_by_bad_usage(ctx.meta["words"]):
+            return super().parse_args(ctx, args)
+
     def invoke(self, ctx: click.Context) -> object:
-        words = list(ctx.args)
-        try:
+        with junit.cleared_by_bad_usage(ctx.meta["words"]):
             return super().invoke(ctx)
-        except click.UsageError:
-            junit.clear_after_bad_usage(words)
-            raise
 
 
 @click.group(

@@ -4,7 +4,7 @@ import functools
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from xml.etree import ElementTree
@@ -60,17 +60,23 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     return reporting
 
 
-def clear_after_bad_usage(words: list[str]) -> None:
+@contextmanager
+def cleared_by_bad_usage(words: list[str]) -> Iterator[None]:
     """A command that cannot even be parsed must not leave an earlier job's result either."""
-    lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
-    parsed = lenient.make_context(None, words, resilient_parsing=True, ignore_unknown_options=True)
-    if isinstance(path := parsed.params.get("junit"), Path):
-        with suppress(OSError):
-            _clear(path)
+    try:
+        yield
+    except click.UsageError:
+        lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
+        lenient.ignore_unknown_options = True
+        parsed = lenient.make_context(None, words, resilient_parsing=True)
+        if isinstance(path := parsed.params.get("junit"), Path):
+            with suppress(OSError):
+                _clear(path)
+        raise
 
 
 def _clear(path: Path) -> bool:
-    """Remove an earlier job's result, so that it cannot pass for this one's, however that ends.
+    """Spoil an earlier job's result, so that it cannot pass for this one's, however that ends.
 
     False: the file is something else, and must not be lost.
     """
@@ -82,7 +88,7 @@ def _clear(path: Path) -> bool:
             return False
         if root.tag not in ("testsuites", "testsuite"):
             return False
-        path.resolve().unlink()
+        _write(path, "gridsieve", [_error("the command did not finish")], time.monotonic())
     return True
 
 

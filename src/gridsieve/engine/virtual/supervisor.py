@@ -12,6 +12,7 @@ import signal
 import sys
 import time
 import traceback
+from functools import partial
 from multiprocessing.connection import wait
 from typing import Any
 
@@ -20,10 +21,12 @@ from gridsieve import workers as pools
 from gridsieve.engine.virtual.island import Job, Watcher, log_failure, run_island
 from gridsieve.engine.virtual.world import NODES
 from gridsieve.errors import SimulatorError
+from gridsieve.scenario.model import Scenario
 
 HANG_S = 30.0  # in one node's round, unless somebody at a terminal may be debugging it
 _GRACE_S = 1.0  # for the rest of a round, once the run is to stop
 _TICK_S = 0.05
+_GIVE_UP = signal.SIGUSR1
 
 
 class _Worker:
@@ -51,12 +54,19 @@ class _Worker:
         if os.isatty(0):
             sys.stdin = open(0, closefd=False)  # noqa: SIM115 - for breakpoint()
         while (number := self._far.recv()) is not None:
+            signal.signal(_GIVE_UP, partial(self._give_up, self._job.parts[number]))
             try:
                 run_island(self._job, number, self, self.position if self._job.foreign else None)
                 self._far.send(("done",))
             except Exception as error:
                 self._far.send(("raised", _portable(error)))
         pools.flush_output()
+
+    def _give_up(self, part: Scenario, *_: object) -> None:
+        """Leave a round that takes too long. Unlike after a kill, the earlier ones are logged."""
+        if position := self.position[0]:
+            signal.signal(_GIVE_UP, signal.SIG_IGN)
+            raise SimulatorError(f"{_culprit(part, position)[1]} did not return in time to stop")
 
     def advanced(self, number: int, rounds: int) -> None:
         self._far.send(("advanced", number, rounds))
@@ -138,10 +148,12 @@ class Supervisor:
             waiting = position and (position == before or self._stop[0])
             worker.still_s = worker.still_s + passed_s if waiting else 0.0
             limit_s = self._spare_s + (HANG_S if position > 0 else plugins.START_S)
-            if worker.still_s > (_GRACE_S if self._stop[0] else limit_s):
+            if worker.still_s > (2 * _GRACE_S if self._stop[0] else limit_s):
                 worker.process.kill()
                 worker.process.join()
                 self._fail(worker, f"did not return in {worker.still_s:.0f} s")
+            elif self._stop[0] and worker.still_s > _GRACE_S and worker.process.pid:
+                os.kill(worker.process.pid, _GIVE_UP)
 
     def _fail(self, worker: _Worker, how: str) -> None:
         del self._busy[worker.pipe]
@@ -149,14 +161,18 @@ class Supervisor:
         part = self._job.parts[worker.island]
         words = f"{part.islands[0].name}: its worker process {how}"
         if position := worker.position[0]:
-            round, index = divmod(abs(position) - 1, NODES)
-            node = part.islands[0].nodes[index]
-            foreign = [f"plug-in {spec}" for spec in plugins.specs(part)]
-            foreign += [f"program {one.command[0]}" for one in part.programs if node in one.nodes]
-            what = " or ".join(foreign) or "its controller"
-            words = f"{node}: in round {round}, {what} {how}"
+            words = "{}: {} {}".format(*_culprit(part, position), how)
         log_failure(self._job, worker.island, words)
         self._stop[0] = 1
+
+
+def _culprit(part: Scenario, position: int) -> tuple[str, str]:
+    """The node at this position, and what runs there."""
+    round, index = divmod(abs(position) - 1, NODES)
+    node = part.islands[0].nodes[index]
+    foreign = [f"plug-in {spec}" for spec in plugins.specs(part)]
+    foreign += [f"program {one.command[0]}" for one in part.programs if node in one.nodes]
+    return node, f"in round {round}, {' or '.join(foreign) or 'its controller'}"
 
 
 def _shared_cell() -> "memoryview[int]":
