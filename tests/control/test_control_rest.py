@@ -79,6 +79,11 @@ def test_noisy_ammeters():
     comes_to_rest(generated(rounds=700, count=2, degree=[2, 3], tables=sensors))
 
 
+def test_noisy_ammeters_with_no_gain_error():
+    sensors = {"sensors": {"current_noise": 0.005, "current_error": 0}}
+    comes_to_rest(generated(rounds=1500, controllers=16, count=2, tables=sensors))
+
+
 @pytest.mark.xfail(strict=True, reason="the gain that this noise allows is too low for 200 rounds")
 def test_very_noisy_ammeters_at_a_small_droop():
     sensors = {"sensors": {"current_noise": 0.02}}

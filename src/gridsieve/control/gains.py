@@ -12,6 +12,7 @@ from mypy_extensions import i64, mypyc_attr
 from gridsieve.control.params import (
     FOLLOW_PER_ROUND,
     LIFT_PER_ROUND,
+    MARGIN,
     NOISE_SIGMAS,
     PULL_PER_ROUND,
     WANDER_SHARE,
@@ -30,6 +31,7 @@ class Gains:
         droop: float,
         lag: float,
         current_noise: float,
+        current_error: float,
         impedances: list[float],
         ratings: list[float],
         converters: i64,
@@ -57,7 +59,9 @@ class Gains:
         # that may be the ammeter's noise, only so much counts as keeps that wander small.
         noise = max(current_noise, _LEAST)
         self.share_noise = (NOISE_SIGMAS - 1.0) * noise
-        most = 2.0 * (WANDER_SHARE / noise) * (WANDER_SHARE / noise)
+        # With no gain error in the data sheet, the shares' tolerance has none to spare either.
+        wander = min(WANDER_SHARE, (MARGIN + current_error) / 9.0)
+        most = 2.0 * (wander / noise) * (wander / noise)
         discounts = [
             max(1.0 - most * impedance / (PULL_PER_ROUND * self.pace * gain), 0.0)
             for impedance, gain in zip(impedances, shares, strict=True)

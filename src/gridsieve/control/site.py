@@ -137,7 +137,15 @@ class Grid:
         self.feeders = feeders
         # The step of a node's setpoint that moves its share by 1, while the others stand still.
         self.impedances = vec[float](impedances)
-        self.gains = Gains(droop, lag, accuracy.current_noise, impedances, ratings, self.converters)
+        self.gains = Gains(
+            droop,
+            lag,
+            accuracy.current_noise,
+            accuracy.current_error,
+            impedances,
+            ratings,
+            self.converters,
+        )
         self.phase = phase  # so that the islands of a fleet do not all sync at once
         # The controllers at the far ends of a node's lines.
         self.wired = [sorted({far for line in row for far in line.ends}) for row in feeders]
