@@ -13,7 +13,7 @@ plug-in's load or start, which had no limit, has 10 minutes.
 no fault.
 
 **What failed.** A model that tested the fix saw the kill of a slow worker take up to 100 finished rounds with it, and a broken promise among them.
-Writing the log by the clock was not enough, as the first slow round can follow many quick ones. A signal now makes the worker leave its round and log
+I tried writing the log by the clock, but the first slow round can follow many quick ones. A signal now makes the worker leave its round and log
 the rest; it is killed only if native code ignores that.
 
 **Test.** `tests/firmware/test_gate.py::test_a_timeout_holds_against_slow_code_on_the_virtual_engine`;

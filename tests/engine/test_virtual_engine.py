@@ -264,7 +264,10 @@ def test_a_plug_in_that_raises_is_named_and_leaves_a_folder(tmp_path, workers, s
     found = manifest(tmp_path / "out")
     assert (found["rounds_run"], found["interrupted"]) == (50, False)
     assert "mine.py:Mine" in found["failures"][0]
-    assert rows(tmp_path / "out", "rounds")[-1]["round"] == 49
+    recorded = rows(tmp_path / "out", "rounds")  # the other island stops wherever it is by then
+    failed = found["failures"][0].partition(":")[0]
+    assert [row["round"] for row in recorded if row["node"] == failed] == list(range(50))
+    assert max(row["round"] for row in recorded) == 49
     assert rows(tmp_path / "out", "events") == []
 
 

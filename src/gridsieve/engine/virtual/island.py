@@ -84,7 +84,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
             if world.round == 0:
                 world.start()
                 began = time.thread_time()
-            _run_window(world, number, watcher, wait_s, job.foreign)
+            _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
         except SimulatorError as error:
             segment.failures, segment.failed_round = [str(error)], world.round
             watcher.stop()
@@ -110,18 +110,18 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
     world.close()
 
 
-def _run_window(world: World, number: int, watcher: Watcher, seconds: float, foreign: bool) -> None:
+def _run_window(world: World, number: int, watcher: Watcher, seconds: float) -> None:
     """Where a segment ends has no effect on the tables, so the wall clock may decide it."""
     stride = min(_STRIDE // len(world.stations), _MOST_STRIDE_ROUNDS)
-    first, deadline, over = world.round, time.monotonic() + seconds, watcher.stopping()
-    while not over:
-        world.run_until(world.round + 1)
-        strode = (world.round - first) % stride == 0
-        over = world.round == world.window_end or (strode and foreign)
-        over = over or watcher.stopping() or time.monotonic() >= deadline
-        if strode or over:
-            world.leave_nodes()
-            watcher.advanced(number, world.round)
+    deadline = time.monotonic() + seconds
+    while world.round < world.window_end and not watcher.stopping():
+        end = min(world.window_end, world.round + stride)
+        while world.round < end and not watcher.stopping():
+            world.run_until(world.round + 1)
+        world.leave_nodes()
+        watcher.advanced(number, world.round)
+        if time.monotonic() >= deadline:
+            break
 
 
 def log_failure(job: Job, number: int, words: str) -> None:
