@@ -43,15 +43,6 @@ def test_a_longer_one_needs_a_witness_and_then_ends_the_quiet(run):
     ]
 
 
-def test_a_slow_way_to_the_plant_ends_the_quiet_and_excuses_nothing_else(run):
-    run.set("plant", rows("isle/5", 1100), share=0.9)
-    assert broken(run.judge()) == {APART}
-    run.measure("no_plant", 0, 1200, *ISLE, detail="slow")
-    holds(run)
-    run.set("verdicts", ISOLATION, round=490, synced_round=490)
-    fails(run, "caught", "rounds until a liar is isolated")
-
-
 def test_a_witness_covers_only_its_own_nodes_and_rounds(run):
     run.drop("rounds", rows("isle/5", 1000, 1060))
     run.measure("skipped", 1000, 1061, "isle/6")

@@ -209,15 +209,15 @@ def slow(*rounds):
 @pytest.mark.parametrize(
     ("seen", "expected"),
     [
-        (slow((100, 110), (110, 120)), [(100, 120)]),
-        (slow((100, 110), (300, 310)), []),  # spikes
-        ([*slow((100, 110), (110, 120)), out(100, 120, waited=20)], []),  # it only read them late
+        (slow((100, 150), (150, 200)), [100]),
+        (slow((100, 150), (300, 350)), []),
+        ([*slow((100, 200)), out(140, 160, waited=20)], []),  # it only read them late
     ],
 )
-def test_a_steadily_slow_way_from_the_plant_is_measured(seen, expected):
+def test_a_steadily_slow_way_from_the_plant_is_the_simulators_failure(seen, expected):
     found = derive(life(1, *seen))
-    assert spans(found, "no_plant") == expected and not spans(found, "no_plant", A)
-    assert all(fault.detail == "slow" for fault in found.faults)
+    assert [round for round, text in found.failures if "--slowdown" in text] == expected
+    assert not found.faults
 
 
 @pytest.mark.parametrize(

@@ -158,9 +158,6 @@ class Faults:
                     self._add(what, start, min(ends, default=NEVER), node)
             case "skipped":
                 self._add("away", start, until, node)
-            case "no_plant" if fault.detail == "slow":
-                # It steers only once in each round trip to its plant, and does all else in time.
-                self._marks |= {*range(start, min(until, self._case.rounds), QUIET)}
             case "no_plant":
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)

@@ -28,6 +28,7 @@ _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
 _UNWRITTEN_SEGMENTS = 4  # may be on a backup, and not yet on the host's own disk
+_SLOW_WAY_ROUNDS = 100  # half of the time that a grid has to settle
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 
 
@@ -108,11 +109,11 @@ class _Host:
             rounds, _, core = seen.detail.partition(" ")
             yield _Stall(*_span(seen), int(rounds), core)
 
-    def slow_from(self, sender: int) -> Mask:
-        """When the way from that host was slow for longer than a spike, and the monitor ran."""
+    def slow_from(self, sender: int) -> list[Span]:
+        """When the way from that host was slow for long, and the monitor ran."""
         told = (_span(one) for one in self.seen["slow"] if one.peer == sender)
         spans = _spans(_mask(told, self._rounds) & self.beating)
-        return _mask((one for one in spans if one[1] - one[0] > TIMELY_ROUNDS), self._rounds)
+        return [(start, until) for start, until in spans if until - start >= _SLOW_WAY_ROUNDS]
 
     def missed(self, sender: int) -> Mask:
         """The rounds whose heartbeat from that host did not come in time."""
@@ -262,9 +263,8 @@ class _Run:
             unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
             absent = ~self.hosts[plant].logged | self._without_rig(plant)
             unlogged &= _widened(absent, TIMELY_ROUNDS, TIMELY_ROUNDS)
-            slow = {at: self.hosts[at].slow_from(plant) for at in self._hosts_of(island.nodes)}
+            self._check_way(island.name, island.nodes, plant)
             for node in island.nodes:
-                yield from _faults(slow[self._host_of[node]], node, None, "no_plant", "slow")
                 # A controller runs on without its plant, so this excuses no gap of its own.
                 gaps = self.hosts[self._host_of[node]].unexplained[node]
                 ran = ~_mask(gaps, self._rounds)
@@ -272,8 +272,15 @@ class _Run:
                 if (apart := self._without_plant(island.name, node, plant)) is not None:
                     yield from _faults(apart & ~unlogged & ran, node, None, "no_plant")
 
-    def _hosts_of(self, nodes: list[str]) -> set[int]:
-        return {self._host_of[node] for node in nodes}
+    def _check_way(self, island: str, nodes: list[str], plant: int) -> None:
+        """A controller steers once in each round trip to its plant. A slow one is not its fault."""
+        for host in {self._host_of[node] for node in nodes}:
+            for start, _ in self.hosts[host].slow_from(plant)[:1]:
+                text = (
+                    f"from round {start}, the way from the plant of {island} to host {host} was "
+                    "too slow for this pace. Give a larger --slowdown, or none"
+                )
+                self.failures[island] = min((start, text), self.failures.get(island, (start, text)))
 
     def _without_rig(self, plant: int) -> Mask:
         """When a rig could not be read. Unlike a simulated plant, it does not catch up."""

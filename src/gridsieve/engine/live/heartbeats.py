@@ -19,7 +19,7 @@ from gridsieve.errors import Superseded
 from gridsieve.runfolder.segment import Observation
 
 TIMELY_ROUNDS: Final = 5
-SLOW_ROUNDS: Final = 2  # on the way; a controller then steers only in one round of five
+SLOW_ROUNDS: Final = 2.5  # on the way; a controller then steers only in one round of six
 SILENT_ROUNDS: Final = 30  # after which a host is passed over as the backup
 LINK: Final = -2  # where a plant link has its number
 # LINK, the sender, its incarnation and round; the same of the receiver, as last heard; the time.
