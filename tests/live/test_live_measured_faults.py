@@ -282,3 +282,14 @@ def test_a_pause_that_begins_under_a_late_crash_is_as_late():
         life(1, *steps), events=[crash, crash | {"do": "pause", "at": 210, "until": 300}]
     )
     assert rounds_of(found) == [(0, 261, 400), (1, 261, 300)]
+
+
+@pytest.mark.parametrize(
+    ("stages", "until"),
+    [({"opening": 900}, ROUNDS), ({"opening": 900, "opened": 901}, 900), ({"ready": 930}, 930)],
+)
+def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
+    crash = {"at": 800, "until": 900, "do": "crash", "nodes": [B]}
+    seen = [Observation("step", at, node=B, detail=str(at)) for at in (800, 900)]
+    seen += [Observation(what, round, node=B, detail="900") for what, round in stages.items()]
+    assert rounds_of(derive(life(1, *seen), events=[crash])) == [(0, 800, until)]

@@ -39,11 +39,17 @@ class Signals:
     """Crashes and pauses. ``homes`` has each node's host."""
 
     def __init__(
-        self, scenario: Scenario, hosts: Sequence[Witness], homes: Mapping[str, Witness]
+        self,
+        scenario: Scenario,
+        hosts: Sequence[Witness],
+        homes: Mapping[str, Witness],
+        rounds: int,
     ) -> None:
         self._seed = scenario.seed
         self._homes = homes
         self._told, self._ready = _by_node(hosts, "step"), _by_node(hosts, "ready")
+        self._opening, self._opened = _by_node(hosts, "opening"), _by_node(hosts, "opened")
+        self._rounds = rounds
         self._events: dict[str, dict[int, Event]] = defaultdict(dict)  # by node and number
         for number, event in enumerate(scenario.events):
             for node in event.nodes if event.kind.target == "process" else []:
@@ -54,7 +60,7 @@ class Signals:
                 own[number] = replace(own[number], at=seen.round, until=seen.until)
         self._steps = cache(self._find_steps)
 
-    def correct(self, hit: Hit, rounds: int) -> bool:
+    def correct(self, hit: Hit) -> bool:
         """Whether it happened. Each edge waits for the last step before it, its own or not."""
         event, steps = self._events[hit.node][hit.event], self._steps(hit.node)
 
@@ -67,7 +73,7 @@ class Signals:
         hit.round = start
         if event.until is not None:
             until = max(real(event.until) or event.until, start)
-            hit.until = until if until <= rounds else None
+            hit.until = until if until <= self._rounds else None
         return True
 
     def _find_steps(self, node: str) -> list[tuple[int, int | None]]:
@@ -82,9 +88,16 @@ class Signals:
         return steps
 
     def _back(self, node: str, planned: int, started: int) -> int:
-        """A node is down until it has opened its store and its program, if it ever does."""
-        ready = (one.round for one in self._ready[node] if int(one.detail) >= planned)
-        back = max(started, min(ready, default=started))
+        """A node is down until it has opened its store and started its policy or program.
+
+        If it never does, only its disk accounts for that: a policy that hangs is no excuse.
+        """
+        opening, opened, ready = (
+            [one.round for one in stage[node] if int(one.detail) >= planned]
+            for stage in (self._opening, self._opened, self._ready)
+        )
+        never = self._rounds if len(opening) > len(opened) else started
+        back = max(started, min(ready, default=never))
         rebooted = any(started < first <= back for first in self._homes[node].firsts)
         return started if rebooted else back
 

@@ -236,7 +236,7 @@ class _Run:
         self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
         self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
         homes = {name: self.hosts[at] for name, at in (self._host_of | self._plant_of).items()}
-        self._signals = Signals(scenario, self.hosts, homes)
+        self._signals = Signals(scenario, self.hosts, homes, self._rounds)
         self.deliveries = Deliveries(scenario, self.hosts, homes, history.injected, self._rounds)
         self._silences: dict[tuple[int, int], _Silence] = {}
 
@@ -323,7 +323,7 @@ class _Run:
         for hit in scheduled:
             target = self._scenario.events[hit.event].kind.target
             if target == "process":
-                if self._signals.correct(hit, self._rounds):
+                if self._signals.correct(hit):
                     yield hit
             elif self.deliveries.correct(hit) and (target != "malware" or self._may_have_run(hit)):
                 yield hit

@@ -125,9 +125,21 @@ class ControllerConfig(NamedTuple):
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
         stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
         drive = Drive.real(shared.folder, kit.name, stem)
+
+        def tell_restart(stage: str) -> int:
+            """Returns the round."""
+            if birth.restart is None:
+                return 0
+            planned = birth.restart.round
+            round = max(planned, math.floor(clock.position() - self.phase))
+            observer.tell(Observation(stage, round, node=kit.name, detail=str(planned)))
+            return round
+
+        tell_restart("opening")
         for disk, seed in birth.restart.disks if birth.restart else []:
             drive.crash(disk, seed)
         writer = ThreadWriter(kit, drive, lambda: clock.period)  # first, to let it use any core
+        tell_restart("opened")
         loop = ControllerLoop(
             clock, page, port, observer, kit.name, self.core, self.phase, self.lines
         )
@@ -156,9 +168,7 @@ class ControllerConfig(NamedTuple):
         obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker, observer)
         if birth.restart is not None:  # it is down until its store, program and orders are read
             obey(clock.orders, max(first, math.floor(clock.position() - self.phase)))
-            ready = max(first, math.floor(clock.position() - self.phase))
-            observer.tell(Observation("ready", ready, node=kit.name, detail=str(first)))
-            page.set(0, EXPECTED, float(ready))
+            page.set(0, EXPECTED, float(tell_restart("ready")))
         loop.run(node, writer, obey, first, kit.scenario.rounds)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
 
