@@ -209,7 +209,6 @@ def test_the_keys_of_liars_that_are_down_make_no_majority():
     unbroken(island("wcdLabe", "wc cd dL La Lb Le", events, 300))
 
 
-@miss("an unnoticed fault's reading still counts after the sensor is mended")
 def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority():
     fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.005}
     events = [

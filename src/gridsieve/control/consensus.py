@@ -119,15 +119,16 @@ class Estimator:
         message.input_voltage += self._mean_offset
         if restores:
             self._temper_far_ends(message)
-        # A share that stands still, or that a limit or the filter sets, says nothing of others'.
+        # A share that stands still, or that the filter sets, says nothing of the others'.
         stuck = (
             not message.steering
-            or message.at_floor
-            or message.at_ceiling
             or message.lowest_voltage <= self._grid.low_voltage + MARGIN
             or message.highest_voltage >= self._grid.high_voltage - MARGIN
         )
-        message.input_share = message.aim_share if stuck else message.target_share
+        if message.at_floor or message.at_ceiling:  # its share flips with a step of its voltmeter
+            step = 2.0 * self._grid.accuracy.voltage_rounding / self._grid.droop
+            least, most = least - step, most + step
+        message.input_share = message.aim_share if stuck else clip(message.aim_share, least, most)
 
         message.lift = self._lift
         # With many nodes missing, counting alone vouches for too little, and the links must.
