@@ -110,13 +110,32 @@ def test_two_halves_without_a_majority_stay_where_they_were(tmp_path):
     assert np.ptp(by_round(run, "plant", "voltage")[300:].mean(axis=1)) < 0.005
 
 
-def test_a_broken_sensor_on_the_line_to_a_plain_bus_moves_only_its_own_share(tmp_path):
+def test_a_broken_sensor_on_the_line_to_a_plain_bus_leaves_the_grid_safe(tmp_path):
     fault = event(250, "sensor", "a", sensor="line", fault="bias", size=-1.5)
     lines = [("a", "far", 0.2), *chain("abcdea", 0.03)]
     tables = written(dict.fromkeys("abcde", 32), lines, fault, plain=[("far", 10)], rounds=600)
     run = simulate(tmp_path / "run", tables)
-    assert np.ptp(by_round(run, "plant", "share")[-1]) < 0.25
+    assert abs(by_round(run, "plant", "voltage")[-1].mean() - 1) < 0.01
     assert run.verdict.status == "held"
+
+
+def test_a_far_load_gets_all_the_help_that_harms_nobody():
+    lines = [*chain("abcd", 0.1), ("a", "far", 0.45)]
+    trial = attempt(gridsieve.build(written(dict.fromkeys("abcd", 2), lines, plain=[("far", 18)])))
+    assert trial.promises["safe"] == "held"
+
+
+def test_inside_wide_limits_no_converter_overloads_itself_for_those_that_hold():
+    events = event(200, "crash", "bd"), event(250, "load", "abcde", scale=4.3)
+    tables = written(dict.fromkeys("abcde", 10), chain("abcde", 0.03), *events, droop=0.1)
+    trial = attempt(gridsieve.build(tables | {"limits": {"voltage": [0.9, 1.1]}}))
+    assert trial.promises["safe"] == "held"
+
+
+@pytest.mark.xfail(strict=True, reason="inside the limits, no node knows that all would rise too")
+def test_a_start_up_sag_inside_wide_limits():
+    tables = written(dict.fromkeys("abcd", 45), chain("abcda", 0.05), droop=0.1)
+    comes_to_rest(tables | {"limits": {"voltage": [0.8, 1.2]}})
 
 
 def test_a_blackout_marks_no_stepped_voltmeter():

@@ -6,7 +6,7 @@ Here ``p_j`` is neighbor j's estimate, clipped to lie between ``x[k]`` and the b
 neighbor can hasten a node toward that figure, and can never lead it away.
 """
 
-from typing import final
+from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -23,13 +23,14 @@ from gridsieve.control.params import (
     MARGIN,
     NEVER,
     OFFSET_PER_ROUND,
-    OVERDRAW_SHARE,
     REACH_SHARE,
     SAFE_BLOCKS,
     between,
     clip,
 )
 from gridsieve.control.site import Grid
+
+_MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
 
 
 def pull(last: float, quoted: vec[float], aim: float) -> float:
@@ -161,12 +162,12 @@ class Estimator:
     def _temper_far_ends(self, message: Message) -> None:
         """A far end's voltage rests on one line sensor, which may be broken where none can tell.
 
-        So it may work the filter toward a nominal mean, but else only so far from the aim.
+        So it works the filter only while the mean stays near nominal, and the others have room.
         """
         grid, voltage, error = self._grid, message.voltage, 1.0 - message.input_voltage
-        gap = message.aim_share - message.share
-        rise = max(error, grid.droop * (OVERDRAW_SHARE + gap))
-        fall = max(-error, grid.droop * (OVERDRAW_SHARE - gap))
+        full, aim = grid.share_limit - 10.0 * MARGIN, message.aim_share
+        rise = max(error, min(_MEAN_ROOM + error, grid.droop * (full + aim)))
+        fall = max(-error, min(_MEAN_ROOM - error, grid.droop * (full - aim)))
         lowest, highest = grid.low_voltage + MARGIN / 2.0, grid.high_voltage - MARGIN / 2.0
         message.lowest_voltage = max(message.lowest_voltage, min(lowest - rise, voltage))
         message.highest_voltage = min(message.highest_voltage, max(highest + fall, voltage))

@@ -95,7 +95,7 @@ OFFSET_PER_ROUND: Final = 1.5 * EASE_PER_ROUND
 UNSEEN_SHARE: Final = REACH_SHARE / 5.0
 """What counts of a share's error that no neighbor shows: about the sensors' noise."""
 OVERDRAW_SHARE: Final = 2.0 * STRIDE_SHARE
-"""The most that a node gives beyond the others, or its rating, to save a bus."""
+"""The most that a node gives beyond its limit, in a sag that all share."""
 OLDEST_SAMPLE_ROUNDS: Final = FLOOD_ROUNDS
 """With none newer, a node joins afresh. Its last reading may then be about to run out."""
 STALE_ROUNDS: Final = HOLD_ROUNDS - 3

@@ -104,8 +104,10 @@ def _most_output(grid: Grid, message: Message) -> float:
 
     So the share may keep up with the estimate, as far as its own bus's sag explains that: a load
     that is 5% under the limit at nominal voltage, and more once the bus is outside.
+    Converters that hold are not in the estimate, so inside its limits it stays under its own.
     """
-    explained = grid.share_limit * (1.0 - 5.0 * MARGIN) / clip(message.voltage, 0.5, 1.0)
+    sag = clip(1.0 - message.voltage, 0.0, 0.5) * min(5.0 * MARGIN / (1.0 - grid.low_voltage), 1.0)
+    explained = grid.share_limit * (1.0 - 5.0 * MARGIN) / (1.0 - sag)
     explained += OVERDRAW_SHARE * max(grid.low_voltage - message.voltage, 0.0) / _FLOOR_VOLTAGE
     return max(most_share(grid), min(message.est_share + REACH_SHARE, explained))
 
