@@ -293,3 +293,9 @@ def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
     seen = [Observation("step", at, node=B, detail=str(at)) for at in (800, 900)]
     seen += [Observation(what, round, node=B, detail="900") for what, round in stages.items()]
     assert rounds_of(derive(life(1, *seen), events=[crash])) == [(0, 800, until)]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells other programs' load from slow code")
+def test_at_a_fixed_pace_one_long_wait_for_a_core_costs_no_verdict():
+    found = derive(life(1, waited(100, 111, 11)), rows={B: [(100, 111)]})
+    assert spans(found, "skipped") == [(100, 111)]

@@ -1,10 +1,13 @@
 """Signals from outside, slow starts and a stalled terminal cost no verdict."""
 
+import os
 import signal
 import time
+from functools import partial
 
 import pytest
-from live_rigs import scenario, wait_for
+from live_rigs import NAMES, scenario, wait_for
+from machine_share import free_port
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import launcher
@@ -121,6 +124,17 @@ def test_slow_code_does_not_pass_for_the_thaw_after_a_freeze(start, write, tmp_p
     run.signal_all(signal.SIGCONT)
     run.ends(3)
     assert "no fault accounts for that" in run.text
+
+
+def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
+    """Each needs under half of the one core."""
+    write(scenario(40, islands=2).replace("round_ms = 20", "round_ms = 10"))
+    burn = "end = time.thread_time() + 0.0002\n        while time.thread_time() < end: pass"
+    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port()
+    pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
+    run = start("out", *hosts, *policy(tmp_path, round=burn), preexec_fn=pin)
+    run.says("started")
+    assert wait_for(lambda: run.manifest["started_unix"]) and run.manifest["slowdown"] > 1.3
 
 
 def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):

@@ -285,7 +285,8 @@ class Launcher:
         self._call_roll(group, FORKED)
         idle = limits.idle_cores()
         usable = pacing.usable_cores(cores, idle) if part.paced else cores
-        workers = part.layout.workers[part.host]
+        counts = part.layout.workers  # hosts on loopback share one machine
+        workers = counts[part.host] if part.networked else sum(counts)
         period, moment = self._agree(pacing.warm_up_round_s(workers, cores, part.networked))
         group.warm_up(moment + lead_s + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
         busy_s = 0.0 if part.alone else self._busy_s(group)
