@@ -146,6 +146,27 @@ def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path
     assert manifest.problems(own) == []
 
 
+@pytest.mark.parametrize("more", [False, True], ids=["the same logs", "another host's too"])
+def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path, more):
+    own = tmp_path / "own"
+    put_store(own, "isle/a", image(40))
+    gathered(own, host(0, range(50), end=None))
+    put_store(own, "isle/a", image(90))
+    named = manifest.problems(own)
+    gather(own, [save(tmp_path / "more", host(1))] * more)
+    assert manifest.problems(own) == named != []
+
+
+def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    path = tmp_path / manifest.FILE_NAME
+    sound = path.read_bytes()
+    flip(path, sound.index(b"  state/isle/a/store") - 1)
+    gather(tmp_path)
+    assert path.read_bytes() == sound
+
+
 @pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["rejoined", "copied again"])
 def test_a_store_that_was_written_after_a_gathering_is_not_damaged(tmp_path, more):
     put_store(tmp_path, "isle/a", image(40))
@@ -218,6 +239,42 @@ def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp
     info = gathered(tmp_path, host(0, range(50), end="asked") + away)
     assert info.rounds_run == 50
     assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
+
+
+def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
+    info = gathered(tmp_path, host(0, range(50), end="asked") + host(1))
+    assert (info.rounds_run, info.complete) == (50, False)
+    assert len(log.index([tmp_path])) == 2 + 4
+
+
+@pytest.mark.parametrize("judged", [False, True])
+@pytest.mark.parametrize("end", ["finished", "asked", None])
+def test_a_stop_that_reached_no_other_host_ends_only_its_own(tmp_path, judged, end):
+    own = save(tmp_path / "own", host(0, range(75), end=end))
+    if judged:
+        gather(own)
+    info = gather(own, [save(tmp_path / "cut off", host(1, range(25), end="asked"))])
+    assert (info.rounds_run, info.asked_to_stop) == (75, end == "asked")
+    assert len(rows(own, "rounds")) == 2 * (75 + 25)
+    assert log.files(own)
+
+
+def test_no_stop_takes_back_rounds_that_were_gathered(tmp_path):
+    own = tmp_path / "own"
+    gathered(own, host(1))
+    held = holdings(own)
+    gather(own, [save(tmp_path / "stopped", host(0, range(50), end="asked"))])
+    assert not held - holdings(own)
+    assert len(rows(own, "rounds")) == 2 * (100 + 50)
+
+
+def test_a_short_lived_spare_takes_back_no_rows_that_were_gathered(tmp_path):
+    own, said = tmp_path / "own", []
+    gathered(own, host(0) + host(1, end=None))
+    before = records(own)
+    gather(own, [save(tmp_path / "spare", host(1, range(30, 40), end=None))], note=said.append)
+    assert records(own) == before
+    assert "overrule" in said[0]
 
 
 def test_a_log_that_has_lost_its_start_keeps_the_folders_keys(tmp_path):

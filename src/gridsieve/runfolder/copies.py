@@ -33,12 +33,15 @@ class Disk:
     folder: Path
     digests: dict[str, str]  # of the files that it was sealed with, if it was
     rounds: int  # that the run had got to by then
+    ran_on: set[str]  # the nodes whose hosts have logged more since
 
-    def has_lost(self, name: str, data: bytes | None) -> bool:
-        """Whether a sealed store is gone or altered. Its controller may have run on, though."""
-        if self.digests.get(name) in (None, _digest(data)):
+    def has_lost(self, node: str, data: bytes | None) -> bool:
+        """Whether a sealed store is gone, or has changed other than by its controller's writes."""
+        if self.digests.get(_name(node)) in (None, _digest(data)):
             return False
-        return data is None or store.parse(data).damaged or store.last_write(data)[0] < self.rounds
+        if data is None or node not in self.ran_on:
+            return True
+        return store.parse(data).damaged or store.last_write(data)[0] < self.rounds
 
 
 def keep(
@@ -49,12 +52,12 @@ def keep(
     The first disk is the run folder's own. If a sealed store is lost or altered, and nothing can
     give it back, none is written, and its name and digest are returned.
     """
-    name = f"state/{node}/{store.FILE_NAME}"
+    name = _name(node)
     found = {disk.folder: data for disk in disks for data in _read(disk.folder / name)}
     lost = {
         disk.folder: disk.digests[name]
         for disk in disks
-        if disk.has_lost(name, found.get(disk.folder))
+        if disk.has_lost(node, found.get(disk.folder))
     }
     sound = {folder: data for folder, data in found.items() if folder not in lost}
     own = sound.get(disks[0].folder) if disks else None
@@ -71,6 +74,10 @@ def keep(
         with folders.naming(path):
             path.write_bytes(max(copies).data)
     return {}
+
+
+def _name(node: str) -> str:
+    return f"state/{node}/{store.FILE_NAME}"
 
 
 def _read(path: Path) -> Iterator[bytes]:

@@ -20,7 +20,7 @@ def waiting(folder: Path) -> list[Path]:
     """The draft that a gathering was moving in when it was cut short, if there is one."""
     draft = folder / names.DRAFT
     moving = (draft / names.MANIFEST).exists() and not (folder / names.MANIFEST).exists()
-    return [draft] * moving
+    return [draft] if moving and manifest.listed(draft) else []
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 """Make a run folder from the union of its logs. Nothing else writes a table.
 
-The result depends on the set of segments and stores alone: not on their order, on which folder
-held which, on the number of workers or on the clock. All that is given is checked first, and the
+The result depends on the set of segments and stores: not on their order, on which folder held
+which, on the number of workers or on the clock. All that is given is checked first, and the
 records are then made in a draft. That replaces only records that hold no more than it does. The
 logs stay until the manifest is synced, so gathering can be cut short and repeated.
 """
@@ -38,7 +38,7 @@ from gridsieve.scenario.model import Island, Scenario
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
 _BYTES_PER_WORKER = 4 << 20  # of log; below this, a worker costs more than it saves
 _KEPT = (
-    "{folder}: its tables were made of segments that these logs lack, so they stay as they are. "
+    "{folder}: its tables have rows that these logs lack or overrule, so they stay as they are. "
     "Name a PART that has those too, or gather these logs into a new folder"
 )
 
@@ -88,7 +88,7 @@ def gather(
 
     with drafts.begun(folder) as draft:
         made = _make(draft, found, before, scenario, workers)
-        if made is None or (not (before and before.segments) and drafts.holds_less(draft)):
+        if made is None or drafts.holds_less(draft):
             note(_KEPT.format(folder=folder))
             return kept
         info, lost = made
@@ -139,7 +139,7 @@ def _make(
     info.gone = list(losses.gone(history, scenario.round_ms))
     if as_run is not scenario:
         folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
-    disks = [_disk(one) for one in found.folders if info.engine != "virtual"]
+    disks = [_disk(one, found) for one in found.folders if info.engine != "virtual"]
     lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
     if _is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
@@ -170,9 +170,13 @@ def _is_as_sealed(folder: Path, name: str) -> bool:
     return digest is None or not manifest.differences(folder, {name: digest})
 
 
-def _disk(folder: Path) -> Disk:
-    info = saved_info(folder)
-    return Disk(folder, manifest.listed(folder), info.rounds_run if info else 0)
+def _disk(folder: Path, found: Sources) -> Disk:
+    info, start = saved_info(folder) or RunInfo(engine="unknown"), found.history.start
+    known = found.entries.keys() if info.complete else set(from_spans(info.segments))
+    active = {key.host for key in found.entries.keys() - known}
+    hosts = enumerate(start.hosts if start else [])
+    ran_on = {node for number, host in hosts if number in active for node in host.nodes}
+    return Disk(folder, manifest.listed(folder), info.rounds_run, ran_on)
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:

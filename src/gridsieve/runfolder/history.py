@@ -1,6 +1,7 @@
 """What the segments say of a run as a whole, read without their rows."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -44,7 +45,8 @@ class Incarnation:
 class History:
     """``start`` is None if no segment that was found has one."""
 
-    def __init__(self, entries: dict[SegmentKey, LogEntry]) -> None:
+    def __init__(self, entries: dict[SegmentKey, LogEntry], gathered: int = 0) -> None:
+        """No stop takes back any of the rounds that are ``gathered`` already."""
         self.start: Start | None = None
         self.files: dict[str, bytes] = {}
         self.run = next((entry.head.run.hex() for entry in entries.values()), "")
@@ -58,9 +60,9 @@ class History:
         self._segments = to_spans(entries)
         lasts = {(key.host, key.incarnation): entries[key] for key in sorted(entries)}
         ends = [entry.outline() for entry in lasts.values()]
-        # A host that missed the order may have gone on, or have started again. The run has not.
-        stops = [one.rounds for one in ends if one.stopped or one.end == "asked"]
+        stops = [round for round in _stops(ends) if round >= gathered]
         self._stop = min(stops, default=None)
+        self._overrun = self._stop is not None and bool(_ran_past(self._stop, ends))
         before: Incarnation | None = None
         for host, first in lasts:
             if first <= min([*stops, AFTER_THE_END - 1]):
@@ -136,11 +138,13 @@ class History:
         rounds = self.rounds
         short = (min(reached) if virtual else rounds) < scenario.rounds
         ends = {own.end for own in lives}
-        asked = "asked" in ends or (scenario.open_ended and "interrupted" in ends)
+        asked = "asked" in ends and self._stop is not None
+        asked |= scenario.open_ended and bool(ends & {"asked", "interrupted"})
         paces = sorted(self._paces)
         # While a host has no log of some rounds, it may have run them in a start that is not known.
         complete = bool(hosts) and self.incarnations.keys() == {(host, 0) for host in hosts}
         complete &= all(own.whole and (virtual or own.rounds == rounds) for own in lives)
+        complete &= not self._overrun  # the logs hold rows that the tables do not
         return RunInfo(
             engine=start.engine,
             run=self.run,
@@ -167,6 +171,22 @@ class History:
                 for at, host in enumerate(start.hosts)
             ],
         )
+
+
+def _stops(ends: list[Segment]) -> Iterator[int]:
+    """The rounds in which an order ended the run, and not just a host that was cut off.
+
+    It did if host 0 had obeyed by then, or more hosts had than went on.
+    """
+    stopped = [one for one in ends if one.stopped or one.end == "asked"]
+    for round in {one.rounds for one in stopped}:
+        obeyed = {one.key.host for one in stopped if one.rounds <= round}
+        if 0 in obeyed or len(obeyed) > len(_ran_past(round, ends) - obeyed):
+            yield round
+
+
+def _ran_past(round: int, ends: list[Segment]) -> set[int]:
+    return {one.key.host for one in ends if one.rounds > max(round, one.key.incarnation)}
 
 
 def _mean_slowdown(paces: list[Pace], rounds: int, round_ms: float) -> float | None:

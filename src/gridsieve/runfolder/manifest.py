@@ -69,18 +69,19 @@ def problems(folder: Path) -> list[str]:
         return [] if is_format_1(folder) else [_unfinished(folder)]
     except OSError as error:
         return [f"{FILE_NAME} cannot be read: {error.strerror}"]
-    body, digests = text[: -len(_sealed(b""))], _parse(text)
-    if _sealed(body) != text or len(digests) != body.count(b"\n"):
+    if _is_damaged(text):
         return [f"{FILE_NAME} is damaged"]
+    digests = _parse(text)
     foreign = [name for name in _records(folder) if name not in digests]
     found = differences(folder, digests).values()
     return [*found, *(f"{name} was not written by the run" for name in foreign)]
 
 
 def listed(folder: Path) -> dict[str, str]:
-    """The digests by file, as far as a manifest is there and can be read."""
+    """The digests by file. A manifest that is missing or damaged vouches for none."""
     with suppress(FileNotFoundError):
-        return _parse((folder / FILE_NAME).read_bytes())
+        text = (folder / FILE_NAME).read_bytes()
+        return {} if _is_damaged(text) else _parse(text)
     return {}
 
 
@@ -88,6 +89,11 @@ def differences(folder: Path, digests: Mapping[str, str]) -> dict[str, str]:
     """By file, what is wrong with those that do not have these digests."""
     found = _each(lambda name: _problem(folder, name, digests[name]), folder, list(digests))
     return {name: problem for name, problem in zip(digests, found, strict=True) if problem}
+
+
+def _is_damaged(text: bytes) -> bool:
+    body = text[: -len(_sealed(b""))]
+    return _sealed(body) != text or len(_parse(text)) != body.count(b"\n")
 
 
 def _parse(text: bytes) -> dict[str, str]:

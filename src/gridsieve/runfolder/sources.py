@@ -71,7 +71,9 @@ def find(folder: Path, parts: Sequence[Path]) -> Sources:
     for entry in entries.values():
         if ours and entry.head.run.hex() != ours.run:
             raise InputError(f"{entry.path}: this is a log of another run than its folder's")
-    found = Sources(sources, entries, History(entries))
+    saved = filter(None, map(saved_info, (folder, *draft.waiting(folder))))
+    gathered = max((info.rounds_run for info in saved), default=0)
+    found = Sources(sources, entries, History(entries, gathered))
     if folder not in marks:
         _check_unnamed(folder, found)
     return found
