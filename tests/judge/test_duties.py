@@ -1,5 +1,6 @@
 """When a duty of `caught` begins and ends, and what becomes of each liar in the figures."""
 
+import pandas as pd
 import pytest
 from judge_rigs import broken, calm, event, island
 from judge_spoiling import holds, pair
@@ -178,7 +179,12 @@ def test_a_biased_meter_with_one_line_is_marked_faulty(tmp_path):
 
 @pytest.mark.parametrize(
     ("sensors", "load_kw", "due"),
-    [({"resolution_a": 0.1}, 0, False), ({"resolution_a": 0.1}, 2, True), ({}, 0, True)],
+    [
+        ({"resolution_a": 1.0}, 0, False),
+        ({"resolution_a": 1.0}, 2, True),
+        ({"resolution_a": 0.1}, 0, True),  # under the noise
+        ({}, 0, True),
+    ],
 )
 def test_a_dead_ammeter_is_due_unless_a_healthy_one_could_read_the_same(
     tmp_path, sensors, load_kw, due
@@ -190,3 +196,48 @@ def test_a_dead_ammeter_is_due_unless_a_healthy_one_could_read_the_same(
     run = calm(tmp_path / "run", dead, rounds=200, isle=isle, sensors=sensors)
     run.write("verdicts", run.read("verdicts").query("round < 100"))
     assert run.judge().promises["caught"] == ("broken" if due else "not_exercised")
+
+
+@pytest.mark.xfail(strict=True, reason="no repeats are counted for a sensor that reads in steps")
+def test_a_dead_ammeter_in_fine_steps_is_marked_faulty_on_an_idle_island(tmp_path):
+    isle = island("i", 4)
+    for bus in isle["buses"]:
+        bus["load_kw"] = 0
+    dead = event(100, "sensor", "i/2", sensor="current", fault="dead")
+    holds(calm(tmp_path / "run", dead, rounds=200, isle=isle, sensors={"resolution_a": 0.01}))
+
+
+def forged(tmp_path, until, *events):
+    """Every neighbor holds i/0 suspect from round 51 until then, and never again."""
+    run = calm(tmp_path / "run", *events, rounds=400, control=BLIND)
+    marks = [(51, "suspect"), (until, "trusted")]
+    rows = [
+        {"round": round, "observer": f"i/{at}", "subject": "i/0", "verdict": mark, "reason": ""}
+        for round, mark in marks
+        for at in range(1, 8)
+    ]
+    before = run.read("verdicts")
+    links = before.query("subject == 'i/0'").observer
+    added = pd.DataFrame(rows).query("observer in @links", local_dict={"links": links})
+    run.write("verdicts", pd.concat([before, added]).sort_values("round", kind="stable"))
+    return run.judge()
+
+
+@pytest.mark.parametrize(("lapses", "status"), [(200, "held"), (125, "broken")])
+def test_an_earlier_mark_on_a_forger_need_last_only_as_long_as_the_forgery(
+    tmp_path, lapses, status
+):
+    forgeries = [
+        event(at, "hijack", "i/0", attack="forge", share=0.9, until=at + 60) for at in (50, 120)
+    ]
+    verdict = forged(tmp_path, lapses, *forgeries)
+    assert verdict.promises["caught"] == status
+    assert (verdict.liars[1].fate == "left_out") == (status == "held")
+
+
+def test_a_forger_may_be_left_out_before_it_is_far_off(tmp_path):
+    forgery = event(50, "hijack", "i/0", attack="forge", share=0.45, until=250)
+    lighter = event(100, "load", *(f"i/{at}" for at in range(8)), scale=0.3)
+    verdict = forged(tmp_path, 280, forgery, lighter)
+    assert verdict.liars[0].must_catch
+    assert verdict.promises["caught"] == "held"

@@ -57,6 +57,13 @@ def test_an_order_that_only_the_stores_have_seen_lost_no_isolation(tmp_path):
     assert explained(run).exit_code == 0
 
 
+def test_an_isolation_that_only_the_stores_have_seen_lost_no_order(tmp_path):
+    again = event(300, "hijack", LIAR, attack="offset", share=0.1)
+    run = killed(tmp_path, 290, 320, HIJACK, event(150, "reinstate", LIAR), again)
+    assert broken(run.judge()) == set()
+    assert explained(run).exit_code == 0
+
+
 @pytest.mark.parametrize("stored", [50, 150], ids=["before the isolation", "after it"])
 def test_an_earlier_copy_of_a_store_breaks_nothing(tmp_path, stored):
     run = killed(tmp_path, 400, stored, HIJACK, event(200, "load", "i/0", scale=1.5))

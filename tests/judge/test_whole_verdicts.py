@@ -246,6 +246,18 @@ def test_a_spike_is_long_if_a_connecting_links_own_delay_makes_it_so(tmp_path, d
     assert ((faults.node == "i/0") | (faults.peer == "i/0")).all()
 
 
+@pytest.mark.parametrize("leaf", [False, True])
+def test_such_a_spike_ends_the_quiet_only_if_it_splits_a_piece(tmp_path, leaf):
+    isle, link = island("i"), ["i/0", "i/1"]
+    if leaf:
+        isle["links"] = [one for one in isle["links"] if "0" not in one or "1" in one]
+    slow = {"at": 0, "do": "link", "links": [link], "delay_ms": 50}
+    network = {"spike_rate": 0.05, "spike_ms": 60}
+    run = calm(tmp_path / "run", slow, isle=isle, network=network)
+    assert len(run.read("faults").query("kind == 'long_spike'"))
+    assert run.judge().promises["agreement"] == ("not_exercised" if leaf else "held")
+
+
 @pytest.mark.xfail(strict=True, reason="a dragged voltage estimate takes up to 30 rounds to return")
 def test_an_estimate_is_back_in_range_soon_after_a_false_majority_is_reinstated(tmp_path):
     lie = {"attack": "byzantine", "options": {"first": {"voltage": -0.02, "share": -1.0}}}

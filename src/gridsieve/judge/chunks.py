@@ -99,7 +99,7 @@ class Chunk:
 
     @cached_property
     def quiet(self) -> Array:
-        return self.since(self.setting.faults.marks) >= QUIET
+        return self.since(self.setting.timeline.marks) >= QUIET
 
     @cached_property
     def loads(self) -> Loads:

@@ -44,6 +44,7 @@ class Faults:
     On edges:
       cut, loss, delay            by an event
       unfit                       measured: it does not connect
+      spiked                      the same, by a spike that only the link's own delay makes long
     """
 
     def __init__(self, case: Case, graph: Graph) -> None:
@@ -141,6 +142,9 @@ class Faults:
 
     def _add_measured(self, fault: FaultSpan, node: int) -> None:
         start, until, margin = fault.start, fault.until, fault.margin
+        if fault.kind == "long_spike" and (edge := self._briefly_spiked(fault, node)) >= 0:
+            self._add("spiked", start, until, edge)
+            return
         sync_rounds = until - start if fault.sync_rounds is None else fault.sync_rounds
         brief = fault.kind == "slow_sync" and sync_rounds <= TIMELY  # it does not end the quiet
         for earliest in () if brief else (start, until - margin):
@@ -167,6 +171,17 @@ class Faults:
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:
                     self._add("unfit", start, until, edge)
+
+    def _briefly_spiked(self, fault: FaultSpan, node: int) -> int:
+        """The edge, if it has a delay of its own and the spike alone is timely; or else -1."""
+        settings, graph = self._case.settings, self._graph
+        edge = int(graph.edge[node, graph.index.get(fault.peer, node)])
+        delayed = edge >= 0 and any(
+            one.amount and np.asarray(one.where)[edge]
+            for one in self.effects["delay"]
+            if one.start < fault.until and fault.start < one.until
+        )
+        return edge if delayed and settings.network.spike_ms <= TIMELY * settings.round_ms else -1
 
     def _mask(self, nodes: set[str]) -> Array:
         return np.array([name in nodes for name in self._graph.names])

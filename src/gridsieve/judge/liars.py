@@ -181,9 +181,10 @@ class Liars:
                     delay += lie.delivered - min(other.sent for other in lies.values())
             until = min(cleaned, max(renewed, self._written(edge, hit.first_lie, limit)))
             forgotten = self._setting.faults.forgets(graph.observer[edge], hit.first_lie)
+            lapses = min(forgotten, max(hit.until, hit.first_lie + 1))  # unlike an isolation
             waits = (
-                Wait(edge, hit.first_lie, until, wanted, forgotten=forgotten)
-                for wanted in (HIJACKED, LEFT_OUT)
+                Wait(edge, hit.first_lie, until, HIJACKED, forgotten=forgotten),
+                Wait(edge, hit.first_lie, until, LEFT_OUT, forgotten=lapses),
             )
             group.append(Told(edge, delay, *map(self._watch.add, waits)))
         return hijack

@@ -20,7 +20,7 @@ class Stopwatch:
         hits = setting.case.hits
         starts = sorted({hit.start for hit in hits if hit.event.do == "load"})
         events = (at for hit in hits for at in (hit.start, hit.until))
-        marks = sorted({*setting.faults.marks.tolist(), *events, setting.case.rounds})
+        marks = sorted({*setting.timeline.marks.tolist(), *events, setting.case.rounds})
         spans = [(start, marks[bisect_right(marks, start)]) for start in starts]
         self._spans = np.array(spans, np.int64).reshape(-1, 2)
         self._last_bad = np.full((2, len(self._spans)), -1)

@@ -40,7 +40,7 @@ class Stored:
     damaged: bool = False
 
     def isolations(self, owner: int, key: bytes, round: int) -> dict[int, bool]:
-        """The owner's isolations that bear its signature, and that no order had voided by then.
+        """The isolations that the owner had made and signed by then, and that no order had voided.
 
         With each goes whether it has evidence.
         """
@@ -57,6 +57,7 @@ class Stored:
             subject: _has_evidence(record)
             for (kind, accuser, subject, *dated), record in sorted(heads, key=lambda x: len(x[1]))
             if (kind, accuser) == (b"I", owner)
+            and int.from_bytes(record[_HEAD.size :][:_ISOLATION_ROUND], "little") <= round
             and dated == [generations.get(owner, 0), generations.get(subject, 0)]
             and signed_by(key, _bare(record))
         }

@@ -38,7 +38,8 @@ class Timeline:
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
         self.can_commit = self.disk <= COMMIT / 2
-        self._link_states(case)
+        spiked = self._any("spiked", graph.edges)
+        calm = self._link_states(case, spiked)
 
         both_healthy = self.healthy[:, graph.observer] & self.healthy[:, graph.subject]
         self.bonds = self.connects & both_healthy
@@ -48,8 +49,15 @@ class Timeline:
         self.minor = 2 * self.piece_size <= graph.size
         healthy = self.healthy.sum(axis=1)
         self.whole = self.running.all(axis=1) & (self.piece_size.max(axis=1) == healthy)
+        # What ends the quiet. A spike of up to 10 rounds does only if it splits a piece.
+        self.marks = faults.marks
+        if spiked.any():
+            split = (graph.pieces(calm & both_healthy) != self.piece).any(axis=1)
+            bounds = np.concatenate([self.starts[split], self.ends[split]])
+            self.marks = np.union1d(self.marks, bounds[bounds < case.rounds])
 
-    def _link_states(self, case: Case) -> None:
+    def _link_states(self, case: Case, spiked: Array) -> Array:
+        """Returns the edges that would connect but for being ``spiked``."""
         graph, network = self._graph, case.settings.network
         named = self._total("loss", graph.edges, np.maximum, -1.0)
         self.loss = loss = np.where(named < 0, network.loss, named)
@@ -65,9 +73,11 @@ class Timeline:
         passes &= ~cut & ~self._any("unfit", graph.edges)
         near = passes & (loss < 1) & (self.delay <= TIMELY + _EPSILON)
         good = near & (loss <= CONNECTS_LOSS + _EPSILON) & (self.delay <= CONNECTS_DELAY + _EPSILON)
-        self.in_reach = near & near[:, graph.back]
-        self.connects = good & good[:, graph.back]
-        self.rough = ~passes | (loss > 0) | (self.flight > 0)
+        calm: Array = good & good[:, graph.back]
+        spared = ~spiked & ~spiked[:, graph.back]
+        self.in_reach = near & near[:, graph.back] & spared
+        self.connects = calm & spared
+        self.rough = ~passes | spiked | (loss > 0) | (self.flight > 0)
 
         # A liar can date its messages ahead, so a delay does not prove that they are late.
         too_late = (ordered > TIMELY + _EPSILON) & self.honest[:, graph.subject]
@@ -76,6 +86,7 @@ class Timeline:
         # On a silent edge, the last round in which a timely message can have come in.
         last = np.minimum(np.maximum.accumulate(arrives), NEVER)
         self.heard_until = np.where(silent, last, NEVER).astype(np.int32)
+        return calm
 
     @cached_property
     def outvoted(self) -> Array:

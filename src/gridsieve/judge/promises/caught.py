@@ -49,7 +49,7 @@ class Caught(Check):
         ]
 
     def see(self, chunk: Chunk) -> None:
-        for reader in filter(None, (self._duties, self._excusable, self.liars, *self._exclusions)):
+        for reader in filter(None, (self.liars, self._duties, self._excusable, *self._exclusions)):
             reader.see(chunk)
         if self._sensors:
             self._broken_sensors(chunk)
@@ -172,11 +172,12 @@ class Caught(Check):
     def _idle(self, event: Event) -> float:
         """Up to this share, a dead ammeter gives the samples of a healthy one on an idle converter.
 
-        Any other sensor shows that it is dead by repeating itself.
+        Any other sensor shows that it is dead by repeating itself, and so does one whose noise
+        is over half a step.
         """
         settings, island = self.setting.case.settings, self.setting.case.island
         sensors, step = settings.sensors, settings.sensors.steps(island)[1]
-        if event.sensor == "voltage" or (sensors.current_noise and not step):
+        if event.sensor == "voltage" or sensors.current_noise > step / 2:
             return -math.inf
         return SIGMAS * sensors.current_noise + step / 2 + sensors.voltage_error / island.droop
 

@@ -126,7 +126,11 @@ class Duties:
             if (forgotten := self._forgets(hijack, told, start)) > start:
                 limit = max(PHYSICS, first_lie + told.delay + 1 - start)
                 clock = _within(partial(self._connected, told.edge), limit)
-                wait = Wait(told.edge, start, forgotten, LEFT_OUT, clock)
+                # A mark may lapse with the forgery. One that was given for it has come in time.
+                first = told.left_out
+                early = first.met is not None and first.met < start and not first.already
+                lasts = start + 1 if early else hit.until
+                wait = Wait(told.edge, start, forgotten, LEFT_OUT, clock, forgotten=lasts)
                 self._add(_FORGER, f"of the forgery in round {start}", wait)
                 self.far_off.add((hit.number, hijack.node))
                 return True
