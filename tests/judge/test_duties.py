@@ -132,6 +132,7 @@ def test_an_isolation_is_not_credited_to_an_earlier_hijack(tmp_path, between):
     stealth = event(20, "hijack", "i/0", until=40, attack="stealth")
     verdict = calm(tmp_path / "run", stealth, *between, lie(150), rounds=180).judge()
     assert [liar.fate for liar in verdict.liars] == ["unnoticed", "isolated"]
+    assert verdict.uncaught == len(between)  # it counts nodes, until they are reinstated
     assert verdict.isolation_rounds.max <= 20
 
 

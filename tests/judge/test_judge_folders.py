@@ -249,15 +249,17 @@ def test_so_is_a_hijack_that_never_lied(run):
     inconclusive(run, "never sent a false value")
 
 
-@pytest.mark.parametrize(("until", "caught"), [(150, "held"), (200, "not_exercised")])
-def test_a_hijack_of_a_node_that_is_down_throughout_tests_nothing(tmp_path, until, caught):
+@pytest.mark.parametrize(
+    ("until", "status", "caught"), [(150, 0, "held"), (200, 3, "inconclusive")]
+)
+def test_a_hijack_of_a_node_that_is_down_throughout_never_happened(tmp_path, until, status, caught):
     events = [
         event(10, "crash", "i/0", until=until),
         event(50, "hijack", "i/0", until=200, attack="random"),
     ]
     run = record(tmp_path / "run", {"rounds": 250, "island": [island("i", 4)], "event": events})
     verdict = run.judge()
-    assert (verdict.exit_code, verdict.promises["caught"]) == (0, caught)
+    assert (verdict.exit_code, verdict.promises["caught"]) == (status, caught)
     assert any("event 1 (i/0)" in note for note in verdict.notes) == (caught != "held")
 
 

@@ -54,8 +54,11 @@ def test_a_gate_fails_if_an_event_was_due_on_a_lost_host(still):
     assert still.judge().exit_code == 4
 
 
-def test_or_if_its_liar_was_down(tmp_path):
-    events = event(5, "crash", "i/0"), event(10, "hijack", "i/0", attack="random")
+def test_or_if_its_liar_had_hardly_a_chance(tmp_path):
+    events = (
+        event(5, "crash", "i/0", until=39, disk="empty"),
+        event(10, "hijack", "i/0", attack="random"),
+    )
     run = calm(tmp_path / "run", *events, rounds=40, expect={"at_most": {"uncaught": 0}})
     assert run.judge().exit_code == 4
 

@@ -56,3 +56,12 @@ def test_a_hosts_last_moments_are_named_and_count_as_part_of_its_crash(tmp_path)
 def test_a_host_that_is_away_has_lost_no_rows(tmp_path, end):
     verdict = judged(tmp_path, second(range(600), end), 600)
     assert not [line for line in verdict.inconclusive + verdict.notes if "no log here" in line]
+
+
+@pytest.mark.parametrize(("slowdown", "back", "first"), [(1, 400, 432), (10, 318, 323)])
+def test_the_heartbeats_that_announce_a_rejoin_are_no_lost_rows(tmp_path, slowdown, back, first):
+    witness = life(SCENARIO, 0, range(1000), hosts=2)
+    witness[0].start.slowdown = slowdown
+    witness[-1].observations = [Observation("missed", 303, back, peer=1)]
+    info = gathered(tmp_path, witness + second(range(300)) + second(range(first, 1000), "finished"))
+    assert [(one.round, one.until, one.last_moments) for one in info.gone] == [(300, 303, True)]

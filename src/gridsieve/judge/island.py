@@ -63,7 +63,7 @@ def judge_island(case: Case) -> IslandOutcome:
         check.ledger.exercised &= coverage.judged[check.promise] > 0
     findings = {check.promise: check.ledger.close() for check in checks}
     promises = {promise: finding.status for promise, finding in findings.items()}
-    liars, isolation_rounds = caught.liars.figures()
+    liars, isolation_rounds, uncaught = caught.liars.figures()
     verdict = IslandVerdict(
         name=case.island.name,
         policy=case.settings.control.policy,
@@ -73,7 +73,7 @@ def judge_island(case: Case) -> IslandOutcome:
         assumptions_left=sorted(coverage.left, key=lambda left: (left.start, left.assumption)),
         false_isolations=len(stale.falsely_isolated),
         liars=len({liar.node for liar in liars}),
-        uncaught=len({liar.node for liar in liars if liar.isolated_by < liar.neighbors}),
+        uncaught=len(uncaught),
         excursion=within.excursion,
         estimate_spread=agreement.worst.get("estimates"),
         mean_voltage_error=agreement.worst.get("mean"),

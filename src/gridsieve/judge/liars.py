@@ -81,7 +81,7 @@ class Liars:
         return [
             f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
             for hijack in self.hijacks
-            if hijack.chances >= _CHANCES
+            if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
             and hijack.hit.event.attack not in _NEED_NOT_LIE
             and self._setting.graph.degree[hijack.node]
             and not self._unrecorded(hijack)
@@ -92,9 +92,10 @@ class Liars:
         silent = (hijack for hijack in self.hijacks if hijack.hit.first_lie is None)
         return [hijack.hit for hijack in silent if hijack.chances < _CHANCES]
 
-    def figures(self) -> tuple[list[Liar], list[int]]:
-        """Each liar, and the rounds to isolation of those that were not isolated already."""
+    def figures(self) -> tuple[list[Liar], list[int], set[str]]:
+        """Each liar; the rounds to each new isolation; and the nodes that went uncaught."""
         liars: dict[tuple[int, str], Liar] = {}
+        uncaught: dict[tuple[int, str], bool] = {}
         times = []
         for hijack, hit in self._with_origins():
             if hit.first_lie is None:
@@ -134,7 +135,21 @@ class Liars:
             )
             if not earlier or list(fates).index(liar.fate) < list(fates).index(earlier.fate):
                 liars[hit.number, hit.node] = liar
-        return list(liars.values()), times
+                uncaught[hit.number, hit.node] = not all(
+                    self._ever_isolated(hijack, one) for one in counted
+                )
+        return list(liars.values()), times, {node for (_, node), is_so in uncaught.items() if is_so}
+
+    def _ever_isolated(self, hijack: Hijack, told: Told) -> bool:
+        """For this hijack, or for a later one before the node is reinstated."""
+        return any(
+            one.edge == told.edge
+            and one.isolated.start >= told.isolated.start
+            and one.isolated.met is not None
+            for later in self.hijacks
+            if (later.node, later.cleaned) == (hijack.node, hijack.cleaned)
+            for one in later.told + later.untold
+        )
 
     def _with_origins(self) -> Iterator[tuple[Hijack, CaseHit]]:
         """Each hijack that lied, and the hit that it began as.
@@ -157,6 +172,12 @@ class Liars:
         return bool(
             timeline.away[timeline.during(hit.start, hit.start + TIMELY), hijack.node].any()
         )
+
+    def _down_throughout(self, hijack: Hijack) -> bool:
+        """By the scenario's own order, so that no measured fault accounts for its silence."""
+        timeline, hit = self._setting.timeline, hijack.hit
+        during = timeline.during(hit.start, min(hit.until, timeline.rounds) - 1)
+        return hit.first_lie is None and bool(timeline.stopped[during, hijack.node].all())
 
     def _hijack(self, node: int, hit: CaseHit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph

@@ -4,6 +4,7 @@ A log that breaks off does not say whether its host died or its records did. The
 heartbeats do: they were heard for as long as it ran.
 """
 
+import math
 from collections.abc import Iterator
 
 from gridsieve.runfolder.history import History, Incarnation
@@ -11,13 +12,16 @@ from gridsieve.runfolder.info import Gone
 from gridsieve.runfolder.series import TIMELY_ROUNDS
 
 LAST_MOMENTS_S = 2.0  # a failure takes so much of a log at most, if the backup keeps up
+REJOINING_LEAD_S = 0.3  # a host that rejoins beats so long before its first round
 _UNTOLD_ROUNDS = 2 * TIMELY_ROUNDS  # from a heartbeat's round until a log says that it was missed
 
 
 def gone(history: History, round_ms: float) -> Iterator[Gone]:
     if history.start is None:
         return
-    moments = LAST_MOMENTS_S * 1000 / (round_ms * history.start.slowdown)
+    round_s = round_ms * history.start.slowdown / 1000
+    moments = LAST_MOMENTS_S / round_s
+    lead = math.ceil(REJOINING_LEAD_S / round_s) + 2  # that round is the one after the next whole
     lives = list(history.incarnations.values())
     for host in range(len(history.start.hosts)):
         own = [life for life in lives if life.host == host]
@@ -32,6 +36,11 @@ def gone(history: History, round_ms: float) -> Iterator[Gone]:
         firsts = [*(life.first_round for life in own), history.rounds]
         for before, first in zip([None, *own], firsts, strict=True):
             unlogged = range(before.rounds if before else 0, min(first, history.rounds))
+            # Between a silence and a start, its heartbeats only announce that start.
+            backs = (silence.stop for life in witnesses for silence in _missed(life, host))
+            if any(life.first_round == first for life in own):
+                back = min((at for at in backs if at >= first - lead), default=first)
+                unlogged = range(unlogged.start, min(unlogged.stop, back))
             for start, until in _heard(host, unlogged, witnesses):
                 last = until - start <= moments
                 yield from [Gone(host, start, until, last)] * (not (last and before and before.end))

@@ -28,13 +28,13 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import Pace, RunInfo
+from gridsieve.runfolder.losses import REJOINING_LEAD_S
 from gridsieve.runfolder.segment import PLANT, End, Injected, Observation, SegmentKey, Start
 from gridsieve.scenario.model import Scenario
 
 TICK_S = 0.05
 _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted coarsely
 _LEAD_S = 0.1  # from opening a gate until the first round
-_REJOINING_LEAD_S = 0.3  # the same where nothing has been warmed up
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
 _ENDING_S = 1.0  # for the last round of a run that is cut short
 
@@ -203,9 +203,7 @@ class Launcher:
         else:
             self._call_roll(group, WARM)
             self._epoch = joined.epoch
-            now = (time.monotonic() + _REJOINING_LEAD_S - joined.epoch) / part.period(
-                terms.slowdown
-            )
+            now = (time.monotonic() + REJOINING_LEAD_S - joined.epoch) / part.period(terms.slowdown)
             first = max(math.ceil(now), logged) + 1
         self._interrupts.checks.clear()
         self._slowdown = terms.slowdown
