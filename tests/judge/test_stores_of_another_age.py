@@ -7,7 +7,7 @@ from judge_rigs import broken, calm, event
 
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import RealFile
-from gridsieve.runfolder import manifest
+from gridsieve.runfolder import folders, manifest
 from gridsieve.tools.explain import explain
 
 LIAR, OBSERVER = "i/3", "i/4"
@@ -64,11 +64,32 @@ def test_an_isolation_that_only_the_stores_have_seen_lost_no_order(tmp_path):
     assert explained(run).exit_code == 0
 
 
-@pytest.mark.parametrize("stored", [50, 150], ids=["before the isolation", "after it"])
-def test_an_earlier_copy_of_a_store_breaks_nothing(tmp_path, stored):
+@pytest.mark.parametrize(
+    ("stored", "status"), [(50, 3), (150, 0)], ids=["before the isolation", "after it"]
+)
+def test_an_earlier_copy_of_a_store_breaks_nothing(tmp_path, stored, status):
     run = killed(tmp_path, 400, stored, HIJACK, event(200, "load", "i/0", scale=1.5))
     assert broken(run.judge()) == set()
-    assert explained(run).exit_code == 0
+    assert explained(run).exit_code == status
+
+
+@pytest.mark.parametrize("content", [b"", b"garbage!" * 2048], ids=["empty", "garbage"])
+def test_a_killed_runs_stores_that_hold_nothing_are_named_and_prove_nothing(tmp_path, content):
+    run = killed(tmp_path, 200, 210, HIJACK)
+    for node in NODES:
+        run.store(node).write_bytes(content)
+    found = explained(run)
+    assert (found.exit_code, found.intact) == (3, False)
+    assert "is intact" not in found.text
+    assert any(f"state/{OBSERVER}/store" in line for line in run.judge().inconclusive)
+
+
+def test_stores_that_arrive_before_their_keys_are_not_called_altered(tmp_path):
+    run = calm(tmp_path / "run", HIJACK, rounds=100)
+    for name in manifest.FILE_NAME, "keys.json":
+        (run.path / name).unlink(missing_ok=True)
+    with folders.running(run.path):
+        assert explain(run.path, LIAR).exit_code == 3
 
 
 def test_a_disk_that_was_wiped_after_the_logs_end_is_no_sign_of_tampering(tmp_path):

@@ -44,6 +44,8 @@ class Durable(Check):
                 stored = stores.read(path)
                 if self._was_wiped_since(node, stored):
                     continue
+                if stored.round < 0 and name in self._copied:
+                    raise ValueError("it has no sound page, though its controller had committed")
                 faults = [*self._setpoint(node, stored), *self._records(node, stored, damage)]
                 if faults and stored.damaged:
                     raise ValueError("a page fails its checksum, or is gone")

@@ -72,7 +72,7 @@ class Explanation(Struct, kw_only=True):
     intact: bool  # it is shown that no evidence was altered, or is missing without a cause
     unfinished: str | None  # why there are only stores to go by: the run goes on, or was cut short
     problems: list[str]
-    damaged: list[str]  # other files that are not as the run wrote them
+    damaged: list[str]  # other files that are not as the run wrote them; or records that none has
     isolations: list[AuditedIsolation]
     reinstatements: list[Reinstatement]
     doubts: list[Doubt]
@@ -122,10 +122,11 @@ def explain(folder: Path | str, node: str) -> Explanation:
     signed = f"state/{island.name}/", "keys.json"
     charges.problems[:0] = [flaw for flaw in flaws if flaw.startswith(signed)]
     others = [flaw for flaw in flaws if not flaw.startswith(signed)]
-    damaged = [] if unfinished else others or dossier.problems
+    damaged = [] if unfinished else others or dossier.problems or charges.unseen
     doubts = _doubts(dossier, charges, doubted)
     events = dossier.hits.get(node, [])
     blind = bool(dossier.problems)  # a table that the account rests on is damaged
+    intact = not (charges.problems or charges.unseen or blind)
     sections = (
         _so_far(node, charges, note) if note else _headline(node, charges, len(views), blind),
         *map(_isolation, charges.isolations),
@@ -135,13 +136,13 @@ def explain(folder: Path | str, node: str) -> Explanation:
         [f"It isolated {other} in round {round}." for other, round in accused.items()],
         () if unfinished or blind else _truth(events, charges),
         _limits(charges, archive.scenario.control_of(island).policy),
-        _conclusion(charges, unfinished) if charges.problems or not blind else (),
+        _conclusion(charges, unfinished) if charges.problems or intact else (),
         ["The folder is damaged, so this account is inconclusive:"] * bool(damaged)
         + [f"  {flaw}" for flaw in damaged],
     )
     return Explanation(
         node=node,
-        intact=not (charges.problems or blind),
+        intact=intact,
         unfinished=note,
         problems=charges.problems,
         damaged=damaged,

@@ -63,6 +63,7 @@ class Charges(Struct, kw_only=True):
     isolations: list[AuditedIsolation] = []
     reinstatements: list[Reinstatement] = []
     problems: list[str] = []  # each is a sign that evidence was altered or is missing
+    unseen: list[str] = []  # evidence that this folder lacks, and a host's disk may still hold
 
     def orders(self, subject: str) -> Iterator[str]:
         """Each of the operator's orders that bears on the subject, in words."""
@@ -120,7 +121,8 @@ class Audit:
         altered = [text for node in sorted(consulted) for text in self._shelf(node).problems]
         charges.problems += altered
         if not self._has_tables():
-            charges.problems = altered if self._unfinished else []
+            has_keys = not self._dossier.key_problems  # a virtual run's come only at its end
+            charges.problems = altered if self._unfinished and has_keys else []
         charges.isolations.sort(key=lambda each: each.round or each.found_round or 0)
         return charges
 
@@ -215,7 +217,8 @@ class Audit:
             if accusation and not rows
             else self._dossier.hijacked(name, when)
         )
-        loss = self._disk_loss(observer, since)
+        wiped = self._wiped(observer, since)
+        loss = wiped or self._not_in_folder(observer, since)
         known = accusation.since if accusation else when
         unheard = any(known < round <= when for round in self._reinstated(subject))
         # A killed run's last reports can be of rounds whose events the log did not get to list.
@@ -246,6 +249,8 @@ class Audit:
                 f"The store of {name} has no intact record of its isolation of round {since}, "
                 "and no scheduled crash accounts for that."
             )
+        elif not (holders or wiped or slander) and self._has_tables():
+            charges.unseen.append(f"no store here has the isolation by {name} of round {since}")
         isolation.words = _tell(isolation, loss, self._unfinished)
         charges.isolations.append(isolation)
         charges.problems += _flaws(isolation, rows)
@@ -276,8 +281,8 @@ class Audit:
     def _reinstated(self, node: int) -> list[int]:
         return [hit.round for hit in self._hits(node) if hit.do == "reinstate"]
 
-    def _disk_loss(self, node: int, since: int) -> str | None:
-        """Why the folder's store need not hold what the node had synced by this round."""
+    def _wiped(self, node: int, since: int) -> str | None:
+        """How the node lost what it had synced by this round, if it did."""
         dossier, name = self._dossier, self._names[node]
         written = self._dates.get(node, -1)
         crashes = [hit for hit in self._hits(node) if hit.do == "crash" and hit.kind in LOSSY_DISKS]
@@ -291,7 +296,12 @@ class Audit:
                     f"The observer lost the record {cause}: in round {hit.until} "
                     f"it came back on a disk that was {hit.kind}."
                 )
-        if name in dossier.copied and written < since:
+        return None
+
+    def _not_in_folder(self, node: int, since: int) -> str | None:
+        """Why the folder's copy of a store need not hold what was synced by this round."""
+        written = self._dates.get(node, -1)
+        if self._names[node] in self._dossier.copied and written < since:
             have = f"its store as of round {written}" if written >= 0 else "nothing of its store"
             return f"The observer's host left no final stores, and this folder has {have}."
         if not self._has_tables():
