@@ -10,4 +10,5 @@ name, is in quotes, or is a spreadsheet's error such as `#N/A`, or if all rows b
 
 **Test.** `test_a_row_that_is_commented_out_is_skipped_and_a_quoted_name_is_not` in `tests/scenario/test_misread_tables.py`.
 
-**Cost.** A table of buses in which only some names begin with `#` needs quotes around them.
+**Cost.** A table of buses in which only some names begin with `#` needs quotes around them,
+[unless a digit follows](rows-with-a-hash-id-are-dropped.md).

@@ -9,4 +9,5 @@ options that the newcomer lacks are dropped with a note.
 
 **Test.** `test_a_built_in_policy_refuses_an_option_that_it_lacks` in `tests/scenario/test_overrides.py`.
 
-**Cost.** A file with a plug-in's options must name that plug-in, or be run with it.
+**Cost.** A file that names a baseline cannot also hold a plug-in's options. The fix
+[went too far at first](stored-scenario-with-spare-options-is-refused.md).

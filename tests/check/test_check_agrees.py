@@ -123,10 +123,10 @@ def test_each_island_is_told_of_by_its_own_policy():
     assert "policy trim," in text and "which `trim` needs to be sure" in text
 
 
-def test_no_links_are_offered_for_hijacks_that_are_half_of_the_island():
+def test_links_are_offered_but_no_f_for_hijacks_that_are_half_of_the_island():
     path = [["0", "1"], ["1", "2"], ["2", "3"]]
     found, text = analysed(site(*THREE, {"rating_kw": 9}, island={"links": path}))
-    assert [mend.target for mend in found.mends] == [2] and "f = 2" not in text
+    assert [mend.target for mend in found.mends] == [2, 3] and "f = 2" not in text
 
 
 @pytest.mark.parametrize(
@@ -159,3 +159,16 @@ def test_a_promise_that_breaks_without_attacks_or_faults_is_named(tmp_path):
     run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
     assert run.verdict.promises["safe"] == "broken" and found.rehearsal.broken == ["safe"]
     assert not found.departures and "600 rounds break safe" in text and "stays inside" not in text
+
+
+def test_without_a_temporary_folder_only_the_trial_run_is_left_out(tmp_path, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "gone"))
+    found, text = analysed(site(*THREE))
+    assert found.rehearsal.rounds == 0 and "(TMPDIR) is left out for s" in text
+    assert "The loop is stable" in text and "No promise breaks" not in text
+
+
+def test_an_event_that_lasts_to_the_end_begins_no_stage_after_it():
+    trip = {"at": 10, "until": ROUNDS, "do": "trip", "nodes": ["s/0"]}
+    found, _ = analysed(site(*THREE, event=[trip]))
+    assert [stage.round for stage in found.stages] == [0, 10]

@@ -70,3 +70,21 @@ def test_a_change_that_a_shorter_run_cuts_from_a_profile_fails_the_gate(tmp_path
     assert short.expect.dropped_events == len(notes) == dropped
     whole = scenario.to_dict(scenario.from_dict(file, base=tmp_path))
     assert scenario.from_dict(whole, rounds=500).expect.dropped_events == dropped
+
+
+@pytest.mark.parametrize(
+    "policy, option, keys",
+    [("screened", "gain", {}), ("trim", "pull", {}), ("trim", "gain", {"policy": "trim"})],
+)
+def test_a_file_may_hold_options_for_another_policy(policy, option, keys):
+    file, notes = FILE | {"control": {"policy": policy, "options": {option: 1}}}, []
+    assert built(file, notify=notes.append, **keys).control.policy == policy
+    assert notes == [f"ignored the file's options that {policy} does not take: {option}"]
+
+
+def test_a_baseline_has_a_plug_in_s_options_only_in_a_run_s_own_file(tmp_path):
+    file = FILE | {"control": {"policy": "trim", "options": {"gain": 1}}}
+    with pytest.raises(InputError, match="gain: no such option"):
+        built(file, base=tmp_path)
+    (tmp_path / "run.json").touch()
+    assert built(file, base=tmp_path).control.options == {"gain": 1}

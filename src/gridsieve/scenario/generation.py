@@ -5,24 +5,49 @@ also draws power it scales only what is drawn.
 """
 
 from array import array
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from gridsieve.scenario.model import Bus, Island, Series
+from gridsieve.scenario.model import Bus, Event, Island, Series
 
 
 def has_load(bus: Bus) -> bool:
     return bus.load_kw > 0 or bus.load_a > 0 or bus.load_ohm is not None
 
 
-def settle(islands: list[Island], all_series: list[Series]) -> tuple[list[Island], list[Series]]:
-    """The islands and series, with each bus's generation in its place."""
-    generating = {n for one in all_series if one.drives == "generation_kw" for n in one.nodes}
-    buses = {f"{island.name}/{bus.name}": bus for island in islands for bus in island.buses}
+def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
+    """The buses that generate, and start with no load."""
+    generating = _driven(all_series, "generation_kw")
+    buses = _buses(islands).items()
+    return {n for n, bus in buses if (bus.generation_kw or n in generating) and not has_load(bus)}
+
+
+def _driven(all_series: list[Series], drives: str) -> set[str]:
+    return {node for series in all_series if series.drives == drives for node in series.nodes}
+
+
+def _buses(islands: Iterable[Island]) -> dict[str, Bus]:
+    return {f"{island.name}/{bus.name}": bus for island in islands for bus in island.buses}
+
+
+def settle(
+    islands: list[Island], all_series: list[Series], drawing: set[str], events: list[Event]
+) -> tuple[list[Island], list[Series]]:
+    """The islands and series, with each bus's generation in its place.
+
+    A profile gives a load to the buses in `drawing`, whatever the series hold of it.
+    """
+    generating, buses = _driven(all_series, "generation_kw"), _buses(islands)
     concerned = generating | {node for node, bus in buses.items() if bus.generation_kw}
     if not concerned:
         return islands, all_series
-    apart = {node for node in concerned if has_load(buses[node])}
+    apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
+    # An event's multiple of a starting value of 0 would erase what the profile generates.
+    scaled = generating & {node for event in events if event.scale for node in event.nodes}
+    for node in scaled - _driven(all_series, "factor"):
+        if not (buses[node].generation_kw or buses[node].load_kw or buses[node].load_a):
+            apart.add(node)
     for series in all_series:
         if series.drives in ("scale", "load_kw"):
             draws = series.drives == "load_kw" and max(array("d", series.values)) > 0

@@ -322,10 +322,16 @@ class GridFiles:
                 return set(), []
         if not file:
             return set(), []
-        sheet = self._sheet("switches", file, names)
-        if not sheet.table.rows:
+        try:
+            sheet = self._sheet("switches", file, names)
+            if not sheet.table.rows:
+                return set(), []
+            sheet.find_columns()
+        except InputError:
+            if lines.source.switches:
+                raise
+            lines.table.note(f"{file} is not read, as it is no table of pandapower's switches")
             return set(), []
-        sheet.find_columns()
         index = lines.table.texts(lines.table.column("")) if indexed else range(lines.table.rows)
         rows = {str(name): row for row, name in enumerate(index)}
         opened, couplers = set(), []
@@ -336,6 +342,11 @@ class GridFiles:
                 opened.add(rows[place.choose("line", element, rows)])
             elif kind == "b" and closed and bus in names and element in names:
                 couplers.append((place, Line(start=bus, end=element, ohm=_COUPLER_OHM)))
+            elif kind == "b" and closed:
+                unknown = shown(element if bus in names else bus)
+                sheet.table.note(
+                    f"left out the switch of {place.key}: no bus {unknown} is in service"
+                )
         if (opened or couplers) and lines.source.switches is None:
             raise lines.table.place.error(
                 f"{file} opens lines or joins buses; beside the file's name, give "
@@ -404,10 +415,15 @@ def _add(bus: dict[str, Any], part: dict[str, Any], place: Place) -> None:
 def _agreed(sheet: _Sheet, row: int, factors: dict[str, Callable[[], float]]) -> float:
     """The quantity that one or more of these keys give in a row, each times its factor."""
     keys = [key for key in factors if key in sheet.columns]
-    values = {key: sheet.number(row, key) for key in keys}
-    found = {key: value * factors[key]() for key, value in values.items() if value is not None}
+    found, errors = {}, []
+    for key in keys:
+        try:
+            if (value := sheet.number(row, key)) is not None:
+                found[key] = value * factors[key]()
+        except InputError as error:  # no matter, if another column gives it
+            errors.append(error)
     if not found:
-        raise sheet.table.at(row, sheet.columns[keys[0]]).error("missing")
+        raise errors[0] if errors else sheet.table.at(row, sheet.columns[keys[0]]).error("missing")
     first, *others = found
     for other in others:
         if not math.isclose(found[first], found[other], rel_tol=_ROUNDING):

@@ -16,19 +16,47 @@ OPTIONS = {
     "trim": _CONSENSUS,
     "threshold": (*_CONSENSUS, "smoothing", "pull", "voltage_limit", "share_limit"),
 }
+_BUILT_IN = sorted({name for names in OPTIONS.values() for name in names})
 
 
 def check_options(control: Control, place: Place) -> None:
-    """Refuse an option that a built-in policy does not take, or that is no number."""
-    if (taken := OPTIONS.get(control.policy)) is None:
-        return
-    for name, value in control.options.items():
-        if name not in taken:
+    """Refuse a built-in policy's option that is misspelled, or is no number."""
+    for name, value in control.options.items() if control.policy in OPTIONS else ():
+        if name in _BUILT_IN:
+            (place / name).convert(value, float)
+        elif near := get_close_matches(name, _BUILT_IN, 1, _MISSPELLED):
+            raise (place / name).error(f"no such option; did you mean {near[0]}?")
+
+
+def check_spare_options(
+    control: Control,
+    place: Place,
+    changes: Mapping[str, object],
+    chosen_outside: bool,
+    notify: Callable[[str], None],
+) -> None:
+    """Refuse the options that a built-in policy lacks, unless the file has them for another one.
+
+    It may, if another built-in policy has them, if this one has none to mistake them for, or if
+    this one was not the file's own choice.
+    """
+    check_options(control, place)
+    taken = OPTIONS.get(control.policy, control.options)
+    spare = [name for name in control.options if name not in taken]
+    given = {
+        name
+        for key, value in changes.items()
+        if "options" in key.split(".")
+        for name in (value if isinstance(value, dict) else key.split(".")[-1:])
+    }
+    for name in spare:
+        if name in given or not (name in _BUILT_IN or not taken or chosen_outside):
             has = f"has {', '.join(taken)}" if taken else "takes none"
-            near = get_close_matches(name, taken, 1, _MISSPELLED)
-            hint = f"did you mean {near[0]}?" if near else f"the policy {control.policy} {has}"
-            raise (place / name).error(f"no such option; {hint}")
-        (place / name).convert(value, float)
+            raise (place / name).error(f"no such option; the policy {control.policy} {has}")
+    if spare:
+        notify(
+            f"ignored the file's options that {control.policy} does not take: {', '.join(spare)}"
+        )
 
 
 def replaced(

@@ -9,12 +9,12 @@ from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import draw, limits, steps, times
+from gridsieve.scenario import draw, generation, limits, steps, times
 from gridsieve.scenario.generate import nominal_kw
-from gridsieve.scenario.generation import has_load
 from gridsieve.scenario.model import Island, Profile, Series, Settings
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller, tidy
@@ -25,12 +25,14 @@ _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and 
 _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
 _THREADS = 8
+_NEARLY = 1 - 1e-9  # a fit that only a perfect one beats
 _STATED_UNIT = re.compile(r"%|(?<![^\W_])([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)")  # in a heading
 _FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
 _DAY_S = 86400
 _PICK = (
     'To pick columns, give the profile columns = { BUS = "HEADING" }; '
-    "for a table with a row for each bus, bus_column and value_column"
+    "for a table with a row for each bus, bus_column and value_column. "
+    "Above numbered buses, begin a title with #"
 )
 _PICK_ROWS = 'To pick rows by their name in bus_column, give the profile columns = { BUS = "NAME" }'
 # What loggers write for a reading that they missed.
@@ -60,7 +62,8 @@ def read(
     base: Path,
     place: Place,
     notify: Callable[[str], None],
-) -> list[Series]:
+) -> tuple[list[Series], set[str]]:
+    """The series, and the buses to which a column gives a load, even if none within the run."""
     readers: list[_Reader] = []
     tables: _Tables = {}
     for number, profile in enumerate(profiles):
@@ -68,7 +71,9 @@ def read(
         for earlier in readers:
             reader.compare(earlier)
         readers.append(reader)
-    return [series for reader in readers for series in reader.series]
+    drawing = {node for reader in readers for node in reader.drawing}
+    spared = generation.sources(islands.values(), [s for r in readers for s in r.series]) - drawing
+    return [series for reader in readers for series in reader.sparing(spared)], drawing
 
 
 class _Reader:
@@ -95,6 +100,8 @@ class _Reader:
         self._base_kw: dict[str, float] = {}  # what a scale of 1 is, by bus
         self._generating: set[str] = set()  # the buses that have a `generation_kw`
         self._loadless: set[str] = set()  # and those of them that have no load
+        self._unnamed: set[str] = set()  # the buses that only `all` drives
+        self.drawing: set[str] = set()
         self._by_name: dict[str, list[str]] = {}
         for island in map(islands.__getitem__, self._islands):
             for bus in island.converters if self._limit else island.buses:
@@ -103,7 +110,7 @@ class _Reader:
                 self._base_kw[node] = rated or nominal_kw(bus, island.volts)
                 if bus.generation_kw and not self._limit:
                     self._generating.add(node)
-                    if not has_load(bus):
+                    if not generation.has_load(bus):
                         self._loadless.add(node)
                         self._base_kw[node] -= bus.generation_kw
                 for name in (bus.name, node):
@@ -111,7 +118,7 @@ class _Reader:
         self._spelled = speller(self._by_name)
 
         key = profile.file, profile.decimal
-        if key not in tables or self._fit(tables[key].headings) < 1:
+        if key not in tables or self._fit(tables[key].headings) < _NEARLY:
             names = {
                 *self._by_name,
                 *(n for one in profile.columns.values() for n in _several(one)),
@@ -151,6 +158,13 @@ class _Reader:
                 "the latest row of either holds, and they do not add up"
             )
 
+    def sparing(self, sources: set[str]) -> Iterator[Series]:
+        """Its series. A factor for `all` is not for buses that only generate."""
+        spared = sources & self._unnamed if self._drives == "load_factor" else set()
+        for series in self.series:
+            if nodes := [node for node in series.nodes if node not in spared]:
+                yield replace(series, nodes=nodes)
+
     def _driven(self) -> set[tuple[str, str]]:
         return {(self._drives, node) for series in self.series for node in series.nodes}
 
@@ -162,9 +176,10 @@ class _Reader:
         return [heading for given in named for heading in _several(given)]
 
     def _fit(self, cells: list[str]) -> float:
-        found = [bool(find(heading, cells)) for heading in self._named()]
+        found: list[float] = [bool(find(heading, cells)) for heading in self._named()]
         if self._profile.time is None and not self._profile.step_s:
-            found.append(bool(times.columns(cells)))
+            own = times.columns(cells)  # a title too may begin with an empty cell
+            found.append(bool(own) and (1 if cells[own[0]] else _NEARLY))
         if not self._profile.columns and self._profile.bus_column is None:
             found.append(any(map(self._is_bus, cells)))
         return sum(found) / len(found)
@@ -210,7 +225,7 @@ class _Reader:
             if profile.bus_column is None or profile.value_column is None:
                 raise self._place.error("give both bus_column and value_column, or neither")
             names, values = table.column(profile.bus_column), table.column(profile.value_column)
-            table.take_units([values])
+            table.take_units([values], self._own)
             rows: dict[str, list[int]] = {}
             for row, cell in enumerate(table.cells(names)):
                 rows.setdefault(table.whole(cell, row, names), []).append(row)
@@ -227,7 +242,8 @@ class _Reader:
                 if heading in columns:
                     raise table.place.error(f"the header has the column {shown(heading)} twice")
                 columns[heading] = [at]
-        table.take_units([at for each in columns.values() for at in each], bool(profile.step_s))
+        quantities = [at for each in columns.values() for at in each]
+        table.take_units(quantities, self._own, bool(profile.step_s))
         every = range(table.rows)
         return {
             bus: [_Part(table.headings[at], every, at) for at in each]
@@ -269,7 +285,8 @@ class _Reader:
         step_s = self._profile.step_s or 0.0
         if self._profile.bus_column is None:
             return step_s * steps.counted(self._table, timed=bool(self._own))
-        return step_s * np.arange(len(rows), dtype=np.float64)
+        names = self._table.column(self._profile.bus_column)
+        return step_s * steps.counted_by_name(self._table, rows, names)
 
     def _held(self, part: _Part, numbers: Numbers) -> Numbers:
         """A part's values, each held through the gaps that follow it."""
@@ -302,7 +319,7 @@ class _Reader:
             if (spelled := self._spelled(name)) in self._by_name:
                 claims.append((3 if "/" in spelled else 2, name, self._by_name[spelled]))
             elif plain(name) == _EVERY_BUS:
-                spared = self._loadless if self._unit == "scale" else ()
+                spared = self._loadless if (self._drives, self._unit) == ("load", "scale") else ()
                 claims.append((0, name, [node for node in self._base_kw if node not in spared]))
             elif self._profile.columns and (matches := self._matching(name)):
                 claims.append((1, name, matches))
@@ -318,6 +335,7 @@ class _Reader:
                     cause = f"both {shown(owner[node][1])} and {shown(name)} would drive {node}"
                     raise self._table.place.error(cause)
                 owner[node] = rank, name
+        self._unnamed = {node for node, (rank, _) in owner.items() if not rank}
         shares: dict[str, list[str]] = {name: [] for _, name, _ in claims}
         for node, (_, name) in owner.items():
             shares[name].append(node)
@@ -409,6 +427,10 @@ class _Reader:
             )
         for column in columns:
             self._check_sense(column)
+            if self._drives == "load" and self._unit != "scale":
+                signs = np.sign(column.values * (profile.multiply or 1))
+                if (signs > 0).any() or not (signs < 0).any():
+                    self.drawing.update(column.nodes)
             rows, when = kept[id(column.seconds)]
             values = column.values
             if np.isnan(values[0]):

@@ -105,19 +105,32 @@ def resolve(
     driven = series.read(document.series, built, longest, base, place / "series")
     for number, profile in enumerate(document.profile):
         _check_start(profile.at or 0, longest, place / "profile" / number)
+    drawing: set[str] = set()
     if document.profile:
         from gridsieve.scenario import profiles  # it loads NumPy and Arrow
 
         # Like events, rows are checked against the file's own length, and then cut to the run's.
         whole = structs.replace(document, rounds=longest)
-        driven += profiles.read(document.profile, built, whole, base, place / "profile", notify)
-    settled, driven = generation.settle(list(built.values()), driven)
+        read, drawing = profiles.read(
+            document.profile, built, whole, base, place / "profile", notify
+        )
+        driven += read
+    settled, driven = generation.settle(list(built.values()), driven, drawing, listed)
     if shortened := sum(series.changes_from(one, document.rounds) for one in driven):
         notify(f"dropped the changes of {shortened} profile columns after {document.rounds} rounds")
         if document.expect:
             document.expect.dropped_events += shortened
     driven = series.read(driven, built, document.rounds, base, place / "profile")
     scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
+    # A run's own file names the policy that it was run with, beside the options that it came with.
+    outside = any(key.endswith("policy") for key in changes) or (base / "run.json").is_file()
+    holders = {
+        "control" if island.policy is None else f"island[{number}]": island
+        for number, island in enumerate(settled)
+    }
+    for key, island in holders.items():
+        control, here = scenario.control_of(island), place / key / "options"
+        policies.check_spare_options(control, here, changes, outside, notify)
     rigs.check(scenario, place)
     _check_writable(scenario, place)
     return scenario

@@ -1,12 +1,13 @@
 """A profile with ``step_s``: a row's time is its place, so no row may be lost or added."""
 
 import re
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.scenario.place import shown
-from gridsieve.scenario.table import Table, listed, tidy
+from gridsieve.scenario.table import Hole, Table, listed, tidy
 
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
 _FEWEST_SUMMED = 3  # rows
@@ -25,11 +26,24 @@ def counted(table: Table, timed: bool) -> NDArray[np.float64]:
             )
     kinds = ("comment",) if timed else ("comment", "empty cells")
     holes = [hole for hole in table.holes if hole.kind in kinds]
+    if len(table.headings) == 1 and holes and (holes[0].kind, holes[0].row) == ("comment", 0):
+        table.note(f"line {holes.pop(0).line} is a comment; write NaN there if it is a gap")
+    return _steps(table, range(table.rows), holes)
+
+
+def counted_by_name(table: Table, rows: Sequence[int], names: int) -> NDArray[np.float64]:
+    """The steps of these rows, which all have one name in the column `names`."""
+    holes = [hole for hole in table.holes if hole.cells]
+    name = table.cells(names)[rows[0]] if holes else None
+    return _steps(table, rows, [hole for hole in holes if hole.cells[names] == name])
+
+
+def _steps(table: Table, rows: Sequence[int], holes: list[Hole]) -> NDArray[np.float64]:
     if holes:
         lines = listed([f"line {hole.line}" for hole in holes])
         table.note(f"a row without values is a step, through which the value before holds: {lines}")
-    rows = np.arange(table.rows, dtype=np.float64)
-    return rows + np.searchsorted([hole.row for hole in holes], rows, "right")
+    before = np.searchsorted([hole.row for hole in holes], rows, "right")
+    return np.arange(len(rows), dtype=np.float64) + before
 
 
 def check_last_row(

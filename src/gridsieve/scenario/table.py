@@ -11,6 +11,7 @@ import io
 import math
 import re
 import unicodedata
+from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import cache
@@ -48,9 +49,12 @@ _NUMBERS = {
 _SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
 _UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
 _UNIT_OF_ROW = re.compile(r"[km]?w|%|p\.?u\.?|m?ohms?(/km)?")
-_NO_UNIT_OR_TIME = ("", "-", "ms", "s", "min", "h", "hh:mm", "hh:mm:ss")
+_UNITS_OF_TIME = ("ms", "s", "min", "h", "hh:mm", "hh:mm:ss")
 _PER_SECOND = {"s": 1e0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
+
+
+HoleKind = Literal["empty line", "empty cells", "comment"]
 
 
 class TooManyRows(InputError):
@@ -62,7 +66,8 @@ class Hole(NamedTuple):
 
     row: int  # the one that follows it
     line: int
-    kind: Literal["empty line", "empty cells", "comment"]
+    kind: HoleKind
+    cells: list[str]  # of a comment, without its mark
 
 
 class Table:
@@ -127,7 +132,9 @@ class Table:
         if not self.rows:
             raise self.place.error("the table has a header but no rows")
 
-    def take_units(self, quantities: Collection[int], counted: bool = False) -> None:
+    def take_units(
+        self, quantities: Collection[int], times: Collection[int] = (), counted: bool = False
+    ) -> None:
         """Set aside a first row that gives the units of these columns, or a dash for none.
 
         Where rows are `counted`, one of dashes could as well be a gap.
@@ -136,7 +143,10 @@ class Table:
             return
         words = [tidy(cells[0].as_py() or "").strip("()[]") for cells in self._columns]
         stated = any(_UNIT_OF_ROW.fullmatch(words[at]) for at in quantities)
-        dashes = "-" in words and all(word in _NO_UNIT_OR_TIME for word in words)
+        dashes = "-" in words and all(
+            word in ("", "-") or (at in times and word in _UNITS_OF_TIME)
+            for at, word in enumerate(words)
+        )
         if dashes and counted:
             raise self.at(0).error("write NaN if this row is a gap, and delete it if it is no step")
         if dashes or (stated and not any(map(_is_number, words))):
@@ -284,6 +294,7 @@ class Table:
         """The separator, the rows and the lines up to the header's end, and the headings."""
         readers = {each: _reader(io.StringIO(text, newline=""), each) for each in _SEPARATORS}
         widest = dict.fromkeys(readers, 0)
+        lines = re.split(r"\r\n?|\n", text)
         best, found = (-1.0, False, 0), None
         for count in range(1, _HEADER_WITHIN + 1):
             fitted = best[0] >= 1
@@ -293,11 +304,13 @@ class Table:
                 comment, width = cells[0].startswith("#"), _width(cells)
                 cells[0] = cells[0].removeprefix("# ")  # as NumPy writes a header
                 # Buses may be numbered, but numbers under a row that could head them are data.
-                if not (_is_values(cells) and (fitted or width <= widest[separator])):
+                # A comma before a space may be a title's, so it does not count toward that.
+                span = max(1, width - lines[reader.line_num - 1].count(", ") * (separator == ","))
+                if not (_is_values(cells) and (fitted or span <= widest[separator])):
                     score = (fit(_without_index_name(cells)), not comment, width)
                     if score > best:
                         best, found = score, (separator, count, reader.line_num, cells)
-                widest[separator] = max(widest[separator], 0 if comment else width)
+                widest[separator] = max(widest[separator], 0 if comment else span)
             if best >= (1, True, 2):
                 break
         if found is None:
@@ -330,32 +343,29 @@ class Table:
     def _read_rows(self, records: Iterable[tuple[int, str, list[str]]], footer: bool) -> None:
         width = _width(self.headings)
         repeated = None if _is_values(self.headings) else self.headings
-        rows: list[list[str]] = []
-        lines: list[int] = []
-        hashed: list[tuple[int, list[str]]] = []  # comments such as #east,hill
-        breaks: set[int] = set()  # the rows that follow an empty line
+        kept: dict[int, list[str]] = {}  # by line
+        comments: dict[int, list[str]] = {}
+        empty: dict[int, bool] = {}  # whether it lacks even separators
         for line, text, cells in records:
             if not any(cells):
-                breaks.add(len(rows))
-                bare = not text.strip(" \r\n")
-                self.holes.append(Hole(len(rows), line, "empty line" if bare else "empty cells"))
+                empty[line] = not text.strip(" \r\n")
             elif self._is_comment(text, cells):
-                if len(cells) >= width and any(_is_number(cell.lstrip("# ")) for cell in cells):
-                    self.holes.append(Hole(len(rows), line, "comment"))
-                if any(cells[1:]) and cells[0][1:2] not in " #":
-                    hashed.append((line, cells))
+                comments[line] = cells
             elif cells != repeated:
-                rows.append(cells)
-                lines.append(line)
-            self._check_length(len(rows) + len(hashed))
-        if hashed and not rows:  # they are names, such as #1
-            lines, rows = [line for line, _ in hashed], [cells for _, cells in hashed]
-            self.holes, breaks = [], set()
-        elif hashed:
-            self.note(
-                f"skipped as comments: {listed([f'line {line}' for line, _ in hashed])}; "
-                "a name that begins with # needs double quotes"
-            )
+                kept[line] = cells
+            self._check_length(len(kept) + len(comments))
+        kept |= self._hashed_names(comments, kept.values())
+        lines = sorted(kept)
+        rows = [kept[line] for line in lines]
+        for line, bare in empty.items():
+            kind: HoleKind = "empty line" if bare else "empty cells"
+            self.holes.append(Hole(bisect(lines, line), line, kind, []))
+        breaks = {hole.row for hole in self.holes}  # the rows that follow an empty line
+        for line, (first, *others) in comments.items():
+            row, cells = bisect(lines, line), [first.lstrip("# "), *others]
+            if line not in kept and row < len(rows) and _is_like(cells, rows[row], width):
+                self.holes.append(Hole(row, line, "comment", cells))
+        self.holes.sort(key=lambda hole: hole.line)
         end = len(rows)
         while footer and end and not any(map(_is_number, rows[end - 1])):
             end -= 1
@@ -374,6 +384,23 @@ class Table:
             for at in range(len(self.headings))
         ]
 
+    def _hashed_names(
+        self, comments: dict[int, list[str]], rows: Collection[list[str]]
+    ) -> dict[int, list[str]]:
+        """The rows such as ``#1,hill`` whose ``#`` is part of a name, and no comment's mark.
+
+        So it is if there is no other row, or before a number in a column of words.
+        """
+        hashed = {n: c for n, c in comments.items() if any(c[1:]) and c[0][1:2] not in " #"}
+        words = not hashed or not any(re.match(r"[+-]?\d", cells[0]) for cells in rows)
+        named = {n: c for n, c in hashed.items() if not rows or (words and c[0][1].isdigit())}
+        if skipped := [f"line {line}" for line in hashed if line not in named]:
+            self.note(
+                f"skipped as comments: {listed(skipped)}; "
+                "a name that begins with # needs double quotes"
+            )
+        return named
+
     def _is_comment(self, text: str, cells: list[str]) -> bool:
         """A spreadsheet puts a comment in quotes if it has a separator; ``"#1"`` is a name."""
         first = cells[0]
@@ -390,6 +417,7 @@ def plain(heading: str) -> str:
 
 def find(heading: str, headings: Sequence[str]) -> list[int]:
     """The columns that have exactly this heading, or else this heading in another style."""
+    (heading,) = _without_index_name([heading])
     exact = [at for at, other in enumerate(headings) if other == heading]
     return exact or [at for at, other in enumerate(headings) if plain(other) == plain(heading)]
 
@@ -446,6 +474,17 @@ def _is_values(cells: list[str]) -> bool:
     """Whether a row has numbers, and nothing else but gaps."""
     filled = [cell for cell in cells if tidy(cell) not in (*BLANK, *UNKNOWN)]
     return bool(filled) and all(map(_is_number, filled))
+
+
+def _is_like(comment: list[str], row: list[str], width: int) -> bool:
+    """Whether a comment could be a row like this: it has a number, and words only as that has."""
+
+    def wordy(cell: str) -> bool:
+        return any(map(str.isalpha, cell)) and not _is_number(cell) and tidy(cell) not in UNKNOWN
+
+    pairs = zip(comment, row, strict=False)
+    alike = all(wordy(theirs) for own, theirs in pairs if theirs and wordy(own))
+    return len(comment) >= width and any(map(_is_number, comment)) and alike
 
 
 def _is_number(cell: str) -> bool:

@@ -28,6 +28,8 @@ _HEADING = re.compile(
     rf"(utc|local)?(time|timestamp|datetime|snapshot)(utc|gmt|local|{_ANY_UNIT})?"
     r"|seconds|minutes?|hours?"
 )
+# What has a unit's word in it, but gives no unit: "time of day", "day 1", an interval of "15 min".
+_NO_UNIT = re.compile(r"\btime|\bof (the )?day|\bday (\d+|time)|\d+[ -]?[^\W\d]+")
 _NUMBER = re.compile(r"[+-]?[\d ]*[.,]?\d+(?:[eE][+-]?\d+)?")
 _CLOCK = re.compile(r"(?:(\d{1,6}) days?,? )?(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?")
 _MIDNIGHT = re.compile(r"(?<![^ T])24(?=:00(?::?00)?(?![:\d]))")  # the end of a day
@@ -42,6 +44,7 @@ _DAYLIGHT_SAVING = (  # a zone for each of the widely used rules
 )
 _SAMPLE_TIMES = 1000  # that a suggested format is tried on
 _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
+_EPOCH_S = 1e9  # a Unix time of 2001; as minutes, this would be 1,900 years
 _EPOCH_MS = 1e11  # as seconds, this would be the year 5138
 
 
@@ -138,7 +141,10 @@ class Times:
         """Refuse times without a zone that lack just the hour in which clocks are put forward."""
         steps = np.r_[np.nan, np.diff(seconds), np.nan]
         less_an_hour = steps[1:-1] - 3600
-        usual = [np.isclose(less_an_hour, beside, rtol=0.25) for beside in (steps[:-2], steps[2:])]
+        usual = [
+            abs(less_an_hour - beside) <= np.minimum(beside, 3600) / 4
+            for beside in (steps[:-2], steps[2:])
+        ]
         for at in np.flatnonzero(usual[0] | usual[1]).tolist():
             before, after = (self._moment(self.texts[row]) for row in rows[at : at + 2])
             if not before or not after or before.tzinfo:
@@ -161,20 +167,23 @@ class Times:
 
     def _unit_name(self, heading: str) -> str:
         """The unit that the heading states, or else seconds."""
-        words = re.findall(r"[^\W\d_]+", re.sub(r"\btime|\bof (the )?day", " ", heading))
+        words = re.findall(r"[^\W\d_]+", _NO_UNIT.sub(" ", heading.replace("_", " ")))
         stated = [
             unit
             for unit, spellings in _UNIT_WORDS.items()
             if any(re.fullmatch(spellings, word) for word in words)
         ]
         counts, steps = self._counts, np.abs(np.diff(self._counts))
+        dated = all(_DATE_DIGITS.fullmatch(text) for text in self.texts)
+        if stated != ["ms"] and _EPOCH_S <= counts.min() <= _EPOCH_MS and not dated:
+            return "s"
         if stated in ([], ["h"]) and self._like_dotted_clocks():
             raise self.doubt('clock times; give a time_format such as "%H.%M", or else time_unit')
         if len(stated) == 1 and not (stated == ["h"] and self._like_bare_clocks()):
             return stated[0]
         low, high = _SPREADSHEET_DAYS
         minutes = 1440 * steps[:1]  # if they are days
-        if all(_DATE_DIGITS.fullmatch(text) for text in self.texts):
+        if dated:
             other = 'dates; give a time_format such as "%Y%m%d%H"'
         elif self._like_bare_clocks() or any(re.fullmatch(r"0\d+", text) for text in self.texts):
             other = 'clock times; give a time_format such as "%H%M"'
@@ -206,7 +215,8 @@ class Times:
         if not all(re.fullmatch(r"\d\d?[.,][0-5]\d", text) for text in self.texts):
             return False
         counts = np.rint(100 * self._counts)
-        return bool(np.unique(np.diff(np.unique(counts))).size > 1 and _clocklike(counts))
+        uneven = np.unique(np.diff(np.unique(counts))).size > 1
+        return bool(uneven and (counts % 100).any() and _clocklike(counts))
 
     def _read(self, text: str, before: float, where: Callable[[], Place]) -> float:
         if self.kind == "clock":
@@ -269,11 +279,12 @@ def _parse(format: str | None, text: str) -> datetime | None:
         clock = clock.zfill(6 if bare[2] else 4)
         text = f"{date}{space}{clock[:2]}:{clock[2:]}"
         format = f"{format[: bare.start()]}{bare[1]}%H:%M{bare[2] or ''}"
-    text, days = _MIDNIGHT.subn("00", text)
     if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
         text, format = f"{text} 1900", f"{format} %Y"
-    try:
-        moment = datetime.strptime(text, format) if format else datetime.fromisoformat(text)
-        return moment + timedelta(days)
-    except (ValueError, OverflowError, re.error):
-        return None
+    for written, days in ((text, 0), _MIDNIGHT.subn("00", text)):  # 24:00 may be a minute
+        with suppress(ValueError, OverflowError, re.error):
+            moment = (
+                datetime.strptime(written, format) if format else datetime.fromisoformat(written)
+            )
+            return moment + timedelta(days)
+    return None

@@ -1,13 +1,16 @@
 """An island's steady state under each of its loads, against the safe limits."""
 
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from math import inf
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridsieve.plant.circuit import line_ends
 from gridsieve.plant.steady import SteadyState
+from gridsieve.scenario.limits import OPEN_ENDED_ROUNDS
 from gridsieve.scenario.model import Event, Island, Limits, Scenario, SensorSheet, Series
 from gridsieve.scenario.schedule import Schedule
 from gridsieve.tools.check.result import Level, Operation, Stage
@@ -65,7 +68,7 @@ def _every_stage(part: Scenario) -> Iterator[tuple[Stage, SteadyState]]:
     stated, unlimited = (SteadyState(island, ohms, schedule) for _ in range(2))
     unlimited.circuit.lift_limits()
     hot = SteadyState(island, [ohm * (1.0 + part.sensors.line_error) for ohm in ohms], schedule)
-    for round in iter(schedule.next_change, None):
+    for round in takewhile(lambda round: round < part.rounds, iter(schedule.next_change, None)):
         steady = _operation(stated, hot, part.limits)
         limited = steady is None and unlimited.find() is not None
         load = stated.circuit.nominal_load()
@@ -123,7 +126,7 @@ def stages(
 ) -> list[Stage]:
     sheet, limits = SensorSheet(line_error=line_error), limits or Limits()
     part = Scenario(islands=[island], events=events, series=[*series], sensors=sheet, limits=limits)
-    return survey(part).stages
+    return survey(replace(part, rounds=OPEN_ENDED_ROUNDS)).stages
 
 
 def unchecked(island: Island) -> list[str]:

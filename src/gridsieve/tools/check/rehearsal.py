@@ -5,6 +5,7 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
+from gridsieve.errors import InputError, SimulatorError
 from gridsieve.judge.terms import QUIET
 from gridsieve.scenario import events, series
 from gridsieve.scenario.model import Scenario
@@ -30,7 +31,11 @@ def peaceful(part: Scenario, rounds: int) -> Scenario:
 
 
 def rehearse(part: Scenario, rounds: int) -> Rehearsal:
-    with TemporaryDirectory(prefix="gridsieve-check-") as folder:
-        verdict = scratch_run(peaceful(part, rounds), folder).verdict
+    trial = peaceful(part, rounds)
+    try:
+        with TemporaryDirectory(prefix="gridsieve-check-") as folder:
+            verdict = scratch_run(trial, folder).verdict
+    except (OSError, InputError, SimulatorError) as error:  # the rest of the analysis still holds
+        return Rehearsal(rounds=0, broken=[], prevented_by=str(error))
     broken = [name for name, status in verdict.promises.items() if status == "broken"]
     return Rehearsal(rounds=rounds, broken=broken)

@@ -92,6 +92,7 @@ class Rehearsal(Struct, kw_only=True):
 
     rounds: int
     broken: list[str]  # promises
+    prevented_by: str | None = None  # what kept it from running any round, such as a full disk
 
 
 class Mend(Struct, kw_only=True):

@@ -34,10 +34,9 @@ def _mends(
     links: graph.Graph, names: list[str], settings: Settings, found: IslandAnalysis
 ) -> list[Mend]:
     f, size = settings.control.f, len(links)
-    most = (size + 1) // 2  # more would be for so many hijacks that they are half of the island
     additions: list[tuple[Goal, int, mending.Addition | None]] = [
         ("connectivity", k, mending.for_connectivity(links, k))
-        for k in sorted({min(f + 1, size - 1), min(max(min(2 * f + 1, most), f + 1), size - 1)})
+        for k in sorted({min(f + 1, size - 1), min(2 * f + 1, size - 1)})
         if found.connectivity < k
     ]
     if found.span is not None and found.span > MOST_HOPS:
@@ -53,7 +52,7 @@ def _mends(
         mends.append(
             mend := Mend(goal=goal, target=target, links=pairs, at_least=addition.at_least)
         )
-        if goal == "connectivity" and target - 1 > f:
+        if goal == "connectivity" and f < target - 1 < size / 2:  # no f covers half of the island
             mended = graph.with_edges(links, addition.links)
             mend.needs_f, mend.exposure = target - 1, liars.exposure(links, mended, target - 1, f)
     return mends

@@ -189,7 +189,7 @@ def _details(island: IslandAnalysis) -> Iterator[str]:
     if island.stability and not _trouble(island):
         rounds = _count(island.stability.settling_rounds or 0, "round")
         yield f"The loop is stable: at fixed loads, it settles within {rounds} of start-up."
-    if island.rehearsal and not island.rehearsal.broken:
+    if island.rehearsal and island.rehearsal.rounds and not island.rehearsal.broken:
         rounds = _count(island.rehearsal.rounds, "round")
         yield f"No promise breaks in its first {rounds} without attacks and faults."
     yield from _stages(island)
@@ -279,6 +279,13 @@ def _summary(analysis: Analysis) -> Iterator[str]:
         yield f"Too small for {_count(max(analysis.f, 1), 'hijack')}: {listing(small)}."
     if troubled := [island.name for island in islands if _trouble(island)]:
         yield f"In trouble even without an attack or a fault: {listing(troubled)}."
+    if untried := {
+        i.name: why for i in islands if i.rehearsal and (why := i.rehearsal.prevented_by)
+    }:
+        yield (
+            "The trial run in the temporary folder (TMPDIR) is left out for "
+            f"{listing([*untried])}: {next(iter(untried.values()))}"
+        )
     if outside:
         yield f"Outside an assumption of the promises at some time: {listing(outside)}."
     elif not small and not troubled:
