@@ -22,7 +22,9 @@ def precheck(scenario: Scenario, source: str, *, plug_ins: bool, may_drive: bool
             gate.check(scenario.expect)
         for number, island in enumerate(scenario.islands):
             table = "control" if island.policy is None else f"island[{number}]"
-            policies.check_options(scenario.control_of(island), Place("", table) / "options")
+            control = scenario.control_of(island)
+            own = () if island.policy is None else control.options
+            policies.check_options(control, Place("", table) / "options", own)
         if plug_ins:
             if scenario.rig and not may_drive:
                 raise InputError(f"a [rig] needs a live run on one machine. {SIMULATE}")

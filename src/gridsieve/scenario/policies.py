@@ -1,6 +1,6 @@
 """The built-in policies, and the options that each takes."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from difflib import get_close_matches
 from typing import Any
 
@@ -19,13 +19,21 @@ OPTIONS = {
 _BUILT_IN = sorted({name for names in OPTIONS.values() for name in names})
 
 
-def check_options(control: Control, place: Place) -> None:
-    """Refuse a built-in policy's option that is misspelled, or is no number."""
-    for name, value in control.options.items() if control.policy in OPTIONS else ():
+def check_options(control: Control, place: Place, own: Collection[str]) -> None:
+    """Refuse a built-in policy's option that is misspelled or no number, or that it lacks.
+
+    It may lack those that are not its `own`, as they may be another policy's.
+    """
+    if (taken := OPTIONS.get(control.policy)) is None:
+        return
+    for name, value in control.options.items():
         if name in _BUILT_IN:
             (place / name).convert(value, float)
         elif near := get_close_matches(name, _BUILT_IN, 1, _MISSPELLED):
             raise (place / name).error(f"no such option; did you mean {near[0]}?")
+        if name in own and name not in taken:
+            has = f"has {', '.join(taken)}" if taken else "takes none"
+            raise (place / name).error(f"no such option; the policy {control.policy} {has}")
 
 
 def check_spare_options(
@@ -40,19 +48,17 @@ def check_spare_options(
     It may, if another built-in policy has them, if this one has none to mistake them for, or if
     this one was not the file's own choice.
     """
-    check_options(control, place)
     taken = OPTIONS.get(control.policy, control.options)
     spare = [name for name in control.options if name not in taken]
     given = {
         name
         for key, value in changes.items()
-        if "options" in key.split(".")
+        if key.startswith("control.options")
         for name in (value if isinstance(value, dict) else key.split(".")[-1:])
     }
-    for name in spare:
-        if name in given or not (name in _BUILT_IN or not taken or chosen_outside):
-            has = f"has {', '.join(taken)}" if taken else "takes none"
-            raise (place / name).error(f"no such option; the policy {control.policy} {has}")
+    if taken and not chosen_outside:
+        given.update(name for name in spare if name not in _BUILT_IN)
+    check_options(control, place, given)
     if spare:
         notify(
             f"ignored the file's options that {control.policy} does not take: {', '.join(spare)}"

@@ -123,14 +123,10 @@ def resolve(
     driven = series.read(driven, built, document.rounds, base, place / "profile")
     scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
     # A run's own file names the policy that it was run with, beside the options that it came with.
-    outside = any(key.endswith("policy") for key in changes) or (base / "run.json").is_file()
-    holders = {
-        "control" if island.policy is None else f"island[{number}]": island
-        for number, island in enumerate(settled)
-    }
-    for key, island in holders.items():
-        control, here = scenario.control_of(island), place / key / "options"
-        policies.check_spare_options(control, here, changes, outside, notify)
+    outside = "control.policy" in changes or (base / "run.json").is_file()
+    if any(island.policy is None for island in settled):
+        here = place / "control" / "options"
+        policies.check_spare_options(scenario.control, here, changes, outside, notify)
     rigs.check(scenario, place)
     _check_writable(scenario, place)
     return scenario
