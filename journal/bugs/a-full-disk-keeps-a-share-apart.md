@@ -1,0 +1,7 @@
+# A converter on a full disk keeps its true share apart
+
+The fuzzer found it. The node may not move, and the others restore the voltage instead of matching it.
+
+**Open.** [Following the frozen node](../last-kinds.md) mended half, and let any liar move the mean. There was no new attempt. The board's new `leeway` could carry such a shift.
+
+The expected failure is the kept case of this name.

@@ -1,0 +1,7 @@
+# Healthy readings run out on long, slow paths, and liars draw the voltage out of `range`
+
+A model that reviewed the controller found it, with links 5 rounds late at 19% loss.
+
+**Open.** The wait of one flood before any widening toward nominal did not mend either test. The shorter heartbeat is still untried.
+
+The expected failure is `test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_range`, with its twin for a bare majority.
