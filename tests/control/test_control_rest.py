@@ -195,3 +195,19 @@ def test_a_node_with_the_most_links_can_still_doubt_each_far_end():
     )
     grid = commission.sites(scenario, scenario.islands[0])[0].grid
     assert set(grid.wired[0]) <= set(grid.witnessed[0])
+
+
+def test_noisy_voltmeters_in_two_halves():
+    loads = dict(zip("abcdef", (50, 10, 20, 10, 40, 40), strict=True))
+    tables = written(loads, chain("abcdef", 0.04), event(0, "cut", "acf"))
+    assert attempt(gridsieve.build(tables | {"sensors": {"voltage_noise": 0.002}})).failures == []
+
+
+def test_a_cut_off_pair_of_slow_converters_keeps_up():
+    lines = [("a", "b", 0.01616), ("a", "c", 0.02137), ("a", "d", 0.02217), ("a", "e", 0.02071)]
+    tables = written(dict.fromkeys("abcde", 0), lines, event(0, "cut", "be"), droop=0.02)
+    sizes = (294, 578), (40, 86), (144, 31), (48, 143), (361, 796)
+    for bus, (kw, amperes) in zip(tables["island"][0]["buses"], sizes, strict=True):
+        bus |= {"rating_kw": kw, "load_a": amperes}
+    tables |= lag(100) | {"sensors": {"current_noise": 0.005}}
+    assert attempt(gridsieve.build(tables)).failures == []

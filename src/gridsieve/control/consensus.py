@@ -138,7 +138,8 @@ class Estimator:
             low = min(low, board.vouched_low())
         elif board.median_share > max(high, share):
             high = max(high, board.vouched_high())
-        reach = REACH_SHARE + self._grid.gains.noise_room(message.sender)
+        gains = self._grid.gains  # what the damping takes of a move must not slow a creep further
+        reach = REACH_SHARE / gains.pace + gains.noise_room(message.sender)
         message.room_down, message.room_up = -reach, reach
         if not doubts_itself:  # or a broken sample that passes by chance could kick the island
             # The links vouch for nothing at a hijacked node, whose converter is on the grid too.
