@@ -9,4 +9,6 @@ The message's `reference` says what is under way, so the wire is unchanged and n
 I did not build two other designs. Inverting the lag leaves a wild setpoint if the node crashes in mid-move, and is unstable if a real converter is quicker than its data sheet.
 Steering the reference with no overdrive is safe, but makes the filter as slow as the converter.
 
+The damping also slowed a minority's creep, until a cut-off pair could not keep up with the others. A model that tested the change found that. The creep now makes up for it: `test_a_cut_off_pair_of_slow_converters_keeps_up`.
+
 The test is `test_slow_converters`. [The law on any data sheet](../law-on-any-data-sheet.md) has the costs.

@@ -278,7 +278,6 @@ def test_a_mended_node_is_trusted_in_time_although_its_doubters_are_cut_off():
     assert attempt(island("ambnc", "am mb mn ab bc ac", events, 700)).promises["caught"] == "held"
 
 
-@miss("on the slowest links a healthy reading runs out just before the next arrives")
 def test_a_bare_majority_on_slow_and_lossy_links_keeps_the_voltage_in_range():
     gang, healthy = [f"g{k}" for k in range(31)], [f"h{k}" for k in range(33)]
     spine, hubs = healthy[:5], healthy[5:13]

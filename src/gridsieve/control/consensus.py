@@ -107,9 +107,9 @@ class Estimator:
         doubts_itself = message.flags & SENSOR_FAULT != 0
         restores = board.majority and not doubts_itself
         self._lift += ease * ((1.0 if restores else 0.0) - self._lift)
-        common = board.common_voltage
-        self._low_voltage += ease * (min(board.low_voltage, common) - self._low_voltage)
-        self._high_voltage += ease * (max(board.high_voltage, common) - self._high_voltage)
+        lowest, highest, common = self._voltage_interval(board, round)
+        self._low_voltage += ease * (min(lowest, common) - self._low_voltage)
+        self._high_voltage += ease * (max(highest, common) - self._high_voltage)
 
         # The wires show a load step at once and the board later, so only a gap that has lasted
         # is followed in full.
@@ -152,13 +152,24 @@ class Estimator:
         unsure.widen(round, max(high, share), min(low, share))
         low, high = min(board.low_share, unsure.high), max(board.high_share, unsure.low)
         shares.widen(round, min(low, share), max(high, share))
-        # A node may have come back just as another was hijacked. Until a flood has brought its
-        # reading, the board allows for too few liars. So what rests on that count must outlast one.
-        self._stood.widen(round, board.high_voltage, board.low_voltage)
-        low, high = min(board.sure_low, self._stood.high), max(board.sure_high, self._stood.low)
-        voltages.widen(round, min(low, voltage), max(high, voltage))
+        voltages.widen(round, min(lowest, voltage), max(highest, voltage))
         message.low_voltage, message.high_voltage = voltages.low, voltages.high
         message.low_share, message.high_share = shares.low, shares.high
+
+    def _voltage_interval(self, board: Board, round: i64) -> tuple[float, float, float]:
+        """The safe interval, and a voltage that connected nodes can all report.
+
+        A node may have come back just as another was hijacked. Until a flood has brought its
+        reading, the board allows for too few liars. So what rests on that count must outlast one.
+        """
+        self._stood.widen(round, board.high_voltage, board.low_voltage)
+        low, high = min(board.sure_low, self._stood.high), max(board.sure_high, self._stood.low)
+        common = board.common_voltage
+        if -LARGEST < high < board.high_voltage:
+            common = min(common, high)
+        if board.low_voltage < low < LARGEST:
+            common = max(common, low)
+        return low, high, common
 
     def _temper_far_ends(self, message: Message) -> None:
         """A far end's voltage rests on one line sensor, which may be broken where none can tell.
