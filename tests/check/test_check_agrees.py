@@ -172,3 +172,25 @@ def test_an_event_that_lasts_to_the_end_begins_no_stage_after_it():
     trip = {"at": 10, "until": ROUNDS, "do": "trip", "nodes": ["s/0"]}
     found, _ = analysed(site(*THREE, event=[trip]))
     assert [stage.round for stage in found.stages] == [0, 10]
+
+
+@pytest.mark.parametrize("spike_ms, left", [(20, set()), (400, {"minority"})])
+def test_long_spikes_that_leave_a_node_with_a_hijacked_one_are_foreseen(spike_ms, left, tmp_path):
+    hijack = {"at": 10, "do": "hijack", "attack": "offset", "share": 0.2, "nodes": ["s/0"]}
+    network = {"spike_rate": 0.05, "spike_rounds": 15, "spike_ms": spike_ms}
+    tables = site(*THREE, {"load_kw": 30}, rounds=200, event=[hijack], network=network)
+    run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
+    foreseen = {one.assumption for one in analysed(tables)[0].departures}
+    judged = {one.assumption for one in run.verdict.islands[0].assumptions_left}
+    assert foreseen & JUDGED == judged == left
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first rounds are run")
+def test_a_promise_that_breaks_after_the_trial_run_is_named(tmp_path, monkeypatch):
+    monkeypatch.setattr("gridsieve.tools.check.rehearsal._BUDGET", 0)  # as in a large fleet
+    steps = series("load_kw", 3, [0] * 45 + [0, 105] * 10)
+    tables = site(*THREE, {"load_kw": 1}, rounds=650, series=[steps], island={"droop": 0.1})
+    run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
+    if run.verdict.promises["safe"] != "broken":
+        pytest.fail("the scenario is to break a promise")
+    assert "In trouble" in analysed(tables)[1]

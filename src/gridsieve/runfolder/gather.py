@@ -235,7 +235,7 @@ def _write_tables(
         whole.gaps.rows |= remainder.gaps.rows
         whole.gaps.samples |= remainder.gaps.samples
         whole.gaps.plant |= remainder.gaps.plant
-    hits, faults = tables.hits(scenario, rounds), list(_long_spikes(scenario, rounds))
+    hits, faults = tables.hits(scenario, rounds), list(long_spikes(scenario, rounds))
     if live:
         hits, measured_faults, failures = measured.measure(scenario, history, whole.gaps, hits)
         faults += measured_faults
@@ -281,7 +281,7 @@ def _convert(task: _Task) -> list[series.Remainder]:
     return remainders
 
 
-def _long_spikes(scenario: Scenario, rounds: dict[str, int]) -> Iterator[Fault]:
+def long_spikes(scenario: Scenario, rounds: dict[str, int]) -> Iterator[Fault]:
     """The weather follows from the seed, so no engine needs to log it."""
     if weather.can_spike_long(scenario):
         for part in outfit.split(scenario):

@@ -7,8 +7,10 @@ import numpy as np
 
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.grid import LOADING, Loads, StatedGrid
+from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.setting import MOST_CONTROLLERS, Setting
 from gridsieve.judge.terms import HOPS, NEVER, Array
+from gridsieve.runfolder.gather import long_spikes
 from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.conditions import changes
 from gridsieve.scenario.model import Limits, Scenario
@@ -33,7 +35,15 @@ def _foreseen(part: Scenario) -> Setting:
         for node in dict.fromkeys(event.named)
     ]
     hits.sort(key=lambda hit: hit[:3])
-    return Setting(Case(Path(), part, RunInfo(engine="virtual"), part.rounds, hits=hits))
+    faults = []
+    # Long spikes follow from the seed, and may leave a node alone with compromised ones.
+    if not part.open_ended and any(hit.event.kind.compromises for hit in hits):
+        faults = [
+            FaultSpan(one.kind, one.round, one.until or NEVER, one.node, one.peer or "")
+            for one in long_spikes(part, {part.islands[0].name: part.rounds})
+        ]
+    run = RunInfo(engine="virtual")
+    return Setting(Case(Path(), part, run, part.rounds, faults=faults, hits=hits))
 
 
 def _event_states(part: Scenario) -> Iterator[tuple[int, State]]:
