@@ -26,6 +26,7 @@ from gridsieve.runfolder import folders, log, manifest, raw
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import PublicKeys
 from gridsieve.runfolder.segment import Segment, SegmentKey
+from gridsieve.tools.explain import explain
 
 SCENARIO = pair()
 KILLED = 9
@@ -155,6 +156,54 @@ def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path
     named = manifest.problems(own)
     gather(own, [save(tmp_path / "more", host(1))] * more)
     assert manifest.problems(own) == named != []
+
+
+def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
+    own = tmp_path / "own"
+    for node in "isle/a", "reef/a":
+        put_store(own, node, image(90))
+    gathered(own, host(0) + host(1))
+    backup, other = (shutil.copytree(own, tmp_path / name) for name in ("backup", "other"))
+    shutil.rmtree(own / "state/isle")
+    for folder, at in (own, 2000), (other, 2001):
+        flip(folder / "state/reef/a/store", at)
+    gather(own, [other])
+    assert manifest.problems(own)[0].startswith("state/reef/a/store is damaged")
+    gather(own, [other, backup])
+    assert manifest.problems(own) == []
+
+
+def test_stores_are_not_called_altered_once_host_0_has_rejoined(tmp_path):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    put_store(tmp_path, "isle/a", image(90))
+    assert "store is damaged" in manifest.problems(tmp_path)[0]
+    save(tmp_path, host(0, range(60, 100), end=None))
+    (problem,) = manifest.problems(tmp_path)
+    assert "gridsieve gather" in problem
+    with folders.running(tmp_path):
+        found = explain(tmp_path, "isle/b")
+    assert (found.exit_code, "still going on" in found.unfinished) == (3, True)
+
+
+def test_an_earlier_part_is_found_beside_that_of_a_later_run(tmp_path):
+    own, out = save(tmp_path / "own", host(0)), tmp_path / "out"
+    save(out / "host-1", host(1), "a later run")
+    with pytest.raises(InputError, match="another run"):
+        gather(own, [out])
+    save(out / "earlier-0123-host-1", host(1))
+    assert gather(own, [out]).complete
+
+
+def test_a_folder_that_was_called_complete_despite_a_restart_takes_its_logs_again(tmp_path):
+    own, said = tmp_path / "own", []
+    segments = host(0) + host(1, range(25), end="interrupted") + host(1, range(50, 100))
+    info = gathered(own, segments)
+    msgspec.structs.replace(info, complete=True, segments=[]).save(own, sync=False)
+    shutil.rmtree(own / "records")
+    manifest.write(own, sync=False)
+    assert gather(own, [save(tmp_path / "part", segments)], note=said.append) == info
+    assert said == []
 
 
 def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):

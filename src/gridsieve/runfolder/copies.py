@@ -76,6 +76,15 @@ def keep(
     return {}
 
 
+def restore(folder: Path, lost: dict[str, str], parts: list[Path], *, sync: bool) -> None:
+    """Put back each store, of these files and digests, of which a part has a true copy."""
+    for name in (name for name in lost if name.startswith("state/")):
+        found = (data for part in parts for data in _read(part / name))
+        if (data := next((one for one in found if _digest(one) == lost[name]), None)) is not None:
+            folders.make((folder / name).parent, sync=sync)
+            folders.replace(folder / name, data, sync=sync)
+
+
 def _name(node: str) -> str:
     return f"state/{node}/{store.FILE_NAME}"
 

@@ -29,10 +29,10 @@ from gridsieve.runfolder import (
 from gridsieve.runfolder import draft as drafts
 from gridsieve.runfolder.copies import Copy, Disk
 from gridsieve.runfolder.history import History
-from gridsieve.runfolder.info import RunInfo
+from gridsieve.runfolder.info import RunInfo, saved_info
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import AFTER_THE_END, Fault, SegmentKey, Start, from_spans
-from gridsieve.runfolder.sources import Sources, find, saved_info, saved_keys
+from gridsieve.runfolder.sources import Sources, find, saved_keys
 from gridsieve.scenario.model import Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
@@ -78,6 +78,7 @@ def gather(
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
     if not found.entries and (listed or kept.rounds_run or kept.format == 1):
+        copies.restore(folder, {name: listed[name] for name in altered}, found.folders, sync=sync)
         return kept
     restarts = any(first for _, first in found.history.incarnations)  # 0.2.0 could overlook one
     if kept.complete and listed and not restarts and not manifest.problems(folder):
@@ -134,7 +135,8 @@ def _make(
     scenario = scenario or _read_scenario(draft)
     history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
     as_run, info = history.as_run(scenario), history.info(scenario)
-    if before is not None and before.complete and not info.complete:
+    whole = info.complete or history.is_whole_but_for_restarts
+    if before is not None and before.complete and not whole:
         return None
     info.gone = list(losses.gone(history, scenario.round_ms))
     if as_run is not scenario:

@@ -119,6 +119,13 @@ class History:
         """How far the run got: as far as any host's log."""
         return self._rounds
 
+    @property
+    def is_whole_but_for_restarts(self) -> bool:
+        """Format 2 folders without ``segments`` may call such a run complete."""
+        lives, hosts = self.incarnations.values(), self.start.hosts if self.start else []
+        ended = len(self._final) == len(hosts) and not any(own.holes for own in lives)
+        return ended and any(own.first_round for own in lives)
+
     def as_run(self, scenario: Scenario) -> Scenario:
         """The scenario of round 0, with the events that were injected, and with its real end."""
         for number in sorted(self.injected):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -68,6 +69,12 @@ class PublicKeys(msgspec.Struct):
 
     def save(self, out: Path, *, sync: bool = True) -> None:
         folders.replace(out / "keys.json", as_json(self), sync=sync)
+
+
+def saved_info(folder: Path) -> RunInfo | None:
+    with suppress(OSError, ValueError):
+        return msgspec.json.decode((folder / "run.json").read_bytes(), type=RunInfo)
+    return None
 
 
 def as_json(content: object) -> bytes:

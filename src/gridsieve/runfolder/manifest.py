@@ -15,7 +15,9 @@ from typing import TypeVar
 
 import msgspec
 
-from gridsieve.runfolder import folders, names
+from gridsieve.runfolder import folders, log, names
+from gridsieve.runfolder.info import saved_info
+from gridsieve.runfolder.segment import AFTER_THE_END
 
 FILE_NAME = names.MANIFEST
 TABLES = names.TABLES
@@ -73,8 +75,22 @@ def problems(folder: Path) -> list[str]:
         return [f"{FILE_NAME} is damaged"]
     digests = _parse(text)
     foreign = [name for name in _records(folder) if name not in digests]
-    found = differences(folder, digests).values()
-    return [*found, *(f"{name} was not written by the run" for name in foreign)]
+    found = differences(folder, digests)
+    found |= {name: f"{name} was not written by the run" for name in foreign}
+    others = [problem for name, problem in found.items() if not name.startswith("state/")]
+    if len(others) < len(found) and is_outdated(folder):
+        return [_unfinished(folder, "outdated"), *others]
+    return list(found.values())
+
+
+def is_outdated(folder: Path) -> bool:
+    """Whether host 0 has rejoined since the folder was gathered, and so has written its stores."""
+    info = saved_info(folder)
+    known = {(host, first) for host, first, _, _ in info.segments} if info else set()
+    return bool(known) and any(
+        key.host == 0 and key.incarnation < AFTER_THE_END and (0, key.incarnation) not in known
+        for key in log.index([folder])
+    )
 
 
 def listed(folder: Path) -> dict[str, str]:
@@ -112,12 +128,12 @@ def can_be_gathered(folder: Path) -> bool:
     return any(folder.glob("records/*.log")) or (folder / names.DRAFT / FILE_NAME).exists()
 
 
-def _unfinished(folder: Path) -> str:
+def _unfinished(folder: Path, flaw: str = "missing") -> str:
     if folders.is_running(folder):
         return "the run is still going on, and has no tables until it ends"
     if can_be_gathered(folder):
         command = shlex.join(["gridsieve", "gather", os.path.abspath(folder)])
-        return f"{FILE_NAME} is missing: the run was cut short. To finish its folder: {command}"
+        return f"{FILE_NAME} is {flaw}: the run was cut short. To finish its folder: {command}"
     return f"{FILE_NAME} is missing"
 
 

@@ -13,7 +13,7 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.runfolder import draft, folders, log, names
 from gridsieve.runfolder.history import History
-from gridsieve.runfolder.info import PublicKeys, RunInfo
+from gridsieve.runfolder.info import PublicKeys, saved_info
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import SegmentKey
@@ -39,12 +39,6 @@ def mark_of(folder: Path) -> Mark | None:
     return found
 
 
-def saved_info(folder: Path) -> RunInfo | None:
-    with suppress(OSError, ValueError):
-        return msgspec.json.decode((folder / "run.json").read_bytes(), type=RunInfo)
-    return None
-
-
 def saved_keys(folder: Path) -> PublicKeys:
     with suppress(OSError, ValueError):
         return msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
@@ -60,11 +54,15 @@ def find(folder: Path, parts: Sequence[Path]) -> Sources:
         if not any(one in marks for one in (part, *part.glob("host-*/"))):
             _check_unnamed_part(part)
     ours = next(iter(marks.values()), None)
-    for source, mark in marks.items():
-        if ours and (other := difference(Mark(run=ours.run), mark)):
-            raise InputError(f"{source}: this is of {other}, as {next(iter(marks))} shows")
     earlier = _marks([one for up in given for one in _within(up, "earlier-*-host-*")])
-    marks |= {one: mark for one, mark in earlier.items() if ours and mark.run == ours.run}
+    earlier = {one: mark for one, mark in earlier.items() if ours and mark.run == ours.run}
+    reused = {one.parent for one in earlier}  # a later run has taken the place of ours there
+    for source, mark in list(marks.items()):
+        if ours and (other := difference(Mark(run=ours.run), mark)):
+            if source in given or source.parent not in reused:
+                raise InputError(f"{source}: this is of {other}, as {next(iter(marks))} shows")
+            del marks[source]
+    marks |= earlier
 
     sources = list(dict.fromkeys([folder, *marks]))
     entries = log.index(sources)

@@ -12,6 +12,7 @@ from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import Recorder, read_stores
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, sources
+from gridsieve.runfolder.info import saved_info
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
@@ -88,7 +89,7 @@ class Past(NamedTuple):
 
 def check_folder(part: Part, out: Path) -> None:
     """If ``out`` holds a run, that must be an unfinished one of these hosts."""
-    saved, info = PartFile(part.folder).saved, sources.saved_info(out)
+    saved, info = PartFile(part.folder).saved, saved_info(out)
     ours = info is not None and info.mark is not None and info.mark.hosts == part.names
     done = saved is not None and (saved.collected if part.host else saved.ended)
     finished = (info is not None and info.complete) or (done and _is_judged(out))

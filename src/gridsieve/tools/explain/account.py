@@ -169,7 +169,9 @@ def _open(folder: Path, flaws: list[str]) -> Archive:
 def _is_unfinished(folder: Path) -> bool:
     sealed = (folder / manifest.FILE_NAME).exists() or manifest.is_format_1(folder)
     running = folder.is_dir() and folders.is_running(folder)
-    return not sealed and (running or manifest.can_be_gathered(folder))
+    return (not sealed or manifest.is_outdated(folder)) and (
+        running or manifest.can_be_gathered(folder)
+    )
 
 
 def _scheduled(dossier: Dossier, scenario: Scenario) -> Dossier:
