@@ -16,5 +16,7 @@ no fault.
 I tried writing the log by the clock, but the first slow round can follow many quick ones. A signal now makes the worker leave its round and log
 the rest; it is killed only if native code ignores that.
 
+A second tester saw a plug-in's `except Exception` catch that signal's error and mark honest nodes. It is a `BaseException` now.
+
 **Test.** `tests/firmware/test_gate.py::test_a_timeout_holds_against_slow_code_on_the_virtual_engine`;
 `tests/firmware/test_program.py::test_an_answer_that_comes_byte_by_byte_has_no_more_time`.

@@ -11,12 +11,12 @@ import hashlib
 import importlib
 import inspect
 import io
+import itertools
 import keyword
 import pickle
 import re
 import sys
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -77,24 +77,40 @@ def as_source(plug_in: type) -> Source:
 def load(encoded: bytes) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
     copy, state = pickle.loads(base64.b64decode(encoded))
-    for (module, *owners, name), value in state.items():
-        with suppress(ImportError, AttributeError):  # a file that was edited may lack its owner
-            owner = functools.reduce(getattr, owners, importlib.import_module(module))
-            if not _is_same(_own(owner).get(name), value):
-                imports.replace(owner, name, pickle.loads(value.pickled))
+    for module, values in itertools.groupby(state.items(), lambda item: item[0][0]):
+        try:
+            differing = list(_differing(module, values))
+        except Exception:
+            continue  # one of them cannot come here, and half a module's state could be unsound
+        for owner, name, value in differing:
+            imports.replace(owner, name, value)
     original = _originals.get(copy.fingerprint)
     return original if _is_same(original, copy) else pickle.loads(copy.pickled)
 
 
+def _differing(
+    module: str, values: Iterable[tuple[Names, _Copy]]
+) -> Iterator[tuple[object, str, object]]:
+    for (_, *owners, name), value in values:
+        try:
+            owner = functools.reduce(getattr, owners, importlib.import_module(module))
+        except AttributeError:
+            continue  # its file was edited
+        if not _is_same(_own(owner).get(name), value):
+            yield owner, name, pickle.loads(value.pickled)
+
+
 def _state(modules: set[str]) -> dict[Names, _Copy]:
-    """What these local modules hold, and those that they import. What cannot be pickled, such as
-    a C library, is left to the import."""
+    """What these local modules hold, and those that they import. Of what cannot be pickled,
+    such as a C library, only the type is kept."""
     local, state = imports.local_modules(), {}
     reached = (imports.local_imports(Path(str(local[name].__file__))) for name in modules)
     for module in sorted(modules.union(*reached) & local.keys()):
         for names, value in _values(local[module], (module,)):
-            with suppress(Exception):
+            try:
                 state[names] = _copy(value)
+            except Exception:
+                state[names] = _Copy(b"", type(value).__qualname__, set())
     return state
 
 
@@ -114,9 +130,10 @@ def _own(owner: object) -> dict[str, Any]:
 
 
 def _is_same(value: object, copy: _Copy) -> bool:
-    with suppress(Exception):
+    try:
         return _fingerprint(value) == copy.fingerprint
-    return False
+    except Exception:
+        return type(value).__qualname__ == copy.fingerprint
 
 
 def _copy(value: object) -> _Copy:

@@ -167,12 +167,18 @@ def test_a_timeout_holds_against_slow_code_on_the_virtual_engine(shell, seconds)
 
 
 def test_the_rounds_that_slow_code_has_finished_are_judged_after_a_stop(shell):
-    slow = "if own.round >= 30: open(f'round-{own.round}', 'w').close(); time.sleep(9)"
+    slow = """if own.round >= 30:
+            try:
+                open(f"round-{own.round}", "w").close()
+                time.sleep(9)
+            except Exception:
+                open("caught", "w").close()"""
     (shell.folder / "slow.py").write_text(SLOW_POLICY.replace("time.sleep(0.2)", slow))
     with shell.start(*VIRTUAL, "--policy=slow.py:Slow", "--json") as process:
         eventually((shell.folder / "round-30").exists)
         process.terminate()
         assert json.loads(process.communicate()[0])["rounds_run"] == 30
+    assert not (shell.folder / "caught").exists()
 
 
 def test_a_sweep_holds_each_run_against_the_gate(shell):

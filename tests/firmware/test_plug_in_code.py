@@ -147,6 +147,23 @@ def test_a_class_whose_module_holds_a_c_library_is_imported(script):
     assert script(body) == "[7.0]"
 
 
+@pytest.mark.serial
+def test_a_module_that_loads_a_c_library_on_first_use_loads_it_again(script, tmp_path):
+    lazy = """
+import ctypes
+loaded, libc = False, None
+
+def library():
+    global loaded, libc
+    if not loaded:
+        loaded, libc = True, ctypes.CDLL(None)
+    return libc
+"""
+    (tmp_path / "detector.py").write_text(DETECTOR.replace("* LIMIT", "* library().abs(-7)") + lazy)
+    body = "import detector; detector.library(); print(used(detector.Mine))"
+    assert script(body, engine="live") == "[7.0]"
+
+
 def test_a_file_is_run_afresh_with_what_it_imports(script):
     body = """
         Path("tuning.py").write_text("LIMIT = 2.0")

@@ -27,6 +27,10 @@ _SYNC_S = 2.0
 _COLLECT_AFTER = 100_000  # new objects, which is more than an island of 64 comes to hold
 
 
+class GivenUp(BaseException):
+    """Raised by a signal in a round that takes too long. No plug-in's handler is meant for it."""
+
+
 class Watcher(Protocol):
     def advanced(self, number: int, rounds: int) -> None: ...
 
@@ -85,7 +89,7 @@ def run_island(job: Job, number: int, watcher: Watcher, position: Any = None) ->
                 world.start()
                 began = time.thread_time()
             _run_window(world, number, watcher, 0.0 if job.foreign else wait_s)
-        except SimulatorError as error:
+        except (SimulatorError, GivenUp) as error:
             segment.failures, segment.failed_round = [str(error)], world.round
             watcher.stop()
         finally:

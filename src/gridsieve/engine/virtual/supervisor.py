@@ -18,7 +18,7 @@ from typing import Any
 
 from gridsieve import plugins
 from gridsieve import workers as pools
-from gridsieve.engine.virtual.island import Job, Watcher, log_failure, run_island
+from gridsieve.engine.virtual.island import GivenUp, Job, Watcher, log_failure, run_island
 from gridsieve.engine.virtual.world import NODES
 from gridsieve.errors import SimulatorError
 from gridsieve.scenario.model import Scenario
@@ -66,7 +66,7 @@ class _Worker:
         """Leave a round that takes too long. Unlike after a kill, the earlier ones are logged."""
         if position := self.position[0]:
             signal.signal(_GIVE_UP, signal.SIG_IGN)
-            raise SimulatorError(f"{_culprit(part, position)[1]} did not return in time to stop")
+            raise GivenUp("{}: {} did not return in time to stop".format(*_culprit(part, position)))
 
     def advanced(self, number: int, rounds: int) -> None:
         self._far.send(("advanced", number, rounds))
