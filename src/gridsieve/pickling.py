@@ -11,12 +11,11 @@ import hashlib
 import importlib
 import inspect
 import io
-import itertools
 import keyword
 import pickle
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -70,47 +69,53 @@ def as_source(plug_in: type) -> Source:
         f"from {__name__} import load",
         f"{plug_in.__name__} = load({base64.b64encode(pickle.dumps((copy, state)))!r})\n",
     ]
-    fingerprints = [(names, value.fingerprint) for names, value in sorted(state.items())]
+    fingerprints = sorted((names, one.fingerprint) for aliases, one in state for names in aliases)
     return Source("\n".join(lines).encode(), _fingerprint([copy.fingerprint, fingerprints]))
 
 
 def load(encoded: bytes) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
     copy, state = pickle.loads(base64.b64decode(encoded))
-    for module, values in itertools.groupby(state.items(), lambda item: item[0][0]):
-        try:
-            differing = list(_differing(module, values))
-        except Exception:
-            continue  # one of them cannot come here, and half a module's state could be unsound
-        for owner, name, value in differing:
-            imports.replace(owner, name, value)
+    try:
+        changes = list(_changes(state))
+    except Exception:
+        changes = []  # one of them cannot come here, and half a state could be unsound
+    for owner, name, value in changes:
+        imports.replace(owner, name, value)
     original = _originals.get(copy.fingerprint)
     return original if _is_same(original, copy) else pickle.loads(copy.pickled)
 
 
-def _differing(
-    module: str, values: Iterable[tuple[Names, _Copy]]
-) -> Iterator[tuple[object, str, object]]:
-    for (_, *owners, name), value in values:
-        try:
-            owner = functools.reduce(getattr, owners, importlib.import_module(module))
-        except AttributeError:
-            continue  # its file was edited
-        if not _is_same(_own(owner).get(name), value):
-            yield owner, name, pickle.loads(value.pickled)
+def _changes(state: list[tuple[list[Names], _Copy]]) -> Iterator[tuple[object, str, object]]:
+    """What to set where. All the names of one object get one object again."""
+    for aliases, copy in state:
+        places = []
+        for module, *owners, name in aliases:
+            with suppress(AttributeError):  # its file was edited
+                owner = functools.reduce(getattr, owners, importlib.import_module(module))
+                places.append((owner, name, _is_same(_own(owner).get(name), copy)))
+        if not all(same for *_, same in places):
+            value = pickle.loads(copy.pickled)
+            for owner, name, _ in places:
+                if _own(owner).get(name, copy) is not value:  # as None or an Enum's member is
+                    yield owner, name, value
 
 
-def _state(modules: set[str]) -> dict[Names, _Copy]:
-    """What these local modules hold, and those that they import. Of what cannot be pickled,
-    such as a C library, only the type is kept."""
-    local, state = imports.local_modules(), {}
+def _state(modules: set[str]) -> list[tuple[list[Names], _Copy]]:
+    """What these local modules hold, and those that they import. Of what cannot be pickled, such
+    as a lock, only the type is kept."""
+    local = imports.local_modules()
     reached = (imports.local_imports(Path(str(local[name].__file__))) for name in modules)
+    found: dict[int, tuple[list[Names], object]] = {}
     for module in sorted(modules.union(*reached) & local.keys()):
         for names, value in _values(local[module], (module,)):
-            try:
-                state[names] = _copy(value)
-            except Exception:
-                state[names] = _Copy(b"", type(value).__qualname__, set())
+            found.setdefault(id(value), ([], value))[0].append(names)
+    state = []
+    for aliases, value in found.values():
+        try:
+            state.append((aliases, _copy(value)))
+        except Exception:
+            state.append((aliases, _Copy(b"", type(value).__qualname__, set())))
     return state
 
 

@@ -164,6 +164,24 @@ def library():
     assert script(body, engine="live") == "[7.0]"
 
 
+@pytest.mark.serial
+@pytest.mark.parametrize(
+    "same",
+    [
+        "ACTIVE is STRICT",
+        pytest.param(
+            "MODES[0] is STRICT",
+            marks=pytest.mark.xfail(strict=True, reason="each global is pickled by itself"),
+        ),
+    ],
+)
+def test_a_changed_object_is_still_one_object_in_a_live_run(script, tmp_path, same):
+    modes = "class Mode: calls = 0\nSTRICT = ACTIVE = Mode(); MODES = [STRICT]\n"
+    (tmp_path / "detector.py").write_text(modes + DETECTOR.replace("* LIMIT", f"* ({same})"))
+    body = "import detector; detector.ACTIVE.calls += 1; print(used(detector.Mine))"
+    assert script(body, engine="live") == "[1.0]"
+
+
 def test_a_file_is_run_afresh_with_what_it_imports(script):
     body = """
         Path("tuning.py").write_text("LIMIT = 2.0")
