@@ -17,6 +17,7 @@ I tried writing the log by the clock, but the first slow round can follow many q
 the rest; it is killed only if native code ignores that.
 
 A second tester saw a plug-in's `except Exception` catch that signal's error and mark honest nodes. It is a `BaseException` now.
+That tester also lost the rounds behind a call that was already 2 s old, as the grace counted from the call. It counts from the stop.
 
 **Test.** `tests/firmware/test_gate.py::test_a_timeout_holds_against_slow_code_on_the_virtual_engine`;
 `tests/firmware/test_program.py::test_an_answer_that_comes_byte_by_byte_has_no_more_time`.

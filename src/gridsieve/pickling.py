@@ -16,6 +16,7 @@ import pickle
 import re
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -76,29 +77,31 @@ def as_source(plug_in: type) -> Source:
 def load(encoded: bytes) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
     copy, state = pickle.loads(base64.b64decode(encoded))
+    differing = list(_differing(state))
     try:
-        changes = list(_changes(state))
+        values = [(places, pickle.loads(one.pickled)) for places, one in differing]
     except Exception:
-        changes = []  # one of them cannot come here, and half a state could be unsound
-    for owner, name, value in changes:
-        imports.replace(owner, name, value)
+        values = []  # one of them cannot come here, and half a state could be unsound
+    for places, value in values:
+        for owner, name in places:
+            if _own(owner).get(name, copy) is not value:  # as None or an Enum's member may be
+                imports.replace(owner, name, value)
     original = _originals.get(copy.fingerprint)
     return original if _is_same(original, copy) else pickle.loads(copy.pickled)
 
 
-def _changes(state: list[tuple[list[Names], _Copy]]) -> Iterator[tuple[object, str, object]]:
-    """What to set where. All the names of one object get one object again."""
+def _differing(
+    state: list[tuple[list[Names], _Copy]],
+) -> Iterator[tuple[list[tuple[object, str]], _Copy]]:
+    """Each object that this process lacks, with all the places that are to hold it."""
     for aliases, copy in state:
-        places = []
+        places: list[tuple[object, str]] = []
         for module, *owners, name in aliases:
             with suppress(AttributeError):  # its file was edited
                 owner = functools.reduce(getattr, owners, importlib.import_module(module))
-                places.append((owner, name, _is_same(_own(owner).get(name), copy)))
-        if not all(same for *_, same in places):
-            value = pickle.loads(copy.pickled)
-            for owner, name, _ in places:
-                if _own(owner).get(name, copy) is not value:  # as None or an Enum's member is
-                    yield owner, name, value
+                places.append((owner, name))
+        if not all(_is_same(_own(owner).get(name), copy) for owner, name in places):
+            yield places, copy
 
 
 def _state(modules: set[str]) -> list[tuple[list[Names], _Copy]]:

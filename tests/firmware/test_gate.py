@@ -176,6 +176,7 @@ def test_the_rounds_that_slow_code_has_finished_are_judged_after_a_stop(shell):
     (shell.folder / "slow.py").write_text(SLOW_POLICY.replace("time.sleep(0.2)", slow))
     with shell.start(*VIRTUAL, "--policy=slow.py:Slow", "--json") as process:
         eventually((shell.folder / "round-30").exists)
+        time.sleep(3)  # the call is older than the grace by now
         process.terminate()
         assert json.loads(process.communicate()[0])["rounds_run"] == 30
     assert not (shell.folder / "caught").exists()

@@ -36,7 +36,8 @@ class _Worker:
         self.position = _shared_cell()
         self.island: int | None = None
         self.last_position = 0
-        self.still_s = 0.0
+        self.still_s = 0.0  # at one node
+        self.late_s = 0.0  # in its round, since the order to stop
         self._job = job
         self._stop = stop
         self.pipe, self._far = multiprocessing.Pipe()
@@ -145,14 +146,14 @@ class Supervisor:
         for worker in list(self._busy.values()):
             position, before = worker.position[0], worker.last_position
             worker.last_position = position
-            waiting = position and (position == before or self._stop[0])
-            worker.still_s = worker.still_s + passed_s if waiting else 0.0
+            worker.still_s = worker.still_s + passed_s if position and position == before else 0.0
+            worker.late_s = worker.late_s + passed_s if position and self._stop[0] else 0.0
             limit_s = self._spare_s + (HANG_S if position > 0 else plugins.START_S)
-            if worker.still_s > (2 * _GRACE_S if self._stop[0] else limit_s):
+            if worker.still_s > limit_s or worker.late_s > 2 * _GRACE_S:
                 worker.process.kill()
                 worker.process.join()
-                self._fail(worker, f"did not return in {worker.still_s:.0f} s")
-            elif self._stop[0] and worker.still_s > _GRACE_S and worker.process.pid:
+                self._fail(worker, f"did not return in {max(worker.still_s, worker.late_s):.0f} s")
+            elif worker.late_s > _GRACE_S and worker.process.pid:
                 os.kill(worker.process.pid, _GIVE_UP)
 
     def _fail(self, worker: _Worker, how: str) -> None:
