@@ -220,6 +220,12 @@ def test_a_steadily_slow_way_from_the_plant_is_the_simulators_failure(seen, expe
     assert not found.faults
 
 
+@pytest.mark.xfail(strict=True, reason="a controller steers once in each round trip to its plant")
+def test_at_a_fixed_pace_a_slow_way_from_the_plant_costs_no_verdict():
+    found = derive(life(1, *slow((100, 150), (150, 200))))
+    assert not found.failures and not found.faults
+
+
 @pytest.mark.parametrize(
     ("start", "segments", "disk"),
     [(300, 40, "keep"), (300, 37, "keep"), (300, 20, "old"), (0, 40, "old")],

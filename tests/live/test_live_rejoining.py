@@ -123,6 +123,24 @@ def test_a_host_that_has_left_rejoins_its_run_but_does_not_revive_it(part, write
     assert first.manifest["run"] != old and not first.faults("restart")
 
 
+@pytest.mark.parametrize("data", [(), ("--data", "parts")], ids=["in --out", "in --data"])
+def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, data):
+    write(OPEN_ENDED)
+    options = *SPREAD, *data, "--wait", 15
+    first, second = (part(index, 2, *options, out="old") for index in range(2))
+    first.reach(30)
+    second.process.terminate()
+    second.ends(0)
+    second = part(1, 2, *options, "--wait", 40, out="new")
+    first.wait(150)  # time enough to join the wrong run
+    assert second.process.poll() is None and "rejoining" not in second.text, second.text
+    first.process.terminate()
+    first.ends(0)
+    new = part(0, 2, *options, out="new")
+    run_on_and_stop(new, new, second)
+    assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
+
+
 def test_gather_from_hosts_writes_nothing_into_a_folder_of_other_things(part, write, tmp_path):
     write(scenario(ENDLESS))
     first, _ = (part(index, 2, *SPREAD) for index in range(2))

@@ -25,7 +25,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, manifest, raw
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import PublicKeys
-from gridsieve.runfolder.segment import Segment, SegmentKey
+from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
 from gridsieve.tools.explain import explain
 
 SCENARIO = pair()
@@ -288,6 +288,16 @@ def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp
     info = gathered(tmp_path, host(0, range(50), end="asked") + away)
     assert info.rounds_run == 50
     assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
+
+
+@pytest.mark.xfail(strict=True, reason="a start after the stop is left out, but not its stores")
+def test_a_replacement_after_a_stop_does_not_pass_for_the_disk_that_was_lost(tmp_path):
+    spare = host(1, range(70, 100))
+    spare[0].observations = [Observation("disk", 70, detail="empty")]
+    spare[-1].stores = [(0, 1, image(90))]
+    gathered(tmp_path, host(0, range(50), end="asked") + host(1, range(25), end=None) + spare)
+    emptied = "disk=empty" in str(rows(tmp_path, "faults"))
+    assert emptied or not (tmp_path / "state/isle/b/store").exists()
 
 
 def test_rows_after_a_stop_stay_in_the_logs(tmp_path):

@@ -81,7 +81,8 @@ class Collector:
                     if welcome.terms and self._orders.merged(welcome.orders) != welcome.orders:
                         client.ask(Obey(self._orders), Obey)
                     ended = welcome.position == math.inf
-                    if not ended and time.monotonic() < self._began + 2 * self._wait_s:
+                    runs = welcome.terms is not None and not ended
+                    if runs and time.monotonic() < self._began + 2 * self._wait_s:
                         heard = time.monotonic()
                     try:
                         self._fetch(client, host)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal
 from gridsieve.engine.cluster.messages import Welcome
 from gridsieve.engine.cluster.rollcall import RollCall
-from gridsieve.engine.cluster.saved import Out, Past, boot_id
+from gridsieve.engine.cluster.saved import Out, PartFile, Past, boot_id
 from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part, Terms
@@ -30,6 +30,22 @@ class Found(NamedTuple):
     terms: Terms | None = None  # if the run has started
     epoch: float = 0.0  # then, of the shared clock; minus infinity if the run is over
     orders: Orders = Orders()
+
+
+def roll_is_called(caller: Caller) -> bool:
+    """Whether host 0 calls the roll of this command's run within ``--wait``."""
+    deadline = time.monotonic() + caller.hosts.wait_s
+    with Client(caller, 0) as client:
+        while time.monotonic() < deadline:
+            try:
+                if client.ask(caller.hello(), Welcome).calling:
+                    return True
+            except Refusal:
+                break
+            except OSError:
+                pass
+            time.sleep(RETRY_S)
+    return False
 
 
 class Joiner:
@@ -125,11 +141,18 @@ class Joiner:
                     f"{origin.absolute}. To rejoin that, give it as --out. For a new run, first "
                     "stop and gather that one, or choose another --port and --data"
                 )
+            if not past.run and self._has_left(terms, origin):
+                continue
             # A run that is over has no use for a new host, unless it collects or is waited for.
             if position != math.inf or welcome.gathering or saved is not None or part.host == 0:
                 epoch = moment - position * part.period(terms.slowdown)
                 runs.append(Found(terms.nonce, origin, terms, epoch, welcome.orders))
         return runs
+
+    def _has_left(self, terms: Terms, origin: Out) -> bool:
+        """Whether this host left that run, and still has its part. A new ``--out`` is a new run."""
+        saved = PartFile(self._caller.hosts.folder(Path(origin.given))).saved
+        return saved is not None and saved.left and saved.terms.nonce == terms.nonce
 
     def _may_be_over(self) -> bool:
         """For a host that has left: whether to wait for a new run. Not if it is only cut off."""

@@ -17,7 +17,7 @@ from gridsieve.engine.cluster.backup import Backup, Keeper, send
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Expected, Refusal
 from gridsieve.engine.cluster.collector import SILENT_SHARE, Collector
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.joining import ASKING_S, Joiner
+from gridsieve.engine.cluster.joining import ASKING_S, Joiner, NewRunCalled, roll_is_called
 from gridsieve.engine.cluster.messages import (
     Abandon,
     Accepted,
@@ -74,10 +74,16 @@ class Cluster(Peers):
         self._hosts = hosts
         self._tend = tend
         self._digest = digest(part)
-        self._past = past = parts.recall(part, out, self._digest)
+        self._caller = Caller(hosts, part.addresses, part.secret, self._digest, part.mark(None))
+        try:
+            self._past = past = parts.recall(part, out, self._digest)
+        except InputError:  # a run that this host has left does not bar the next
+            saved = parts.PartFile(part.folder).saved
+            if saved is not None and saved.left and roll_is_called(self._caller):
+                raise NewRunCalled from None
+            raise
         self._file = past.file
-        mark = msgspec.structs.replace(part.mark(None), run=past.run)
-        self._caller = Caller(hosts, part.addresses, part.secret, self._digest, mark)
+        self._caller.mark = msgspec.structs.replace(self._caller.mark, run=past.run)
         self._others = [host for host in range(len(part.names)) if host != part.host]
         self._exits = ExitStack()
         self._roll_call: RollCall | None = None
