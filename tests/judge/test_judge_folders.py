@@ -263,6 +263,18 @@ def test_a_hijack_of_a_node_that_is_down_throughout_never_happened(tmp_path, unt
     assert any("event 1 (i/0)" in note for note in verdict.notes) == (caught != "held")
 
 
+@pytest.mark.xfail(strict=True, reason="the rest of a hijack counts as an event of its own")
+def test_a_hijack_that_goes_on_as_a_new_event_while_its_node_is_down_has_happened(tmp_path):
+    """So a hijack of two nodes is split when only one of them is reinstated."""
+    events = [
+        event(50, "hijack", "i/0", until=150, attack="random"),
+        event(120, "crash", "i/0"),
+        event(150, "hijack", "i/0", attack="random"),
+    ]
+    run = record(tmp_path / "run", {"rounds": 250, "island": [island("i", 4)], "event": events})
+    assert not run.judge().inconclusive
+
+
 def test_a_pause_that_stopped_nothing_is_inconclusive(run):
     frame = run.read("rounds")
     stand_in = frame.query("node == 'holm/7' and round == 779")

@@ -298,7 +298,9 @@ def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
     crash = {"at": 800, "until": 900, "do": "crash", "nodes": [B]}
     seen = [Observation("step", at, node=B, detail=str(at)) for at in (800, 900)]
     seen += [Observation(what, round, node=B, detail="900") for what, round in stages.items()]
-    assert rounds_of(derive(life(1, *seen), events=[crash])) == [(0, 800, until)]
+    found = derive(life(1, *seen), events=[crash])
+    assert rounds_of(found) == [(0, 800, until)]
+    assert spans(found, "slow_sync") == [(900, None)] * (until == ROUNDS)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing tells other programs' load from slow code")

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from gridsieve.engine.node import timeline
 from gridsieve.runfolder.segment import Fault, Observation
+from gridsieve.runfolder.series import TIMELY_ROUNDS
 from gridsieve.runfolder.tables import Hit
 from gridsieve.scenario.model import Event, Scenario
 
@@ -75,6 +76,15 @@ class Signals:
             until = max(real(event.until) or event.until, start)
             hit.until = until if until <= self._rounds else None
         return True
+
+    def faults(self) -> Iterator[Fault]:
+        """The disks on which a node's last start was still opening its store, long after."""
+        for node in sorted(self._events):
+            opening, steps = self._opening[node], self._steps(node)
+            if opening and steps and steps[-1][1] == self._rounds:
+                since = max(one.round for one in opening)
+                if since >= steps[-1][0] and self._rounds - since > TIMELY_ROUNDS:
+                    yield Fault(since, None, node, None, "slow_sync")
 
     def _find_steps(self, node: str) -> list[tuple[int, int | None]]:
         """Each step's planned round, and the real one if it was taken."""

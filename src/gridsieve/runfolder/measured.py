@@ -47,6 +47,7 @@ def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hi
             ordered[hit.node].append((hit.round, hit.until))
     faults = [fault for host in run.hosts for fault in host.faults(ordered)]
     faults += [*run.silences(), *run.deliveries.faults(), *run.missing_plants()]
+    faults += run.signals.faults()
     return Measured(hits, faults, sorted(run.failures.values()))
 
 
@@ -236,7 +237,7 @@ class _Run:
         self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
         self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
         homes = {name: self.hosts[at] for name, at in (self._host_of | self._plant_of).items()}
-        self._signals = Signals(scenario, self.hosts, homes, self._rounds)
+        self.signals = Signals(scenario, self.hosts, homes, self._rounds)
         self.deliveries = Deliveries(scenario, self.hosts, homes, history.injected, self._rounds)
         self._silences: dict[tuple[int, int], _Silence] = {}
 
@@ -323,7 +324,7 @@ class _Run:
         for hit in scheduled:
             target = self._scenario.events[hit.event].kind.target
             if target == "process":
-                if self._signals.correct(hit):
+                if self.signals.correct(hit):
                     yield hit
             elif self.deliveries.correct(hit) and (target != "malware" or self._may_have_run(hit)):
                 yield hit
