@@ -14,7 +14,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from gridsieve.runfolder import log
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders, log
 
 VIRTUAL = ("--engine", "virtual", "--no-report")
 LIVE = ("--slowdown", 2, "--no-report")
@@ -227,3 +228,11 @@ def test_gather_takes_no_folder_that_is_not_a_run(shell):
     for words in (["nowhere"], ["."], ["o", "nowhere"], ["new", "o"], ["small.toml"]):
         assert "not a run folder" in shell("gather", *words, expect=2).stderr
     assert shell.files() == before
+
+
+def test_a_refusal_leaves_no_file_although_a_guest_has_made_its_folder(tmp_path):
+    out = tmp_path / "out"
+    with pytest.raises(InputError), folders.claim(out / "scenario.toml", "", shared=True):
+        (out / "host-1").mkdir()
+        raise InputError("another run")
+    assert [path.name for path in out.iterdir()] == ["host-1"]

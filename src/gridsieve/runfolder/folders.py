@@ -123,7 +123,8 @@ def claim(
     try:
         yield
     except (InputError, OSError, KeyboardInterrupt):
-        if first and set(_contents(folder)) == {mark.name, *beside}:
+        left = (folder / name for name in _contents(folder) if name not in (mark.name, *beside))
+        if first and all(path.is_dir() and not os.listdir(path) for path in left):
             for name in (*beside, mark.name):
                 (folder / name).unlink()
             with suppress(OSError):  # somebody else has begun to use a parent
