@@ -158,6 +158,22 @@ def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path
     assert manifest.problems(own) == named != []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store names no run")
+@pytest.mark.parametrize("released", [False, True], ids=["its log grew", "no list of segments"])
+def test_another_runs_later_store_stays_named(tmp_path, released):
+    own, other = tmp_path / "own", save(tmp_path / "other", host(0, end=None), "another")
+    path = put_store(own, "isle/a", image(40))
+    info = gathered(own, host(0, range(50), end=None))
+    if released:
+        msgspec.structs.replace(info, segments=[]).save(own, sync=False)
+        manifest.write(own, sync=False)
+    else:
+        save(own, host(0, range(60, 100), end=None))
+    shutil.copy(put_store(other, "isle/a", image(90, [b"another run's isolation"])), path)
+    gather(own)
+    assert "state/isle/a/store" in str(manifest.problems(own))
+
+
 def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
     own = tmp_path / "own"
     for node in "isle/a", "reef/a":
