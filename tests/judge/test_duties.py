@@ -242,3 +242,33 @@ def test_a_forger_may_be_left_out_before_it_is_far_off(tmp_path):
     verdict = forged(tmp_path, 280, forgery, lighter)
     assert verdict.liars[0].must_catch
     assert verdict.promises["caught"] == "held"
+
+
+def unmarked_forgery(tmp_path, until, gap):
+    forgery = event(50, "hijack", "i/0", attack="forge", share=0.9, until=until)
+    return calm(tmp_path / "run", forgery, gap, rounds=500, control=BLIND)
+
+
+@pytest.mark.parametrize("cells", [chunks.CELLS, 1])
+@pytest.mark.parametrize(("do", "gap"), [("pause", 1), ("cut", 1), ("cut", 300)])
+def test_a_gap_in_the_middle_of_a_forgery_only_stops_the_clock(
+    tmp_path, monkeypatch, do, gap, cells
+):
+    run = unmarked_forgery(tmp_path, 139 + gap, event(95, do, "i/0", until=95 + gap))
+    monkeypatch.setattr(chunks, "CELLS", cells)
+    assert first_break(run.judge()) == 100 + gap
+
+
+def test_a_gap_in_a_brief_forgery_only_stops_the_clock(tmp_path):
+    run = unmarked_forgery(tmp_path, 90, event(70, "pause", "i/0", until=71))
+    assert run.judge().promises["caught"] == "broken"
+
+
+@pytest.mark.parametrize(
+    "fault", [lie(50), event(50, "sensor", "i/0", sensor="voltage", fault="dead")]
+)
+def test_a_mark_is_due_though_no_connection_lasts_over_20_rounds(tmp_path, fault):
+    run = calm(tmp_path / "run", fault, *pauses("i/0", 50, 20), rounds=400)
+    assert run.judge().promises["caught"] == "held"
+    run.drop("verdicts", "subject == 'i/0' and round >= 50")
+    assert run.judge().promises["caught"] == "broken"

@@ -106,3 +106,12 @@ def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still,
     still.mark(round, "i/3", "i/1", "faulty")
     still.mark(round + 1, "i/3", "i/1", "trusted")
     assert still.judge().promises["stale"] == ("broken" if blamed else "held")
+
+
+def test_liars_that_share_no_line_with_a_node_explain_no_later_mark_on_it(still):
+    still.add_event(0, "link", "i/5", loss=0.05)
+    still.add_event(500, "hijack", "i/0", "i/2", until=620, attack="stealth")
+    still.add_event(620, "reinstate", "i/0", "i/2")
+    still.mark(621, "i/4", "i/5", "faulty")
+    still.mark(622, "i/4", "i/5", "trusted")
+    assert still.judge().promises["stale"] == "broken"

@@ -268,3 +268,15 @@ def test_an_estimate_is_back_in_range_soon_after_a_false_majority_is_reinstated(
     isle = {"name": "i", "controllers": 3, "degree": [2, 2]}
     verdict = calm(tmp_path / "run", *events, rounds=360, isle=isle, seed=167).judge()
     assert verdict.promises["range"] == "held"
+
+
+def test_weak_lines_are_seen_beside_a_converter_that_is_not_free(tmp_path):
+    """With i/0 on its droop line, equal shares leave the far end at 0.937."""
+    isle = island("i", 6) | {"droop": 0.02}
+    isle["lines"] = [line | {"ohm": 0.2} for line in isle["lines"][:-1]]
+    for bus, load_kw in zip(isle["buses"], (20, 44, 44, 44, 44, 40), strict=True):
+        bus["load_kw"] = load_kw
+    drive = event(100, "hijack", "i/0", attack="drive", options={"setpoint": 1.06})
+    step = event(150, "load", "i/5", scale=1.6)
+    verdict = calm(tmp_path / "run", drive, step, rounds=500, isle=isle).judge()
+    assert {one.cause for one in verdict.incidents if one.breaks} == {"weak_lines"}

@@ -197,10 +197,13 @@ class Island:
                 self.crashes += [(i, start, event["kind"])] * (do == "crash")
         self.running = self.alive.copy()
         self.on_record = self.ran.copy()  # and no earlier verdict of that life is lost
+        self.brief_sync = np.zeros(self.ran.shape, int)  # its length, if up to 10 rounds
         for fault in self.faults:
             kind, start, end, i = fault["kind"], fault["round"], fault["until"], fault["i"]
             if kind != "slow_sync" or (end or self.rounds) - start > 10:
                 edges |= {start, end}
+            else:
+                self.brief_sync[start:end, i] = (end or self.rounds) - start
             if kind == "slow_sync":
                 self.prompt[start:end, i] = False
                 self.commits[start:end, i] &= (end or self.rounds) - start <= 50

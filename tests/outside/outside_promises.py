@@ -88,15 +88,36 @@ def free(isle: Island) -> np.ndarray:
     return isle.healthy & isle.commits & isle.running & able & isle.grid.converts
 
 
+def on_droop_lines(isle: Island) -> np.ndarray:
+    """Shares that put the other converters on their droop lines, by Newton's method."""
+    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
+    n, others = len(isle.nodes), grid.converts & ~free(isle) & free(isle).any(axis=1)[:, None]
+    limited = np.any(grid.at_limit(share), axis=0)
+    line = np.where(limited, isle.column["followed"], isle.column["voltage"] + droop * share)
+
+    def above(shares):
+        return grid.voltages_if_shared(free(isle), shares)[:, :n] + droop * shares - line
+
+    off, slope = above(share), np.zeros((isle.rounds, n, n))
+    for k in np.flatnonzero(others.any(axis=0)):
+        slope[:, :, k] = (above(share + 0.01 * np.eye(n)[k]) - off) / 0.01
+    for _ in range(8):
+        at_floor, at_ceiling = grid.at_limit(share)
+        moves = others & ~np.where(off > 0, at_floor, at_ceiling) & (abs(off) >= 0)
+        if not (moves & (abs(off) > 1e-6)).any():
+            break
+        system = np.where(moves[:, :, None] & moves[:, None, :], slope, np.eye(n))
+        step = np.linalg.solve(system, np.where(moves, off, 0)[:, :, None])[:, :, 0]
+        share = np.clip(share - step, grid.floor, grid.ceiling)
+        off = above(share)
+    return share
+
+
 @lru_cache(1)
 def overload_or_weak_lines(isle: Island) -> np.ndarray:
     """It must be so with the others where they are, and where a nominal mean would have them."""
-    grid, share, droop = isle.grid, isle.column["share"], isle.grid.spec["droop"]
-    rise = 1 - isle.column["voltage"][:, grid.converts].mean(axis=1, keepdims=True)
-    on_line = (isle.column["followed"] - isle.column["voltage"]) / droop
-    unlimited = np.where(np.any(grid.at_limit(share), axis=0), on_line, share)
-    over = weak = True
-    for others in (share, np.clip(unlimited - rise / droop, grid.floor, grid.ceiling)):
+    grid, over, weak = isle.grid, True, True
+    for others in (isle.column["share"], on_droop_lines(isle)):
         voltage = grid.voltages_if_shared(free(isle), others)
         level, shares = grid.shared_equally(free(isle), others, voltage.clip(0.7))
         full = (free(isle) & (abs(shares) > 0.95 * grid.limits["share"])).any(axis=1)
@@ -296,17 +317,20 @@ def stored(isle: Island, i: int, last: int, crashed: bool) -> Iterator[str]:
 
 def deadline(isle: Island, j: int, start: int, rounds: int, allowed, whom) -> Iterator[str]:
     """Each healthy, connected neighbor of node j must reach one of these verdicts in time."""
-    when = slice(start, start + rounds + 1)
-    if when.stop > isle.rounds or not isle.assumed[when].all():
-        return
     for i in whom:
+        due = rounds
+        if allowed == [HIJACKED]:  # it may wait for two syncs
+            due += 2 * isle.brief_sync[start : start + rounds + 1, i].max(initial=0)
+        when = slice(start, start + due + 1)
+        if when.stop > isle.rounds or not isle.assumed[when].all():
+            continue
         reached = np.isin(isle.holds[start:, i, j], allowed)
         bound = isle.healthy[when, i] & isle.connects[when, i, j]
         if allowed == [HIJACKED]:
-            bound &= isle.prompt[when, i]
+            bound &= isle.prompt[when, i] | (isle.brief_sync[when, i] > 0)
         if HIJACKED in allowed:  # a reinstatement ends the duty
             bound &= ~isle.healthy[when, j]
-        if bound.all() and not reached[: rounds + 1].any():
+        if bound.all() and not reached[: due + 1].any():
             took = f"took {reached.argmax()}" if reached.any() else "never"
             yield f"{isle.nodes[i]} of {isle.nodes[j]} from round {start}, {took}"
 
@@ -348,8 +372,12 @@ def sensor_caught(isle: Island, fault: dict) -> Iterator[str]:
     far = FAR[name] + 3 * isle.scenario["converters"]["droop_error"] * (name == "share")
     off = abs(isle.column[f"sensed_{name}"] - isle.column[name])[:, j] > far
     sheet = isle.scenario["sensors"]
-    if name == "share" and (sheet.get("resolution_a") or not sheet["current_noise"]):
-        off |= (fault["kind"] == "dead") & (abs(isle.column["share"][:, j]) > 0.05)  # not idle
+    kw = isle.grid.rating[j] or np.inf
+    step = sheet.get("resolution_a", 0) * isle.grid.spec["volts"] / 1000 / kw
+    if name == "share" and step >= 2 * sheet["current_noise"]:  # a healthy one may repeat itself
+        idle = step / 2 + 4 * sheet["current_noise"]
+        idle += sheet["voltage_error"] / isle.grid.spec["droop"]
+        off |= (fault["kind"] == "dead") & (abs(isle.column["share"][:, j]) > idle)
     else:
         off |= fault["kind"] == "dead"
     off |= (fault["kind"] == "bias") & (abs(spec.get("size", 0)) > far) & (isle.breaks[:, j] == 1)

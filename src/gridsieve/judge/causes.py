@@ -3,6 +3,7 @@
 Each mask has a row for each of the rounds that were asked about.
 """
 
+from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple, get_args
 
@@ -20,6 +21,8 @@ _STEP_ROUNDS = 3
 _FLOW_PASSES = 6
 _LOWEST_VOLTAGE = 0.7  # keeps the load flow of a hopeless grid finite
 _BISECTIONS = 20
+_DROOP_PASSES = 60
+_ON_LINE = 1e-4  # of a share
 _ROUNDING = 1e-6
 
 
@@ -65,34 +68,58 @@ class Causes:
         full = _FULL * self._limits.share
         most = (np.minimum(self._ceiling, full) * self._free_kw).sum(axis=1)
         least = (np.maximum(self._floor, -full) * self._free_kw).sum(axis=1)
-        result: Array = np.asarray(self.free.any(axis=1))
-        for flow in self._flows:
-            result &= (flow.demand_kw >= most - _ROUNDING) | (flow.demand_kw <= least + _ROUNDING)
-        return result
+        return self._in_both_flows(
+            lambda flow: (
+                (flow.demand_kw >= most - _ROUNDING) | (flow.demand_kw <= least + _ROUNDING)
+            )
+        )
 
     @cached_property
     def weak_lines(self) -> Array:
-        result: Array = np.asarray(self.free.any(axis=1))
-        for flow in self._flows:
-            weak = near_a_limit(flow.voltage, self._limits.voltage) & self._grid.is_bus
-            result &= weak.any(axis=1)
-        return result
+        limits, is_bus = self._limits.voltage, self._grid.is_bus
+        return self._in_both_flows(
+            lambda flow: np.asarray((near_a_limit(flow.voltage, limits) & is_bus).any(axis=1))
+        )
+
+    def _in_both_flows(self, shows: Callable[[LoadFlow], Array]) -> Array:
+        """A cause must show in both, or the free converters could make one by dragging the grid."""
+        result: Array = self.free.any(axis=1) & shows(self._others_in_place)
+        return result & shows(self._others_on_droop) if result.any() else result
 
     @cached_property
-    def _flows(self) -> list[LoadFlow]:
-        """With the others where they are, and where droop would put them at nominal mean voltage.
+    def _others_in_place(self) -> LoadFlow:
+        return self.shared_equally(self.free, self._share)
 
-        A cause must show in both, or the free converters could make one by dragging the grid.
+    @cached_property
+    def _others_on_droop(self) -> LoadFlow:
+        """Each of the others at the share that its droop line asks for at its bus in this flow.
+
+        Their own currents move their buses, so the shares are found by the secant method
+        (Barzilai and Borwein's steps), within their limits.
         """
-        chunk, rows, converters = self._chunk, self._rows, self._grid.is_converter
-        flows = [self.shared_equally(self.free, self._share)]
-        if not self.free[:, converters].all():
-            droop, voltage = chunk.setting.case.island.droop, chunk.voltage[rows]
-            limited = (chunk.at_floor | chunk.at_ceiling)[rows]
-            asked = np.where(limited, (chunk.followed[rows] - voltage) / droop, self._share)
-            asked += (voltage[:, converters].mean(axis=1, keepdims=True) - 1) / droop
-            flows.append(self.shared_equally(self.free, asked.clip(self._floor, self._ceiling)))
-        return flows
+        chunk, rows = self._chunk, self._rows
+        droop, voltage = chunk.setting.case.island.droop, chunk.voltage[rows]
+        limited = (chunk.at_floor | chunk.at_ceiling)[rows]
+        setpoint = np.where(limited, chunk.followed[rows], voltage + droop * self._share)
+        others = self._grid.is_converter & ~self.free
+
+        def wanting(flow: LoadFlow, share: Array) -> Array:
+            return np.where(others, (setpoint - flow.voltage[:, : len(share.T)]) / droop - share, 0)
+
+        flow, share, gain = self._others_in_place, self._share, np.full((len(rows), 1), 0.1)
+        want = wanting(flow, share)
+        for _ in range(_DROOP_PASSES):
+            left = (share + want).clip(self._floor, self._ceiling) - share
+            moving = others & (others & (np.abs(left) > _ON_LINE)).any(axis=1, keepdims=True)
+            if not moving.any():
+                break
+            step = moving * ((share + gain * want).clip(self._floor, self._ceiling) - share)
+            share = share + step
+            flow = self.shared_equally(self.free, share)
+            before, want = want, wanting(flow, share)
+            size, eased = ((step * by).sum(axis=1, keepdims=True) for by in (step, before - want))
+            gain = np.divide(size, eased, out=gain, where=eased > 0)
+        return flow
 
     def shared_equally(self, sharing: Array, others: Array) -> LoadFlow:
         """The scenario's loads, if these converters share what the others' shares leave them."""

@@ -35,6 +35,12 @@ class StatedGrid:
         near[self.ends, self.ends[::-1]] = 1
         return near[:, self._sensed]
 
+    @cached_property
+    def far_ends(self) -> Array:
+        """By node and node: 1 if their buses are within one line of each other."""
+        result: Array = self.beside[self._sensed]
+        return result
+
     def impedance(self, closed: Array) -> Array:
         """What turns the buses' net injections into their voltages, up to a common offset."""
         if (key := closed.tobytes()) not in self._impedances:

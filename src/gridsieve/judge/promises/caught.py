@@ -4,11 +4,10 @@ import math
 
 import numpy as np
 
-from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Liars
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.promises.duties import Duties, Duty
+from gridsieve.judge.promises.duties import Duties, Duty, steadily
 from gridsieve.judge.promises.exclusion import Exclusion
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
@@ -17,7 +16,6 @@ from gridsieve.judge.terms import (
     PHYSICS,
     SHARE_OFF,
     SIGMAS,
-    START_UP,
     TRUSTED,
     VERDICT_NAMES,
     VOLTAGE_OFF,
@@ -128,7 +126,7 @@ class Caught(Check):
         unnamed = chunk.streak("sensor unnamed", ~named)
         owed = off & (unnamed >= chunk.streak("sensor off", off))
         owed |= glaring & (unnamed >= chunk.streak("sensor glaring", glaring))
-        steady = windows.streak(bound) > START_UP
+        steady = steadily(bound)
         waits = (
             chunk.accrued("sensor owed", counts, owed & bound),
             chunk.accrued("sensor owed across gaps", counts & steady, owed),

@@ -51,6 +51,7 @@ class Duties:
         self._setting, self._timeline, self._bound = setting, setting.timeline, bound
         self._watch = Watch()
         self._forgeries: list[tuple[Hijack, Told]] = []
+        self._interrupted: set[tuple[int, int]] = set()  # event and edge, once it has a duty
         for hijack in hijacks:
             for told in hijack.told:
                 if int(setting.graph.observer[told.edge]) in hijack.plainly_told:
@@ -114,27 +115,46 @@ class Duties:
         self._add(_ISOLATED, counted, wait)
 
     def _expect_flag(self, chunk: Chunk, hijack: Hijack, told: Told) -> bool:
-        """Start the clock on a forgery once it has been far enough off for long enough."""
+        """Start the clock on a forgery once it has been far enough off for long enough.
+
+        For a neighbor that misses some of it, only the rounds of forgery that it sees count. A
+        brief one leaves too few of those, and is due like an unbroken one if most of it is seen.
+        """
         hit, first_lie = hijack.hit, told.isolated.start
         if first_lie >= chunk.stop:
             return False
         # One that ends sooner counts if it was far off from its first lie to its end.
         length = max(min(PHYSICS + 1, hit.until - first_lie), 1)
-        lasted = windows.streak(_far_off(hijack, chunk) & self._connected(told.edge, chunk))
-        for last in chunk.rounds[(lasted == length) & (chunk.rounds >= chunk.start)].tolist():
-            start = last + 1 - length
-            if (forgotten := self._forgets(hijack, told, start)) > start:
-                limit = max(PHYSICS, first_lie + told.delay + 1 - start)
-                clock = _within(partial(self._connected, told.edge), limit)
-                # A mark may lapse with the forgery. One that was given for it has come in time.
-                first = told.left_out
-                early = first.met is not None and first.met < start and not first.already
-                lasts = start + 1 if early else hit.until
-                wait = Wait(told.edge, start, forgotten, LEFT_OUT, clock, forgotten=lasts)
-                self._add(_FORGER, f"of the forgery in round {start}", wait)
-                self.far_off.add((hit.number, hijack.node))
-                return True
+        connected = self._connected(told.edge, chunk)
+        seen = windows.count(connected, length - 1)
+        lasted = (windows.streak(_far_off(hijack, chunk)) >= length) & (chunk.rounds >= chunk.start)
+        ticks, key = partial(self._connected, told.edge), (hit.number, told.edge)
+        for row in np.flatnonzero(lasted).tolist():
+            start = chunk.first + row + 1 - length
+            if not connected[start - chunk.first]:
+                continue
+            if seen[row] == length or (length <= PHYSICS and 2 * seen[row] > length):
+                if self._flag_from(start, hijack, told, ticks):
+                    self.far_off.add((hit.number, hijack.node))
+                    return True
+            elif key not in self._interrupted and self._flag_from(
+                start, hijack, told, partial(self._forged, hijack, told.edge)
+            ):
+                self._interrupted.add(key)
         return chunk.stop >= hit.until
+
+    def _flag_from(self, start: int, hijack: Hijack, told: Told, ticks: _Ticks) -> bool:
+        """Add the duty for a forgery from this round on, unless the neighbor missed that round."""
+        if (forgotten := self._forgets(hijack, told, start)) <= start:
+            return False
+        limit = max(PHYSICS, told.isolated.start + told.delay + 1 - start)
+        # A mark may lapse with the forgery. One that was given for it has come in time.
+        first = told.left_out
+        early = first.met is not None and first.met < start and not first.already
+        lasts = start + 1 if early else hijack.hit.until
+        wait = Wait(told.edge, start, forgotten, LEFT_OUT, _within(ticks, limit), forgotten=lasts)
+        self._add(_FORGER, f"of the forgery in round {start}", wait)
+        return True
 
     def _expect_later_flag(self, hijack: Hijack, told: Told) -> None:
         """For a forgery that is interrupted too often to last for 50 rounds."""
@@ -177,15 +197,25 @@ class Duties:
         result: Array = self._bound[chunk.stretch, edge]
         return result
 
+    def _forged(self, hijack: Hijack, edge: int, chunk: Chunk) -> Array:
+        result: Array = self._connected(edge, chunk) & _far_off(hijack, chunk)
+        return result
+
     def _lied(self, hijack: Hijack, edge: int, chunk: Chunk) -> Array:
         """The rounds that each lie to this neighbor stands for, once their link is steady."""
         claims, lied = chunk.claims, np.zeros(len(chunk.rounds), bool)
         ours = (claims["event"] == hijack.hit.number) & (claims["node"] == hijack.node)
         ours &= claims["to"] == self._setting.graph.observer[edge]
         lied[claims["round"][ours] - chunk.first] = True
-        steady = windows.streak(self._connected(edge, chunk)) > START_UP
+        steady = steadily(self._connected(edge, chunk))
         result: Array = (lied & steady) * hijack.hit.event.every
         return result
+
+
+def steadily(connected: Array) -> Array:
+    """Connected, and for most of the last 40 rounds: a brief gap does not make a link new."""
+    result: Array = connected & (windows.count(connected, 2 * START_UP - 1) > START_UP)
+    return result
 
 
 def _within(ticks: _Ticks, limit: int) -> Clock:

@@ -114,8 +114,10 @@ class Stale(Check):
         clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
         faulty, silent = blamed == FAULTY, chunk.silence > 0
-        # A mark may rest on a message from when the island was still outside the assumptions.
-        settled = ~windows.lately(~inside, NOTICE)
+        # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
+        # that says so may arrive after they have returned.
+        misled = ~inside & (~chunk.healthy @ self.setting.grid.far_ends > 0)
+        settled = inside & ~windows.lately(misled, NOTICE)[:, graph.subject]
         groundless = clean[:, None] | (faulty & silent) | (settled & faulty) | (inside & silent)
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
         bad = alarms & groundless & late & chunk.honest[:, graph.observer]
