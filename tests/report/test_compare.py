@@ -8,6 +8,7 @@ from report_rigs import HIJACK, LIAR, copy, island, run
 
 import gridsieve
 from gridsieve.engine.progress import Silent
+from gridsieve.runfolder.mark import plug_in_digests
 from gridsieve.tools.charts import pages
 
 LIE = HIJACK | {"at": 210, "attack": "offset", "share": 0.3}
@@ -189,3 +190,20 @@ def test_json_holds_no_character_that_a_terminal_obeys(shell):
     name = "a\x9b2J\u202e"
     printed = shell("compare", name, "--json", expect=2).stdout
     assert name in json.loads(printed)["error"] and printed.isascii()
+
+
+def test_a_twin_has_no_gate_to_fail(tmp_path):
+    gated = FLEET | {"rounds": 230, "expect": {"at_least": {"liars": 1}}}
+    twin = gridsieve.compare(gated, out=tmp_path / "out", workers=1).runs[1]
+    assert not gridsieve.open_run(twin.folder).verdict.gate
+
+
+@pytest.mark.xfail(strict=True, reason="a run's mark has only the plug-in's own file")
+def test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "mine.py").write_text("import mine_tuning")
+    marks = []
+    for limit in (1, 2):
+        (tmp_path / "mine_tuning.py").write_text(f"LIMIT = {limit}")
+        marks.append(plug_in_digests([f"{tmp_path}/mine.py:Mine"]))
+    assert marks[0] != marks[1]

@@ -1,15 +1,19 @@
 """The report says only what the tables and the verdict say."""
 
 import re
+import shutil
 from html import unescape
+from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
+from msgspec import structs
 from playwright.sync_api import expect
 from report_rigs import HIJACK, LIAR, copy, island, run
 
 from gridsieve import api
 from gridsieve.scenario import extended, read_event
+from gridsieve.tools.report.fleet import damage
 
 SURGE = {"at": 220, "do": "load", "island": "isle", "count": 6, "scale": 2.6}
 
@@ -139,3 +143,12 @@ def test_reinstating_one_of_two_liars_counts_the_other_once(tmp_path):
         ("isle/c", 60),
     ]
     assert "liars isolated 2 of 2" in words_of(result)
+
+
+def test_a_stopped_run_of_format_1_is_not_called_damaged(tmp_path):
+    folder = shutil.copytree(Path(__file__).parents[1] / "formats/run-1", tmp_path / "old")
+    stopped = ["the run stopped after 200 of 300 rounds"]
+    verdict = structs.replace(api.open_run(folder).verdict, inconclusive=stopped)
+    assert damage(folder, verdict) == []
+    (folder / "verdicts.parquet").unlink()
+    assert damage(folder, api.open_run(folder).verdict) == ["verdicts.parquet is missing"]

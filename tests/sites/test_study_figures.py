@@ -121,3 +121,9 @@ def test_two_searches_of_one_site_give_no_opposite_advice():
     )
     assert one["four"].startswith("Not worth its price")
     assert other["four"].startswith("Too close to call")
+
+
+def test_close_calls_do_not_chain():
+    advice, _ = advised(("a", 1, 1, 39), ("b", 2, 1, 48), ("c", 3, 1, 57))
+    assert advice["b"].startswith("Too close to call")
+    assert not advice["c"].startswith(("Too close", "Not worth"))

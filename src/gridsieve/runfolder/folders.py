@@ -126,7 +126,7 @@ def claim(
         left = (folder / name for name in _contents(folder) if name not in (mark.name, *beside))
         if first and all(path.is_dir() and not os.listdir(path) for path in left):
             for name in (*beside, mark.name):
-                (folder / name).unlink()
+                (folder / name).unlink(missing_ok=True)
             with suppress(OSError):  # somebody else has begun to use a parent
                 for path in created:
                     path.rmdir()

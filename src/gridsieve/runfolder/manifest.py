@@ -15,7 +15,7 @@ from typing import TypeVar
 
 import msgspec
 
-from gridsieve.runfolder import folders, log, names
+from gridsieve.runfolder import folders, names
 from gridsieve.runfolder.info import saved_info
 from gridsieve.runfolder.segment import AFTER_THE_END
 
@@ -85,6 +85,8 @@ def problems(folder: Path) -> list[str]:
 
 def is_outdated(folder: Path) -> bool:
     """Whether host 0 has rejoined since the folder was gathered, and so has written its stores."""
+    from gridsieve.runfolder import log  # it loads Arrow
+
     info = saved_info(folder)
     known = {(host, first) for host, first, _, _ in info.segments} if info else set()
     return bool(known) and any(

@@ -41,7 +41,9 @@ class Twins(NamedTuple):
         events = [event for event in attacked.events if not event.kind.changes_honesty]
         if len(events) == len(attacked.events):
             raise InputError(f"{scenario.name} has no attack to leave out. Name a second run.")
-        return cls(attacked, api.resolve(structs.replace(attacked, events=events)), stored)
+        return cls(
+            attacked, api.resolve(structs.replace(attacked, events=events, expect=None)), stored
+        )
 
     def run(self, folder: Path, workers: int | None) -> tuple[list[api.Run], list[str]]:
         """Both runs, and notes on them. A stored run stands only if today's code would make it."""

@@ -1,5 +1,6 @@
 """The overview: the verdict in a line, and how much trouble each island is in."""
 
+import re
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -59,10 +60,13 @@ def tone(verdict: Verdict) -> str:
     return {0: verdict.status, 3: "inconclusive"}.get(verdict.exit_code, "broken")
 
 
+_ABOUT_A_FILE = re.compile(r"state/|\S*\.(parquet|json|toml)")
+
+
 def damage(folder: Path, verdict: Verdict) -> list[str]:
     """Format 1 has no digests, so all that is known of it is what the judge could not read."""
     if not verdict.inconclusive or manifest.is_format_1(folder):
-        return verdict.inconclusive
+        return [line for line in verdict.inconclusive if _ABOUT_A_FILE.match(line)]
     return manifest.problems(folder)
 
 

@@ -96,13 +96,12 @@ def ranked(now: Design, bought: list[Design]) -> list[Design]:
         return fmean(gains) > max(2 * error, by * now.harm)
 
     helpful = [site for site in bought if better(site, now)]
-    for site in bought:
+    advised: list[Design] = []  # only these count against a dearer one, as "close" does not chain
+    for site in sorted(bought, key=lambda each: each.price):
         site.removed = 1 - site.harm / now.harm if now.harm else 0.0
         pairs = zip(site.by_seed, now.by_seed, strict=True)
         site.removed_by_seed = [1 - after / before if before else 0.0 for after, before in pairs]
-        cheaper = sorted(
-            (each for each in helpful if each.price < site.price), key=lambda each: each.price
-        )
+        cheaper = [each for each in advised if each.price < site.price]
         as_good = [each.name for each in cheaper if not better(site, each)]
         near = [each.name for each in (*cheaper, now) if not better(site, each, CLEAR_GAIN)]
         if site not in helpful:
@@ -111,4 +110,5 @@ def ranked(now: Design, bought: list[Design]) -> list[Design]:
             site.advice, site.instead = "dearer" if as_good else "close", (as_good or near)[0]
         else:
             site.advice = "helps"
+            advised.append(site)
     return sorted(bought, key=lambda site: (site.advice != "helps", site.harm))
