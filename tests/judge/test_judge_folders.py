@@ -249,21 +249,18 @@ def test_so_is_a_hijack_that_never_lied(run):
     inconclusive(run, "never sent a false value")
 
 
-@pytest.mark.parametrize(
-    ("until", "status", "caught"), [(150, 0, "held"), (200, 3, "inconclusive")]
-)
-def test_a_hijack_of_a_node_that_is_down_throughout_never_happened(tmp_path, until, status, caught):
+@pytest.mark.parametrize(("until", "caught"), [(150, "held"), (200, "not_exercised")])
+def test_a_hijack_of_a_node_that_is_down_throughout_tests_nothing(tmp_path, until, caught):
     events = [
         event(10, "crash", "i/0", until=until),
         event(50, "hijack", "i/0", until=200, attack="random"),
     ]
     run = record(tmp_path / "run", {"rounds": 250, "island": [island("i", 4)], "event": events})
     verdict = run.judge()
-    assert (verdict.exit_code, verdict.promises["caught"]) == (status, caught)
+    assert (verdict.exit_code, verdict.promises["caught"]) == (0, caught)
     assert any("event 1 (i/0)" in note for note in verdict.notes) == (caught != "held")
 
 
-@pytest.mark.xfail(strict=True, reason="the rest of a hijack counts as an event of its own")
 def test_a_hijack_that_goes_on_as_a_new_event_while_its_node_is_down_has_happened(tmp_path):
     """So a hijack of two nodes is split when only one of them is reinstated."""
     events = [

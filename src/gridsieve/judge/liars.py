@@ -81,7 +81,7 @@ class Liars:
         return [
             f"event {hijack.hit.number} (hijack of {hijack.hit.node}) never sent a false value"
             for hijack in self.hijacks
-            if (hijack.chances >= _CHANCES or self._down_throughout(hijack))
+            if hijack.chances >= _CHANCES
             and hijack.hit.event.attack not in _NEED_NOT_LIE
             and self._setting.graph.degree[hijack.node]
             and not self._unrecorded(hijack)
@@ -172,12 +172,6 @@ class Liars:
         return bool(
             timeline.away[timeline.during(hit.start, hit.start + TIMELY), hijack.node].any()
         )
-
-    def _down_throughout(self, hijack: Hijack) -> bool:
-        """By the scenario's own order, so that no measured fault accounts for its silence."""
-        timeline, hit = self._setting.timeline, hijack.hit
-        during = timeline.during(hit.start, min(hit.until, timeline.rounds) - 1)
-        return hit.first_lie is None and bool(timeline.stopped[during, hijack.node].all())
 
     def _hijack(self, node: int, hit: CaseHit) -> Hijack:
         case, graph = self._setting.case, self._setting.graph
