@@ -34,3 +34,15 @@ A comparison of two laws should count incidents with a cause too.
 A proof redoes the law, so a changed law would call old honest messages lies. The wire is unchanged, and `explain` takes the law from the folder:
 one whose `run.json` names no version gets `tools/explain/first_law.py`. Six stored messages of a099cb5 guard that, as it shares the filter's code with today's law.
 The next change of the law must freeze this one in the same way.
+
+## What all the fixes of this release cost live
+
+a099cb5 and ada8218 in turn, three times each, on 32 idle cores. The law changed a little after that.
+
+| | a099cb5 | ada8218 |
+|---|---|---|
+| `tarnvale`: µs for each controller and round | 93.5 to 99.0 | 93.0 to 96.1 |
+| `tarnvale`: rounds to isolation, median and worst | 1, 5 | 1, 5 |
+| `gauntlet`: the same | 1, 18 to 19 | 1, 10 to 30 |
+| of those six runs, in real time | 6 | 3; the others stretched by 0.4% |
+| 1,008 controllers for 1,000 rounds at 5% loss: conclusive | 0 of 3 | 3 of 3, stretched by 1 to 7% |

@@ -18,18 +18,23 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`check` gives no warning of a promise that breaks after the rounds that it runs](check-passes-what-breaks-after-its-trial-run.md)
 - [In a live run, one changed object of a plug-in's module became two](class-loses-the-identity-of-its-modules-objects.md)
 - [A node that holds on a full disk can report a `committed` that its store no longer has](committed-differs-from-the-store-during-a-hold.md)
+- [`compare` of a live run takes an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
 - [A dead ammeter that reads in fine steps is named late or never on an idle converter, and was excused](dead-ammeter-in-fine-steps-is-excused-as-idle.md)
 - [Driven converters part the true shares, or keep a bus outside its limits](driven-converters-part-the-shares.md)
 - [`export` says that a plug-in attack lies when it only drives its converter](export-calls-a-driving-plug-in-a-liar.md)
+- [A way to the plant that jitters, or takes just under 2.5 rounds, gives a false `broken`](jittery-way-to-a-plant-is-called-broken.md)
 - [Liars that are down make a false majority with a new liar](liars-that-are-down-make-a-majority.md)
 - [Mass slander delays leaving out a true liar](mass-slander-delays-an-exclusion.md)
 - [At a fixed pace, one wait of 11 rounds for a core makes a run inconclusive](one-long-wait-at-a-fixed-pace.md)
 - [`range` was not judged for 60 rounds after the assumptions returned](range-rests-too-long-after-the-assumptions-return.md)
 - [Healthy readings run out on long, slow paths, and liars draw the voltage out of `range`](readings-run-out-on-slow-paths.md)
 - [Repeated steps to nearly full load broke `safe` without a cause](repeated-heavy-steps-break-safe.md)
+- [A replacement that joins after a `stop` makes `explain` say that the evidence does not stand](replacement-after-a-stop-makes-explain-cry-tampering.md)
+- [A second `gather` sealed a store that had been replaced by a later one](second-gather-vouches-for-a-replaced-store.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
 - [Slow converters on a feeder no longer share within 200 rounds](slow-converters-on-a-feeder-share-late.md)
+- [With a fixed `--slowdown`, a slow way to the plant makes a run inconclusive that should hold](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md)
 - [Very noisy voltmeters at a steep droop make the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
 - [With `step_s`, a title above a header of numbered buses is refused if it is as wide as the header](title-above-a-numbered-bus-is-refused.md)
 - [Two sensor faults that cancel on the droop line go unnoticed](two-sensor-faults-cancel.md)
@@ -69,6 +74,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` blamed an attack for a change of the control law, or of a plug-in](compare-blames-attacks-for-the-upgrade.md)
 - [`compare` ended in a traceback on a virtual run that was stopped](compare-fails-on-a-stopped-run.md)
 - [`compare` credited a shorter run with the harm that it never reached](compare-ignores-that-one-run-is-shorter.md)
+- [`compare` said that the run without attacks failed the gate](compare-says-the-twin-failed-the-gate.md)
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
 - [A confirmed `stop` was lost if its host was cut off for a few seconds](confirmed-stop-is-lost.md)
 - [A backup that was taken during a run was judged `broken`](copy-of-a-running-run-is-called-broken.md)
@@ -125,7 +131,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A glob in `columns` was matched against the island's name](glob-matches-island-name.md)
 - [A GraphML key's default was ignored](graphml-default-is-ignored.md)
 - [A GraphML link with `in_service = False` was kept](graphml-keeps-links-out-of-service.md)
-- [A hijack of a node that was down throughout gave status 0](hijack-that-never-happened-exits-0.md)
+- [In a loop of runs, a guest with a new `--out` joined the run that it had just left](guest-joins-the-last-run-under-a-new-out.md)
+- [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
@@ -151,8 +158,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A pause that began under a late crash kept its planned round](late-fork-server-gives-false-broken.md)
 - [A hijack that came late was recorded a round after its first lie](late-injected-hijack-is-called-a-false-isolation.md)
 - [A late `pause` or `crash` replayed the steps that its node had taken meanwhile](late-pause-replays-a-crash.md)
+- [A refused `stop` got through after a partition, and erased a confirmed event and a broken promise](late-stop-erases-confirmed-events.md)
 - [An attack that nobody noticed was reported as isolated, if the node was hijacked again later](later-isolation-credited-to-earlier-hijack.md)
 - [An intact run was called damaged because its folder's name was not UTF-8](latin-1-folder-name-is-called-damage.md)
+- [With `--data`, a guest that had left a run by Ctrl-C refused the next run](left-guest-refuses-the-next-run-with-data.md)
 - [One round's pause of a liar switched `caught` off for the rest of the run](liar-pause-voids-caught.md)
 - [A hijack that told no lie made a sound run inconclusive](liar-that-was-down-makes-the-run-inconclusive.md)
 - [A liar counted as `uncaught` because a neighbor's log ended with its host](liar-uncaught-because-a-log-ends.md)
@@ -178,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [With noisy or coarse ammeters, the share estimates of a quiet island parted](noisy-ammeters-part-the-estimates.md)
 - [A replaced host's old disk put its stale stores over the final ones](old-disk-overwrites-the-final-stores.md)
 - [A part left from an earlier run, in which the machine had another index, voided the next run](old-guest-folder-voids-the-next-run.md)
+- [A pause of one round in a forgery switched `caught` off](one-round-gap-still-voids-a-forgers-duty.md)
 - [One round outside the assumptions switched `caught` off for a liar for good](one-round-outside-assumptions-voids-caught.md)
 - [One slow link in short spikes switched `agreement` off for its whole island](one-slow-link-switches-agreement-off.md)
 - [A stopped open-ended virtual run exited with 0, although its attacked island never ran](open-ended-virtual-run-holds-without-its-islands.md)
@@ -194,18 +204,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A path with `..` was looked for beside a link, not beside its target](program-path-through-symlink.md)
 - [While most converters were at a limit, an honest island swung by 4% for good](pv-at-night-makes-the-island-swing.md)
 - [A host that rejoined quickly was said to have run while it was dead](quick-rejoin-is-called-lost-rows.md)
+- [A refused host 0 left its `scenario.toml` behind, now and then](refused-host-0-leaves-its-scenario.md)
 - [A healthy node was `faulty` for one more round after the liars beside it were reinstated](reinstated-liars-leave-a-self-doubt.md)
 - [Reinstating an honest accuser broke `caught`](reinstating-an-honest-accuser-breaks-caught.md)
+- [Reinstating one liar while its accomplice is down makes a sound run inconclusive](reinstating-one-liar-while-its-accomplice-is-down-exits-3.md)
 - [Reinstating the two liars beside a node broke `stale`](reinstating-two-spoofers-breaks-stale.md)
 - [After `gather --hosts`, a host said that it had rejoined, and ran no round](rejoin-after-gather-hosts-runs-no-round.md)
 - [A host that rejoined on an outdated disk was judged as if it had kept everything](rejoin-on-an-old-disk-is-called-broken.md)
 - [A host that rejoined with another secret dropped its isolations](rejoin-with-another-secret-drops-isolations.md)
 - [A replacement for host 0 gave two injected events one number](replacement-host-0-reuses-an-event-number.md)
+- [The report called a stopped run of format 1 damaged](report-calls-a-stopped-old-run-damaged.md)
 - [A report was green over a failed gate, and showed zeros for a damaged run](report-hides-what-the-verdict-says.md)
 - [`report --figures` failed on a name with an emoji, and a narrow page lost its keys](report-labels-are-cut-badly.md)
 - [A long report drew an isolation before its hijack, and a peak in the wrong round](report-merges-rounds-into-falsehoods.md)
 - [Restarting a node that had been hijacked and reinstated by `inject` ended the run](restart-after-injected-reinstate-kills-the-run.md)
 - [A restart on a slow disk made the whole run inconclusive](restart-on-a-slow-disk-is-inconclusive.md)
+- [A restart that hung on its disk until the run's end was excused in silence](restart-that-never-ends-is-excused-in-silence.md)
 - [After one liar was reinstated, a restarted accomplice ran its attack twice](restarted-accomplice-lies-twice.md)
 - [A write that timed out reached the rig after its setpoints were put back](rig-late-write-after-restore.md)
 - [One offline converter kept all later ones from getting their setpoints back](rig-one-unit-blocks-restore.md)
@@ -227,7 +241,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A loaded island never left its start-up sag](screened-never-leaves-start-up-sag.md)
 - [`sweep` and `attack` on a rig's scenario gave 3, not 2](searches-on-a-rig-give-3.md)
 - [A second `gather` replaced good tables with smaller ones after a log was damaged](second-gather-destroys-intact-tables.md)
-- [A second `gather` sealed a store that had been replaced by a later one](second-gather-vouches-for-a-replaced-store.md)
 - [A second `gather` sealed lost and altered stores into a new manifest](second-gather-vouches-for-lost-stores.md)
 - [A second run on other hosts took over a running one](second-run-ousts-host-0-of-the-first.md)
 - [Beside `--policy`, an island's policy that was set by name was dropped](set-island-policy-by-name-is-dropped.md)
@@ -261,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`study` gave no result for a site with a controller that is down](study-aborts-if-a-node-is-down.md)
 - [`study` gave opposite advice on two seeds of one site](study-advice-rests-on-luck.md)
 - [`study` measured harm against the wrong limits](study-counts-amperes-over-the-limit-as-over-rating.md)
+- [`study` denied a clear lead, through a chain of close calls](study-denies-a-clear-lead-through-a-chain.md)
 - [`study` refused its own `prices.csv` if a bus was named `-T1`](study-refuses-own-prices.md)
 - [A gap in one of several summed columns threw away the others' readings](sum-gap-freezes-all.md)
 - [A sweep's figures gave wrong reasons, and one colour two meanings](sweep-figures-mislead.md)
@@ -281,4 +295,5 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An unsafe grid was `inconclusive` if a plug-in had failed earlier on another island](unsafe-grid-struck-out-by-another-islands-failure.md)
 - [The verdict said "policy screened" of a run in which every controller ran `trim`](verdict-names-a-policy-that-did-not-run.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
+- [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
 - [A load profile that was 0 throughout the run erased the generation of its bus](zero-load-profile-erases-generation.md)
