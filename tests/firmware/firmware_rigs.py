@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -21,10 +22,13 @@ def build(folder, old="", new="", flags=()):
 
 
 def working_in(folder):
-    """A zombie has no working directory, and so does not count."""
-    return [
-        one for one in psutil.process_iter(["cwd", "cmdline"]) if one.info["cwd"] == str(folder)
-    ]
+    """A process that is ending, or a zombie, has no working directory and so does not count."""
+    found = []
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if Path(f"/proc/{pid}/cwd").readlink() == folder:
+                found.append(psutil.Process(pid))
+    return found
 
 
 def eventually(condition, seconds=60):

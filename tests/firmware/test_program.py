@@ -1,6 +1,7 @@
 """A user's program as a node's controller."""
 
 import json
+import os
 import platform
 import signal
 import sys
@@ -264,3 +265,15 @@ def test_two_dots_in_a_path_leave_the_folder_that_a_link_names(shell):
     scenario = gridsieve.build(tables, base=shell.folder / "tests")
     assert scenario.programs[0].command == [str(real / "law")]
     assert scenario.control.policy == f"{real}/mine.py:Mine"
+
+
+def test_a_process_that_is_ending_is_not_left_behind(tmp_path, monkeypatch):
+    def ending(link):
+        raise FileNotFoundError(link)
+
+    monkeypatch.chdir(tmp_path)
+    assert [one.pid for one in working_in(tmp_path)] == [os.getpid()]
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "readlink", ending)
+        left = working_in(tmp_path)
+    assert left == []

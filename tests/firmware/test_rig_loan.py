@@ -155,7 +155,7 @@ def test_a_second_run_is_refused_while_the_first_has_the_rig(shell, bench, gatew
 def test_the_launcher_stands_in_for_a_keeper_that_was_killed(shell, bench):
     with shell.start(*bench.drive, "--open-ended") as process:
         steered(bench)
-        (keeper,) = (one for one in working_in(shell.folder) if "loan" in one.info["cmdline"][-1])
+        (keeper,) = (one for one in working_in(shell.folder) if "loan" in one.cmdline()[-1])
         keeper.kill()
         with suppress(subprocess.TimeoutExpired):
             process.communicate(timeout=60)
