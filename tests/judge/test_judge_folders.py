@@ -112,6 +112,7 @@ def test_a_lost_or_damaged_file_is_inconclusive(run, name, harm):
     verdict = judge.judge(run.path)
     assert set(verdict.promises.values()) == {"inconclusive"}
     assert verdict.inconclusive[0].startswith(name)
+    assert verdict.damage[0] == verdict.inconclusive[0]
 
 
 def test_a_table_that_is_not_as_the_run_wrote_it_proves_nothing(run):
@@ -300,6 +301,7 @@ def test_a_run_cut_short_is_judged_as_far_as_each_island_went(run, asked, status
     assert (verdict.exit_code, verdict.rounds, verdict.rounds_run) == (status, 1200, 700)
     assert verdict.judged["safe"] == pytest.approx((500 + 100) / 1400)
     assert "stopped after 700 of 1200 rounds" in verdict.notes[0]
+    assert verdict.damage == []
     run.set("rounds", "node == 'isle/5' and round == 699", est_share=0.9)
     assert run.judge().exit_code == 1
 

@@ -142,6 +142,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         inconclusive=_few([*problems, *doubts]),
         notes=notes,
         errors=errors,
+        damage=_few(damage),
         findings=findings,
         excursion=Excursion(
             window_200=max((island.excursion.window_200 for island in islands), default=0.0),

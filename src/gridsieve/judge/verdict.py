@@ -259,6 +259,7 @@ class Verdict(Struct, kw_only=True):
     incidents: list[Incident] = []  # by round
     notes: list[str] = []  # what limits the verdict: a run stopped early, a folder of format 1
     errors: list[str] = []  # the hosts' and the simulator's, each in the system's own words
+    damage: list[str] = []  # the files that are missing, unreadable or not as the run wrote them
     measured_faults: list[str] = []  # in words; faults.parquet has the rows
     gate: GateResult | UnsetType = UNSET  # only if the scenario has an `[expect]`
 
