@@ -50,6 +50,7 @@ def run(
         with gathering(out, workers):
             return Launcher(part, Peers(), progress).run()
     part.secret = secret or hosts.secret()
+    part.out = out.absolute() if hosts.is_guest and hosts.data else None
     parts.check_folder(part, out)
     config = RemoteConfig(out.absolute(), hosts, part.secret, scenario, slowdown)
 

@@ -225,7 +225,7 @@ class Launcher:
         self._peers.begin(terms, group)
         inject = self._dispatcher.inject if part.alone else self._peers.propose
         server = OperatorServer(inject, self._stop, held, self._peers.follow)
-        exits.enter_context(server.open(part.folder))
+        exits.enter_context(server.open(part.folder, part.out))
         if opening:
             announcing = Thread(target=self._announce, args=(start,))
             announcing.start()

@@ -1,6 +1,7 @@
 """The way into a live run while it goes on: inject an event, stop it, or follow its records.
 
 The launcher listens on a Unix socket that is named after its folder and leaves no file behind.
+A guest also listens under the path of its ``--out``, where it may have no folder.
 Each end asks the kernel who the other is, and talks only to its own user.
 """
 
@@ -11,7 +12,8 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from hashlib import blake2b
 from multiprocessing.connection import Connection
 from pathlib import Path
 from threading import Thread
@@ -111,21 +113,24 @@ def _address(folder: Path) -> str:
     return f"\0gridsieve/{os.geteuid()}/{found.st_dev}/{found.st_ino}"
 
 
+def _path_address(out: Path) -> str:
+    digest = blake2b(os.fsencode(os.path.realpath(out)), digest_size=16).hexdigest()
+    return f"\0gridsieve/{os.geteuid()}/{digest}"
+
+
 def is_own_user(end: socket.socket) -> bool:
     raw = end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
     return bool(_CREDENTIALS.unpack(raw)[1] == os.geteuid())
 
 
 def _connect(folder: Path) -> Connection:
-    for own in (folder, *sorted(folder.glob("host-*"))):
+    parts = [(_address, own) for own in (folder, *sorted(folder.glob("host-*")))]
+    for address, own in (*parts, (_path_address, folder)):
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
-            end.connect(_address(own))
+            end.connect(address(own))
             if is_own_user(end):
                 return Connection(end.detach())
-    raise InputError(
-        f"{folder}: no live run of yours is going on in this folder, on this machine. "
-        "On a host that was given --data, name that folder"
-    )
+    raise InputError(f"{folder}: no live run of yours is going on in this folder, on this machine")
 
 
 def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:
@@ -157,9 +162,17 @@ class OperatorServer:
         self._closed = False
 
     @contextmanager
-    def open(self, folder: Path) -> Iterator[None]:
+    def open(self, folder: Path, out: Path | None = None) -> Iterator[None]:
+        with self._listening(_address(folder)), ExitStack() as exits:
+            if out is not None:
+                with suppress(OSError):  # another guest on this machine has it, and will do as well
+                    exits.enter_context(self._listening(_path_address(out)))
+            yield
+
+    @contextmanager
+    def _listening(self, address: str) -> Iterator[None]:
         with socket.socket(socket.AF_UNIX) as listener:
-            listener.bind(_address(folder))
+            listener.bind(address)
             listener.listen()
             Thread(target=self._accept, args=(listener,), daemon=True).start()
             try:

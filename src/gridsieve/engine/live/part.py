@@ -47,6 +47,7 @@ class Part:
     spread: bool = False
     first_port: int = 0
     wait_s: float = 60.0
+    out: Path | None = None  # a guest's, if ``folder`` is not in it
     secret: bytes = field(default_factory=lambda: os.urandom(32), repr=False)
 
     def __post_init__(self) -> None:
