@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -88,7 +89,15 @@ class Explanation(Struct, kw_only=True):
 def explain(folder: Path | str, node: str) -> Explanation:
     """The account of one node. While a run goes on, it is what the stores hold so far."""
     folder = Path(folder)
-    unfinished = _is_unfinished(folder)  # asked first, as the run may end at any moment
+    if _is_unfinished(folder):
+        with suppress(FileNotFoundError):  # the run may end at any moment, and its logs then go
+            so_far = _explain(folder, node, True)
+            if _is_unfinished(folder):
+                return so_far
+    return _explain(folder, node, _is_unfinished(folder))
+
+
+def _explain(folder: Path, node: str, unfinished: bool) -> Explanation:
     flaws = manifest.problems(folder) if folder.is_dir() else []
     archive = _open(folder, flaws)
     homes = {name: island.name for island in archive.scenario.islands for name in island.nodes}
