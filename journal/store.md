@@ -59,7 +59,7 @@ makes a write fail, and a real error ends the run with its path.
 
 A node that is hijacked and reinstated again and again filled its 4,096 pages, after which no isolation could be
 committed. Each write also searched a list of all records. The controller now names the records that an order has
-retired. They stay as evidence until fewer than 256 pages are spare, and then go oldest first.
+retired. When fewer than 256 pages are spare, they move out, oldest first. In 0.2.0 they were then gone; now they [stay in the file](bugs/a-full-store-gives-up-old-evidence.md).
 
 Giving up a record takes two commits: one lowers the count in the setpoint page, and only a later one writes over the
 page. In one step, a power loss could leave fewer records than the count, which reads as damage.

@@ -6,4 +6,4 @@ It came with the fix that cuts a run at a logged stop, and was never released. T
 A stop now ends the run only if host 0 had obeyed by then, or more hosts had than went on. This is the fix of [gather-cuts-a-judged-run-at-a-failed-stop](gather-cuts-a-judged-run-at-a-failed-stop.md), and the finder's case now gives `broken`, with the event.
 
 The test is `test_a_stop_that_reached_no_other_host_ends_only_its_own`.
-By reading, a stop that most hosts obeyed still cuts what a host 0 that was cut off confirmed afterwards. Those rounds stay in the logs.
+What that left open is in [a stop of most hosts](a-stop-of-most-hosts-cuts-off-confirmed-events.md).

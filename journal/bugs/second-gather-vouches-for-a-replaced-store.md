@@ -7,5 +7,11 @@ A changed store with sound pages and a late last write was taken for one whose c
 Now a log must show that too: its host must have segments that the folder was not sealed with.
 The test is `test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on`.
 
-**Open** in one form, for which no fix was tried. A store names no run. So one that is replaced while its host's log grows too still passes for that host's, as it does in a folder that the last release gathered, which lists no segments.
-The strict xfail `test_another_runs_later_store_stays_named` shows both cases. For the second it takes the list of segments out of a folder gathered today.
+That was half a fix: a store named no run, so one that was replaced while its host's log grew too still passed. Signatures would not do, as most stores hold only a setpoint.
+A live run now starts each store's sequence numbers at a label, 30 bits of a digest of the run's name and the node's. So every page says whose it is, in the same format.
+`gather` and a rejoin refuse a store with another label, and one in place of a sealed store stays named.
+
+A folder that 0.2.0 gathered lists no segments. There a changed store passes only if its host's log has rounds after those that were sealed.
+Among the stores of 0.2.0's own runs, which have no label, nothing more can be told.
+
+The tests are in `tests/runfolder/test_gather_stores.py`, from `test_a_foreign_store_stays_named_although_its_hosts_log_has_grown` on, and `test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name`.

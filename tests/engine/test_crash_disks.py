@@ -13,7 +13,7 @@ from gridsieve.engine.node.drive import Drive
 
 
 def real_drive(folder):
-    return Drive.real(folder, "isle/quay", folder / "records" / "0")
+    return Drive.real(folder, "isle/quay", folder / "records" / "0", "a run")
 
 
 @pytest.fixture(params=["simulated", "real"])

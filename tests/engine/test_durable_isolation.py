@@ -99,7 +99,7 @@ def run_until_killed(kits, out, moment):
     """Run the island with a real disk under A, and die around the sync of its first notice."""
     notes = raw.Notes((out / "notes").open("ab", buffering=0).write)
     world = World(kits[0].scenario, kits, notes, lambda *_: None, None, None)
-    drive = world.stations[0].drive = Drive.real(out, A, out / "a")
+    drive = world.stations[0].drive = Drive.real(out, A, out / "a", "a run")
     sync = drive.file.sync
 
     def deadly_sync():
@@ -135,7 +135,7 @@ def test_sigkill_around_the_sync_on_a_real_disk(tmp_path, moment, disk, reported
         return [0, 1, "verdict", "hijacked"] in [note[1:5] for note in notes]
 
     assert holds_b_hijacked((tmp_path / "notes").read_bytes().splitlines()[1:]) == reported
-    drive = Drive.real(tmp_path, A, tmp_path / "a")
+    drive = Drive.real(tmp_path, A, tmp_path / "a", "a run")
     drive.crash(disk, seed=1)
     writer, lines = Writer(kits[0], drive), []
     node = Node(kits[0], 2, writer, raw.RoundLog(1), raw.Notes(lines.append))

@@ -157,7 +157,7 @@ def test_setpoints_never_grow_the_file_and_notices_stop_at_the_limit():
         commit(opened, 1 + step / 1e6, [b"first"])
     assert len(file.read()) == size
     with pytest.raises(OSError, match="full"):
-        opened.write(9, 1.2, [bytes(store.MAX_PAGES * PAGE)])
+        opened.write(9, 1.2, [bytes(store.WORKING_PAGES * PAGE)])
     commit(opened, 1.1)
     assert store.parse(file.read()) == (1.1, [b"first"], False)
 
@@ -253,9 +253,8 @@ def test_after_failed_syncs_and_restarts_all_that_is_in_effect_is_on_the_disk(hi
             assert store.parse(file.disk.read())[:2] == store.parse(file.read())[:2]
 
 
-@pytest.mark.xfail(strict=True, reason="a full store gives up void records, oldest first")
 def test_a_full_store_keeps_the_evidence_of_retired_notices():
-    file, made = MemoryFile(), [b"notice %d" % number for number in range(store.MAX_PAGES)]
+    file, made = MemoryFile(), [b"notice %d" % number for number in range(store.WORKING_PAGES)]
     opened = Store(file)
     for start in range(0, len(made), 64):
         opened.write(start, 1.0, made[start : start + 64], made[max(0, start - 64) : start])
@@ -275,9 +274,9 @@ def test_committed_is_what_the_store_holds_after_a_write_lands_in_a_hold():
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_full_store_gives_up_retired_notices_oldest_first_and_no_other(restarts):
+def test_a_full_store_moves_retired_notices_out_oldest_first_and_no_other(restarts):
     file, kept = MemoryFile(), [b"kept", b"kept, of two pages" * 300]
-    opened, made = Store(file), [b"notice %d" % number for number in range(3 * store.MAX_PAGES)]
+    opened, made = Store(file), [b"notice %d" % number for number in range(3 * store.WORKING_PAGES)]
     commit(opened, 1.0, kept)
     for start in range(0, len(made), 64):
         retired = made[max(0, start - 64) : start]
@@ -286,7 +285,24 @@ def test_a_full_store_gives_up_retired_notices_oldest_first_and_no_other(restart
             assert not opened.found.damaged
         opened.write(start, 1.0, made[start : start + 64], retired)
         opened.sync()
-    _, found, damaged = store.parse(file.read())
-    assert len(file.read()) <= store.MAX_PAGES * PAGE and not damaged
-    assert len(found) > 0.8 * store.MAX_PAGES
+    assert store.parse(file.read()) == (1.0, kept + made, False)
+    _, found, damaged = Store(file).found
+    assert len(found) <= store.WORKING_PAGES and not damaged
+    assert len(found) > 0.8 * store.WORKING_PAGES
     assert found == kept + made[len(kept) - len(found) :]
+
+
+@pytest.mark.parametrize("budget", [0, 100, PAGE, 3 * PAGE + 1, 200 * PAGE, 1 << 30])
+def test_a_kill_while_retired_notices_move_loses_none(budget):
+    made = [b"notice %d" % number * (1 + 500 * (number < 9)) for number in range(3900)]
+    file = FailingFile(filled([(1.0, made)]).read())
+    opened, file.budget = Store(file), budget
+    with contextlib.suppress(OSError):
+        opened.write(8, 1.1, [], made)
+    again = Store(file := MemoryFile(file.read()))
+    for added in [], [b"new"], [b"newer"]:
+        again.write(9, 1.2, added, made)
+        again.sync()
+    _, found, damaged = store.parse(file.read())
+    assert (sorted(found), damaged) == (sorted([*made, b"new", b"newer"]), False)
+    assert {page.round for page in store.records(file.read()) if page.page >= 4096} == {7}

@@ -7,7 +7,7 @@ from judge_rigs import broken, calm, event
 
 from gridsieve.engine.node import store
 from gridsieve.engine.node.files import RealFile
-from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.tools.explain import explain
 
 LIAR, OBSERVER = "i/3", "i/4"
@@ -92,6 +92,22 @@ def test_stores_that_arrive_before_their_keys_are_not_called_altered(tmp_path):
         assert explain(run.path, LIAR).exit_code == 3
 
 
+def test_a_run_that_ends_while_its_logs_are_listed_is_explained_from_its_tables(
+    tmp_path, monkeypatch
+):
+    run = calm(tmp_path / "run", HIJACK, rounds=100)
+    (run.path / manifest.FILE_NAME).unlink(missing_ok=True)
+    path, entries = log.Log(run.path, 0, 0, sync=False).path, log.entries
+
+    def end_first(listed):
+        manifest.write(run.path, sync=False)
+        path.unlink()
+        return entries(listed)
+
+    monkeypatch.setattr(log, "entries", end_first)
+    assert explain(run.path, LIAR).exit_code == 0
+
+
 def test_a_disk_that_was_wiped_after_the_logs_end_is_no_sign_of_tampering(tmp_path):
     crash = event(205, "crash", OBSERVER, until=210, disk="empty")
     run = killed(tmp_path, 200, 225, HIJACK, crash)
@@ -122,7 +138,7 @@ def test_a_store_that_lacks_an_isolation_of_its_own_time_is_still_broken(tmp_pat
     assert explained(run).exit_code == 1
 
 
-@pytest.mark.parametrize("fate", ["lost", "empty", "old"])
+@pytest.mark.parametrize("fate", ["lost", "empty", "old", "replaced after the end"])
 def test_explain_allows_for_a_host_that_was_lost_or_replaced(tmp_path, fate):
     run = calm(tmp_path / "run", HIJACK, rounds=200)
     drop_records(run, OBSERVER)
@@ -131,6 +147,8 @@ def test_explain_allows_for_a_host_that_was_lost_or_replaced(tmp_path, fate):
         run.store(OBSERVER).unlink()
         run.measure("lost", 150, None, OBSERVER, detail="host")
         lose_host(run, [OBSERVER])
+    elif fate == "replaced after the end":
+        run.measure("restart", 150, None, OBSERVER, detail="disk=empty")
     else:
         run.measure("restart", 150, 190, OBSERVER, detail=f"disk={fate}")
     found = explained(run)

@@ -13,6 +13,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.cluster import commands
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import operator
+from gridsieve.engine.node import store
 from gridsieve.runfolder import log
 
 pytestmark = pytest.mark.serial
@@ -139,6 +140,32 @@ def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, dat
     new = part(0, 2, *options, out="new")
     run_on_and_stop(new, new, second)
     assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
+
+
+def test_a_guest_with_data_takes_orders_for_its_out(part, write, tmp_path):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD, "--data", "parts") for index in range(2))
+    second.says("started")
+    end = operator.stop(second.out)
+    for command in first, second:
+        command.ends(0)
+    assert first.summary["rounds_run"] == end
+
+
+def test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name(part, write):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    second.says("started")
+    wait_for(lambda: len(list(second.out.glob("host-1/state/*/*/store"))) == 2)
+    ours, theirs = sorted(second.out.glob("host-1/state/*/*/store"))
+    wait_for(lambda: store.read(theirs.parent).setpoint)
+    second.kill(first)
+    kept = ours.read_bytes()
+    shutil.copy(theirs, ours)
+    refused = part(1, 2, *SPREAD)
+    assert refused.process.wait(20) == 2 and f"{ours}: this store is of another" in refused.text
+    ours.write_bytes(kept)
+    run_on_and_stop(first, part(1, 2, *SPREAD), first)
 
 
 def test_gather_from_hosts_writes_nothing_into_a_folder_of_other_things(part, write, tmp_path):

@@ -6,14 +6,14 @@ import os
 import random
 import shutil
 import sys
-from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 import pytest
 from click.testing import CliRunner
-from log_rigs import gathered, image, life, pair, put_store, records, rows, save
+from gather_rigs import SCENARIO, everything, flip, holdings, host
+from log_rigs import gathered, image, life, put_store, records, rows, save
 
 from gridsieve import scenario as scenarios
 from gridsieve import workers
@@ -22,37 +22,13 @@ from gridsieve.cli.shell import Answer
 from gridsieve.engine.cluster import commands
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log, manifest, raw
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import PublicKeys
-from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
-from gridsieve.tools.explain import explain
 
-SCENARIO = pair()
 KILLED = 9
 DONE = Answer(None, "")
 CHANGES = {"os.rename", "os.remove", "os.mkdir", "os.rmdir"}
-
-
-def host(number, rounds=range(100), **options):
-    """Each segment has an isolation, and the first a key."""
-    segments = life(SCENARIO, number, rounds, hosts=2, **options)
-    segments[0].start.keys = PublicKeys({f"isle/{'ab'[number]}": "11" * 32})
-    for segment in segments:
-        lines, round = [], segment.rounds - 1
-        raw.Notes(lines.append).verdict(round, number, 1 - number, "hijacked", "lied", round)
-        segment.notes.append((0, b"".join(lines)))
-    return segments
-
-
-def everything(folder):
-    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
-
-
-def flip(path, at):
-    data = bytearray(path.read_bytes())
-    data[at % len(data)] ^= 1
-    path.write_bytes(data)
 
 
 def killed_at(step, folder, parts):
@@ -127,81 +103,6 @@ def test_the_user_is_told_why_tables_stay(shell):
         assert "these logs lack" in process.communicate()[1]
 
 
-def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path):
-    own = tmp_path / "own"
-    for node in "isle/a", "reef/a":
-        put_store(own, node, image(90))
-    gathered(own, host(0, end=None))
-    backup = shutil.copytree(own, tmp_path / "backup")
-    (own / "state/isle/a/store").unlink()
-    flip(own / "state/reef/a/store", 2000)
-    named = manifest.problems(own)
-    assert len(named) == 2
-    for parts in [], [save(tmp_path / "more", host(1))]:
-        gather(own, parts)
-        assert manifest.problems(own) == named
-    (tmp_path / "new").mkdir()
-    gather(tmp_path / "new", [own])
-    assert len(manifest.problems(tmp_path / "new")) == 2
-    gather(own, [backup])
-    assert manifest.problems(own) == []
-
-
-@pytest.mark.parametrize("more", [False, True], ids=["the same logs", "another host's too"])
-def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path, more):
-    own = tmp_path / "own"
-    put_store(own, "isle/a", image(40))
-    gathered(own, host(0, range(50), end=None))
-    put_store(own, "isle/a", image(90))
-    named = manifest.problems(own)
-    gather(own, [save(tmp_path / "more", host(1))] * more)
-    assert manifest.problems(own) == named != []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store names no run")
-@pytest.mark.parametrize("released", [False, True], ids=["its log grew", "no list of segments"])
-def test_another_runs_later_store_stays_named(tmp_path, released):
-    own, other = tmp_path / "own", save(tmp_path / "other", host(0, end=None), "another")
-    path = put_store(own, "isle/a", image(40))
-    info = gathered(own, host(0, range(50), end=None))
-    if released:
-        msgspec.structs.replace(info, segments=[]).save(own, sync=False)
-        manifest.write(own, sync=False)
-    else:
-        save(own, host(0, range(60, 100), end=None))
-    shutil.copy(put_store(other, "isle/a", image(90, [b"another run's isolation"])), path)
-    gather(own)
-    assert "state/isle/a/store" in str(manifest.problems(own))
-
-
-def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
-    own = tmp_path / "own"
-    for node in "isle/a", "reef/a":
-        put_store(own, node, image(90))
-    gathered(own, host(0) + host(1))
-    backup, other = (shutil.copytree(own, tmp_path / name) for name in ("backup", "other"))
-    shutil.rmtree(own / "state/isle")
-    for folder, at in (own, 2000), (other, 2001):
-        flip(folder / "state/reef/a/store", at)
-    gather(own, [other])
-    assert manifest.problems(own)[0].startswith("state/reef/a/store is damaged")
-    gather(own, [other, backup])
-    assert manifest.problems(own) == []
-
-
-def test_stores_are_not_called_altered_once_host_0_has_rejoined(tmp_path):
-    put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
-    put_store(tmp_path, "isle/a", image(90))
-    assert "store is damaged" in manifest.problems(tmp_path)[0]
-    save(tmp_path, host(0, range(60, 100), end=None))
-    (problem,) = manifest.problems(tmp_path)
-    assert "gridsieve gather" in problem
-    with folders.running(tmp_path):
-        found = explain(tmp_path, "isle/b")
-    assert (found.exit_code, "still going on" in found.unfinished) == (3, True)
-
-
 def test_an_earlier_part_is_found_beside_that_of_a_later_run(tmp_path):
     own, out = save(tmp_path / "own", host(0)), tmp_path / "out"
     save(out / "host-1", host(1), "a later run")
@@ -220,40 +121,6 @@ def test_a_folder_that_was_called_complete_despite_a_restart_takes_its_logs_agai
     manifest.write(own, sync=False)
     assert gather(own, [save(tmp_path / "part", segments)], note=said.append) == info
     assert said == []
-
-
-def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):
-    put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
-    path = tmp_path / manifest.FILE_NAME
-    sound = path.read_bytes()
-    flip(path, sound.index(b"  state/isle/a/store") - 1)
-    gather(tmp_path)
-    assert path.read_bytes() == sound
-
-
-@pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["rejoined", "copied again"])
-def test_a_store_that_was_written_after_a_gathering_is_not_damaged(tmp_path, more):
-    put_store(tmp_path, "isle/a", image(40))
-    gathered(tmp_path, host(0, range(50), end=None))
-    put_store(tmp_path, "isle/a", image(90))
-    gathered(tmp_path, host(0, more, end=None))
-    assert manifest.problems(tmp_path) == []
-    assert store.read(tmp_path / "state/isle/a").setpoint == 1.09
-
-
-@pytest.mark.parametrize("other", ["finished", "killed", "stores alone"])
-def test_another_runs_stores_are_refused(tmp_path, other):
-    own, part = save(tmp_path / "a", host(0, range(50), end=None)), tmp_path / "b"
-    put_store(own, "isle/a", image(40))
-    put_store(part, "isle/a", image(90))
-    save(part, host(0) + host(1) if other != "stores alone" else [], "another")
-    if other == "finished":
-        gather(part)
-    before = everything(tmp_path)
-    with pytest.raises(InputError, match=r"/b\b.* (another|which) run"):
-        gather(own, [part])
-    assert everything(tmp_path) == before
 
 
 def test_a_folder_whose_run_logged_nothing_takes_no_other_runs_logs(tmp_path):
@@ -275,72 +142,11 @@ def test_two_virtual_runs_of_one_scenario_are_not_mixed(tmp_path):
         gather(tmp_path / "a", [tmp_path / "b"])
 
 
-def test_an_old_disk_that_comes_back_after_the_end_leaves_the_final_stores(tmp_path):
-    spare = host(1, range(40, 100))
-    spare[-1].stores = [(0, 1, image(90))]
-    old = Segment(SegmentKey(1, 1 << 31, 0), stores=[(0, 1, image(20))], end="finished")
-    gathered(tmp_path, [*host(0), *host(1, range(25), end=None), *spare, old])
-    assert store.read(tmp_path / "state/isle/b").setpoint == 1.09
-
-
-def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
-    own, part = tmp_path / "own", save(tmp_path / "part", host(0, end=None))
-    put_store(own, "isle/a", image(40, [b"isolation"]))
-    flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
-    gathered(own, host(0, range(50), end=None), part)
-    assert store.read(own / "state/isle/a").notices == [b"isolation"]
-
-
 def test_a_host_that_left_in_good_order_may_have_rejoined(tmp_path):
     own = tmp_path / "own"
     assert not gathered(own, host(0) + host(1, range(25), end="interrupted")).complete
     gather(own, [save(tmp_path / "later", host(1, range(50, 100)))])
     assert [row[0] for row in rows(own, "rounds") if row[1] == "isle/b"][-1] == 99
-
-
-@pytest.mark.parametrize("again", [range(30, 100), range(70, 100)], ids=["before", "after"])
-def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp_path, again):
-    away = host(1, range(25), end=None) + host(1, again)
-    info = gathered(tmp_path, host(0, range(50), end="asked") + away)
-    assert info.rounds_run == 50
-    assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
-
-
-@pytest.mark.xfail(strict=True, reason="a start after the stop is left out, but not its stores")
-def test_a_replacement_after_a_stop_does_not_pass_for_the_disk_that_was_lost(tmp_path):
-    spare = host(1, range(70, 100))
-    spare[0].observations = [Observation("disk", 70, detail="empty")]
-    spare[-1].stores = [(0, 1, image(90))]
-    gathered(tmp_path, host(0, range(50), end="asked") + host(1, range(25), end=None) + spare)
-    emptied = "disk=empty" in str(rows(tmp_path, "faults"))
-    assert emptied or not (tmp_path / "state/isle/b/store").exists()
-
-
-def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
-    info = gathered(tmp_path, host(0, range(50), end="asked") + host(1))
-    assert (info.rounds_run, info.complete) == (50, False)
-    assert len(log.index([tmp_path])) == 2 + 4
-
-
-@pytest.mark.parametrize("judged", [False, True])
-@pytest.mark.parametrize("end", ["finished", "asked", None])
-def test_a_stop_that_reached_no_other_host_ends_only_its_own(tmp_path, judged, end):
-    own = save(tmp_path / "own", host(0, range(75), end=end))
-    if judged:
-        gather(own)
-    info = gather(own, [save(tmp_path / "cut off", host(1, range(25), end="asked"))])
-    assert (info.rounds_run, info.asked_to_stop) == (75, end == "asked")
-    assert len(rows(own, "rounds")) == 2 * (75 + 25)
-    assert log.files(own)
-
-
-def test_no_stop_takes_back_rounds_that_were_gathered(tmp_path):
-    own = tmp_path / "own"
-    gathered(own, host(1))
-    held = holdings(own)
-    gather(own, [save(tmp_path / "stopped", host(0, range(50), end="asked"))])
-    assert not held - holdings(own)
-    assert len(rows(own, "rounds")) == 2 * (100 + 50)
 
 
 def test_a_short_lived_spare_takes_back_no_rows_that_were_gathered(tmp_path):
@@ -456,18 +262,6 @@ def test_a_kill_at_any_step_changes_nothing_that_the_next_gathering_makes(tmp_pa
         gather(own, parts, sync=False)
         assert records(own) == records(plain), step
     assert step > 20
-
-
-def holdings(folder):
-    held = Counter(
-        (table, *row[:2]) for table in ("rounds", "plant") for row in rows(folder, table)
-    )
-    held.update(row for row in rows(folder, "verdicts") if row[3] == "hijacked")
-    held.update(json.loads((folder / "keys.json").read_text())["nodes"].items())
-    for path in folder.glob("state/*/*/store"):
-        held[path] = store.last_write(path.read_bytes())[0]
-        held.update((path, notice) for notice in store.read(path.parent).notices)
-    return held
 
 
 def random_part(folder, draw):

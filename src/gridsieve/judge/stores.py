@@ -19,6 +19,7 @@ LOSSY_DISKS = ("old", "empty", "damaged")
 
 _PAGE = 4096
 _SLOTS = 2  # pages that hold the setpoint, in turn
+_WORKING_PAGES = 4096  # a setpoint's page counts the records in these
 _HEADER = Struct("<I4sHHIHHQq")
 _SLOT = Struct("<dI")
 _SIGNATURE = 64  # bytes, at the start of each record
@@ -116,7 +117,7 @@ def read(path: Path) -> Stored:
             pending = [*pending[:part], payload]
             if len(pending) == part + 1 == parts:
                 stored.signed[b"".join(pending)] = at
-                found += 1
+                found += number < _WORKING_PAGES
         elif sequence > newest and len(payload) == _SLOT.size:
             newest = sequence
             stored.setpoint, expected = _SLOT.unpack(payload)

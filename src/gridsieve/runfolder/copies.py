@@ -1,14 +1,16 @@
 """Which copy of a controller's store goes into the run folder: the later, if it is not damaged."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
 from gridsieve.engine.node import store
+from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.mark import Mark
 
 
 class Copy(NamedTuple):
@@ -31,6 +33,7 @@ class Disk:
     """A folder that may hold stores."""
 
     folder: Path
+    mark: Mark
     digests: dict[str, str]  # of the files that it was sealed with, if it was
     rounds: int  # that the run had got to by then
     ran_on: set[str]  # the nodes whose hosts have logged more since
@@ -39,9 +42,23 @@ class Disk:
         """Whether a sealed store is gone, or has changed other than by its controller's writes."""
         if self.digests.get(_name(node)) in (None, _digest(data)):
             return False
-        if data is None or node not in self.ran_on:
+        if data is None or node not in self.ran_on or _is_foreign(data, self.mark, node):
             return True
         return store.parse(data).damaged or store.last_write(data)[0] < self.rounds
+
+
+def require_own(folder: Path, mark: Mark, sealed: Container[str] = ()) -> None:
+    """Refuse another run's store, unless it replaces a ``sealed`` one: the manifest names that."""
+    for path in sorted(folder.glob(_name("*/*"))):
+        node = f"{path.parent.parent.name}/{path.parent.name}"
+        if _name(node) not in sealed and any(_is_foreign(one, mark, node) for one in _read(path)):
+            raise InputError(f"{path}: this store is of another run, or another node. Move it away")
+
+
+def _is_foreign(data: bytes, mark: Mark, node: str) -> bool:
+    """A mark without hosts is of a virtual run or an older release, which label no store."""
+    own = {store.label(mark.run, node)} | (set() if mark.hosts else {0})
+    return not store.labels(data) <= own
 
 
 def keep(

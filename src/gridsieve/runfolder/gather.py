@@ -174,11 +174,13 @@ def _is_as_sealed(folder: Path, name: str) -> bool:
 
 def _disk(folder: Path, found: Sources) -> Disk:
     info, start = saved_info(folder) or RunInfo(engine="unknown"), found.history.start
-    known = found.entries.keys() if info.complete else set(from_spans(info.segments))
-    active = {key.host for key in found.entries.keys() - known}
+    active = {key.host for key in found.entries.keys() - set(from_spans(info.segments))}
+    if not info.segments:  # it is complete, or 0.2.0 gathered it
+        lives = found.history.incarnations.values()
+        active = {life.host for life in lives if info.rounds_run < life.rounds < AFTER_THE_END}
     hosts = enumerate(start.hosts if start else [])
     ran_on = {node for number, host in hosts if number in active for node in host.nodes}
-    return Disk(folder, manifest.listed(folder), info.rounds_run, ran_on)
+    return Disk(folder, found.mark, manifest.listed(folder), info.rounds_run, ran_on)
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:

@@ -46,21 +46,28 @@ class History:
     """``start`` is None if no segment that was found has one."""
 
     def __init__(self, entries: dict[SegmentKey, LogEntry], gathered: int = 0) -> None:
-        """No stop takes back any of the rounds that are ``gathered`` already."""
+        """No stop takes back a round that is ``gathered`` already, or that began an injected event.
+
+        Host 0 has confirmed that event, perhaps while it was cut off from those who stopped.
+        """
         self.start: Start | None = None
         self.files: dict[str, bytes] = {}
         self.run = next((entry.head.run.hex() for entry in entries.values()), "")
         self.keys = PublicKeys()
         self.incarnations: dict[tuple[int, int], Incarnation] = {}  # by host and first round
+        self.late: dict[tuple[int, int], Incarnation] = {}  # starts after a stop, which add no row
         self.injected: dict[int, Event] = {}
         self._rounds = 0
         self._paces: set[Pace] = set()
         self._failures: list[str] = []
         self._failed_rounds: list[int] = []
         self._segments = to_spans(entries)
-        lasts = {(key.host, key.incarnation): entries[key] for key in sorted(entries)}
-        ends = [entry.outline() for entry in lasts.values()]
-        stops = [round for round in _stops(ends) if round >= gathered]
+        outlines = [entries[key].outline() for key in sorted(entries)]
+        lasts = {(one.key.host, one.key.incarnation): one for one in outlines}
+        ends = list(lasts.values())
+        confirmed = {injected.event.at for one in outlines for injected in one.injected}
+        begun = max((at + 1 for at in confirmed if _ran_past(at, ends)), default=0)
+        stops = [round for round in _stops(ends) if round >= max(gathered, begun)]
         self._stop = min(stops, default=None)
         self._overrun = self._stop is not None and bool(_ran_past(self._stop, ends))
         before: Incarnation | None = None
@@ -70,15 +77,18 @@ class History:
                     before.successor = before.cut = first
                 before = self.incarnations[host, first] = Incarnation(host, first, rounds=first)
                 before.cut = self._stop
-        for key in sorted(entries):
-            if (key.host, key.incarnation) in self.incarnations:
-                self._add(entries[key].outline())
+        for segment in outlines:
+            life = segment.key.host, segment.key.incarnation
+            if life in self.incarnations:
+                self._add(segment)
+            elif segment.key.incarnation < AFTER_THE_END and segment.key.number == 0:
+                self.late[life] = Incarnation(*life, observations=segment.observations)
         self._final = {own.host for own in self._latest() if own.end}
         for own in self._latest():  # a host that died may have come back, too late to run
             back = own.host, AFTER_THE_END + own.first_round
             if own.end is None and back in lasts:
                 self.incarnations[back] = Incarnation(*back, cut=back[1], rounds=back[1])
-                self._add(lasts[back].outline())
+                self._add(lasts[back])
 
     def _latest(self) -> list[Incarnation]:
         return list({own.host: own for own in self.incarnations.values()}.values())

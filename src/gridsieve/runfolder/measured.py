@@ -63,11 +63,12 @@ class _Stall(NamedTuple):
 class _Host:
     """What one host's log says of it."""
 
-    def __init__(self, nodes: list[str], lives: list[Incarnation], gaps: Gaps, rounds: int) -> None:
+    def __init__(self, nodes: list[str], index: int, history: History, gaps: Gaps) -> None:
         self.nodes = nodes
-        self._lives = lives
+        self._lives = lives = [one for one in history.incarnations.values() if one.host == index]
+        self._late = [one for one in history.late.values() if one.host == index]
         self._gaps = gaps
-        self._rounds = rounds
+        self._rounds = rounds = history.rounds
         self.seen: dict[str, list[Observation]] = defaultdict(list)
         self.unexplained: dict[str, list[Span]] = defaultdict(list)  # gaps, by node
         self._stops: dict[str | None, list[_Stall]] = defaultdict(list)  # by process
@@ -191,10 +192,7 @@ class _Host:
             if life.first_round > 0:
                 start = self._after_last_row(node, logged, life.first_round)
                 own = [seen for seen in life.observations if seen.node in (None, node)]
-                found = [f"disk={seen.detail}" for seen in own if seen.what == "disk"]
-                if before is not None and _missed_some_of(before, own):
-                    found = ["disk=old"]
-                found += [seen.detail for seen in own if seen.what == "found"]
+                found = _disk(before, own) + [seen.detail for seen in own if seen.what == "found"]
                 until = self._within(self._back(node, life.first_round, own))
                 if hole is not None:
                     yield Fault(hole, until, node, None, "lost", "records")
@@ -205,6 +203,11 @@ class _Host:
             yield Fault(hole, None, node, None, "lost", "records")
         if not self._lives or self._lives[-1].end is None or logged < self._rounds:
             yield Fault(self._after_last_row(node, logged, None), None, node, None, "lost", "host")
+        # A start after the stop adds no row, but the folder may have the stores of its disk.
+        last = max(self._lives, key=lambda life: life.rounds, default=None)
+        disks = {disk for life in self._late for disk in _disk(last, life.observations)}
+        for disk in sorted(disks - {"disk=keep"}):
+            yield Fault(self._after_last_row(node, logged, None), None, node, None, "restart", disk)
 
     def _back(self, node: str, first: int, seen: list[Observation]) -> int:
         """A node starts at its turn after its host; or before it, if a crash event ends then."""
@@ -230,10 +233,7 @@ class _Run:
         self._gaps = gaps
         self._rounds = history.rounds
         placed = history.start.hosts if history.start else []
-        lives = defaultdict(list)
-        for life in history.incarnations.values():
-            lives[life.host].append(life)
-        self.hosts = [_Host(h.nodes, lives[at], gaps, self._rounds) for at, h in enumerate(placed)]
+        self.hosts = [_Host(host.nodes, at, history, gaps) for at, host in enumerate(placed)]
         self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
         self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
         homes = {name: self.hosts[at] for name, at in (self._host_of | self._plant_of).items()}
@@ -367,6 +367,13 @@ class _Silence:
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
+
+
+def _disk(before: Incarnation | None, seen: list[Observation]) -> list[str]:
+    """What a host came back on, if its log says."""
+    if before is not None and _missed_some_of(before, seen):
+        return ["disk=old"]
+    return [f"disk={one.detail}" for one in seen if one.what == "disk"]
 
 
 def _missed_some_of(before: Incarnation, seen: list[Observation]) -> bool:

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from gridsieve.errors import InputError
-from gridsieve.runfolder import draft, folders, log, names
+from gridsieve.runfolder import copies, draft, folders, log, manifest, names
 from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import PublicKeys, saved_info
 from gridsieve.runfolder.mark import Mark, difference
@@ -24,6 +24,7 @@ class Sources:
     folders: list[Path]  # that are of the run. The first is the one to finish.
     entries: dict[SegmentKey, log.LogEntry]
     history: History
+    mark: Mark
 
 
 def mark_of(folder: Path) -> Mark | None:
@@ -71,9 +72,11 @@ def find(folder: Path, parts: Sequence[Path]) -> Sources:
             raise InputError(f"{entry.path}: this is a log of another run than its folder's")
     saved = filter(None, map(saved_info, (folder, *draft.waiting(folder))))
     gathered = max((info.rounds_run for info in saved), default=0)
-    found = Sources(sources, entries, History(entries, gathered))
+    found = Sources(sources, entries, History(entries, gathered), ours or Mark())
     if folder not in marks:
         _check_unnamed(folder, found)
+    for source in sources if entries else ():
+        copies.require_own(source, found.mark, manifest.listed(source))
     return found
 
 

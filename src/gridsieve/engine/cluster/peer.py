@@ -52,6 +52,7 @@ from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.status import BACKUP, BACKUP_INCARNATION
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.runfolder import copies
 from gridsieve.runfolder.segment import Injected, Observation, SegmentKey
 
 _CONFIRMING_S = 3.0  # long enough for a connection to be made at the second try
@@ -117,6 +118,7 @@ class Cluster(Peers):
         self._joined_at = time.monotonic()
         dispatcher.merge(found.orders)
         self._caller.mark = part.mark(found.nonce)
+        copies.require_own(part.folder, self._caller.mark)
         self._terms, self._origin = found.terms, found.origin
         for folder in self._out.glob("host-*/"):  # this machine had another index in an earlier run
             if parts.run_in(folder) not in ("", self._caller.mark.run):
@@ -173,25 +175,25 @@ class Cluster(Peers):
 
     def earlier_log(self, held: HostLog, host: int) -> Iterator[bytes]:
         """No backup is passed over for being slow: only one that cannot be reached."""
-        copies: dict[int, list[SegmentKey]] = {}
+        listed: dict[int, list[SegmentKey]] = {}
 
         def ask_for_keys(backup: int) -> None:
             answer = self._insist(backup, List(host), Listing)
-            copies[backup] = answer.keys() if answer else []
+            listed[backup] = answer.keys() if answer else []
 
         backups = self._part.layout.backups(host)
         for backup in backups:
             Thread(target=ask_for_keys, args=(backup,), daemon=True).start()
-        self._interrupts.until(lambda: len(copies) == len(backups), math.inf)
-        keys = parts.of_rounds(sorted({*held.of_host(host)}.union(*copies.values())))
+        self._interrupts.until(lambda: len(listed) == len(backups), math.inf)
+        keys = parts.of_rounds(sorted({*held.of_host(host)}.union(*listed.values())))
         if not all(key in held for key in keys[-1:]):  # this disk has missed something
             self._has_every_event = False
         for key in reversed(keys):
             frames = held.frames([key])
-            for backup in copies:
-                if not frames and key in copies[backup]:
+            for backup in listed:
+                if not frames and key in listed[backup]:
                     answer = self._insist(backup, Get([key]), Frames)
-                    frames, copies[backup] = (answer.frames, copies[backup]) if answer else ([], [])
+                    frames, listed[backup] = (answer.frames, listed[backup]) if answer else ([], [])
             yield from frames
 
     def _insist(self, host: int, request: Request, expected: type[Expected]) -> Expected | None:

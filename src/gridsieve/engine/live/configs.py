@@ -31,7 +31,7 @@ from gridsieve.engine.live.worker import (
     PlantConfig,
 )
 from gridsieve.engine.node import outfit
-from gridsieve.runfolder import raw
+from gridsieve.runfolder import log, raw
 from gridsieve.runfolder.info import PublicKeys
 from gridsieve.scenario.model import Event, Scenario
 
@@ -129,6 +129,7 @@ class Configs:
         neighbors = [self._layout.controllers[one.island][other] for other in kit.neighbors]
         return ControllerConfig(
             kit=kit,
+            run_id=log.run_id(self._nonce).hex(),
             warm_up_keys=self._warm_up_keys[one.island][one.place],
             order_key=self._order_key(one),
             island=one.island,

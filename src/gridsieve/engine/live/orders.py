@@ -6,6 +6,7 @@ from io import BytesIO
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridsieve.runfolder.segment import End
 from gridsieve.scenario.model import Event
@@ -25,9 +26,12 @@ class Orders(Struct, frozen=True):
     stop: Stop | None = None
 
     def merged(self, other: "Orders") -> "Orders":
-        stops = [stop for stop in (self.stop, other.stop) if stop is not None]
-        earliest = min(stops, key=lambda stop: (stop.round, stop.end), default=None)
-        return Orders(max(self.events, other.events, key=len), earliest)
+        """A stop that was given without knowledge of an event waits for that to begin."""
+        events = max(self.events, other.events, key=len)
+        soonest = events[-1].at + 1 if events else 0
+        given = (stop for stop in (self.stop, other.stop) if stop is not None)
+        stops = (replace(stop, round=max(stop.round, soonest)) for stop in given)
+        return Orders(events, min(stops, key=lambda stop: (stop.round, stop.end), default=None))
 
 
 class Order(NamedTuple):

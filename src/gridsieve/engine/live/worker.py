@@ -101,6 +101,7 @@ class Birth(NamedTuple):
 
 class ControllerConfig(NamedTuple):
     kit: Kit
+    run_id: str
     warm_up_keys: Keys
     order_key: bytes
     island: int
@@ -124,7 +125,7 @@ class ControllerConfig(NamedTuple):
         port, observer = Port(birth.socket, self.addresses), shared.observer(birth.worker)
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
         stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
-        drive = Drive.real(shared.folder, kit.name, stem)
+        drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
 
         def tell_restart(stage: str) -> int:
             """Returns the round."""

@@ -14,8 +14,9 @@ from gridsieve.engine.node.files import File, MemoryFile, RealFile
 
 
 class Drive:
-    def __init__(self, file: File, synced: File, early: File) -> None:
+    def __init__(self, file: File, synced: File, early: File, label: int = 0) -> None:
         self.file = file
+        self._label = label
         self._synced = synced
         self._early = early
         self._has_early = False
@@ -25,17 +26,18 @@ class Drive:
         return cls(MemoryFile(), MemoryFile(), MemoryFile())
 
     @classmethod
-    def real(cls, out: Path, node: str, stem: Path) -> "Drive":
+    def real(cls, out: Path, node: str, stem: Path, run: str) -> "Drive":
         """The store in ``out/state/NODE``, with the simulator's own files named after ``stem``."""
         return cls(
             RealFile(out / "state" / node / store.FILE_NAME, out),
             RealFile(stem.with_suffix(".synced"), stem),
             RealFile(stem.with_suffix(".early"), stem),
+            store.label(run, node),
         )
 
     def mount(self) -> store.Store:
         """Open the store for a controller that is starting."""
-        opened = store.Store(self.file)
+        opened = store.Store(self.file, self._label)
         self._has_early = bool(store.trim(self._early.read()))
         with suppress(OSError):  # as in the store itself, a full disk must not prevent a start
             self._mark(opened)

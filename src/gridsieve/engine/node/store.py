@@ -9,6 +9,10 @@ Pages 0 and 1 take the setpoint in turn, and notices fill the pages after them. 
 - Records are looked for at page starts alone. Evidence holds bytes chosen by an attacker,
   and those can never be taken for a record, however the pages around them are damaged.
 
+A controller starts from the working pages alone. When those run short, retired notices move to
+pages after them, where they stay as evidence. The upper half of each sequence number is a label,
+which says whose store this is.
+
 docs/run-folder.md gives the layout byte by byte.
 """
 
@@ -16,6 +20,7 @@ import errno
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from hashlib import blake2b
 from itertools import islice
 from pathlib import Path
 from struct import Struct
@@ -28,7 +33,7 @@ from gridsieve.errors import InputError
 FORMAT: Final = 1
 FILE_NAME: Final = "store"
 PAGE: Final = 4096
-MAX_PAGES: Final = 4096
+WORKING_PAGES: Final = 4096
 
 _MAGIC: Final = b"GSVS"
 _CHECKSUM: Final = Struct("<I")
@@ -38,8 +43,9 @@ _ROOM: Final = PAGE - _BODY
 _SETPOINT: Final = Struct("<dI")  # the setpoint, and how many notices the store held with it
 _SLOTS: Final = 2
 _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no metadata to write
-_SPARE: Final = 256  # pages kept ready for a write, by giving up retired notices ahead of need
+_SPARE: Final = 256  # pages kept ready for a write, by moving retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
+_COUNTER_BITS: Final = 32  # of a sequence number
 
 
 class StoredPage(NamedTuple):
@@ -100,6 +106,16 @@ def last_write(image: bytes) -> tuple[int, int]:
     return max(((record.round, record.sequence) for record in records(image)), default=(-1, 0))
 
 
+def label(run: str, node: str) -> int:
+    """Of a node's store in a live run. Those of virtual runs, and of 0.2.0 and before, have 0."""
+    digest = blake2b(f"{run}/{node}".encode(), digest_size=4).digest()
+    return int.from_bytes(digest, "little") >> 1 | 1
+
+
+def labels(image: bytes) -> set[int]:
+    return {record.sequence >> _COUNTER_BITS for record in records(image)}
+
+
 def trim(image: bytes) -> bytes:
     """The same store without the blank pages at its end."""
     while len(image) % PAGE == 0 and image.endswith(_BLANK):
@@ -116,15 +132,15 @@ class _Survey:
         notices = [parts for first in found.values() if (parts := _notice(first, found))]
         notices.sort(key=lambda parts: parts[0].sequence)
         kept = {record.page: record for parts in [slots, *notices] for record in parts}
+        working = [parts for parts in notices if parts[0].page < WORKING_PAGES]
 
         self.newest = max(slots, key=lambda record: record.sequence, default=None)
         self.sequence = max((record.sequence for record in found.values()), default=0)
-        self.end = max(_SLOTS, max(kept, default=0) + 1)
+        self.end = max([_SLOTS, *(parts[-1].page + 1 for parts in working)])
+        self.archive_end = max(WORKING_PAGES, max(kept, default=0) + 1)
         self.free = [page for page in range(_SLOTS, self.end) if page not in kept]
-        self.held = {
-            b"".join(part.payload for part in parts): range(parts[0].page, parts[-1].page + 1)
-            for parts in notices
-        }
+        self.held = {_joined(parts): range(parts[0].page, parts[-1].page + 1) for parts in working}
+        self.archived = {_joined(parts) for parts in notices if parts[0].page >= WORKING_PAGES}
         last_slot = self.newest.sequence if self.newest else 0
         self.doubtful = [record for record in kept.values() if record.sequence >= last_slot]
         self.litter: list[tuple[int, int]] = []  # offset and size of what is neither data nor zero
@@ -137,9 +153,13 @@ class _Survey:
         setpoint, count = _SETPOINT.unpack(self.newest.payload) if self.newest else (math.nan, 0)
         self.contents = Contents(
             setpoint=None if math.isnan(setpoint) else setpoint,
-            notices=list(self.held),
-            damaged=bool(self.litter) or len(image) % PAGE != 0 or len(notices) < count,
+            notices=list(dict.fromkeys(map(_joined, notices))),
+            damaged=bool(self.litter) or len(image) % PAGE != 0 or len(working) < count,
         )
+
+
+def _joined(parts: list[StoredPage]) -> bytes:
+    return b"".join(part.payload for part in parts)
 
 
 def _notice(first: StoredPage, found: dict[int, StoredPage]) -> list[StoredPage]:
@@ -158,15 +178,17 @@ def _notice(first: StoredPage, found: dict[int, StoredPage]) -> list[StoredPage]
 class Store:
     """An open store. A commit is ``write`` and then ``sync``; either may raise ``OSError``."""
 
-    def __init__(self, file: File) -> None:
+    def __init__(self, file: File, label: int = 0) -> None:
         image = file.read()
         survey = _Survey(image)
-        self.found = survey.contents
-        self.sequence = survey.sequence  # of the last write
+        self.found = survey.contents._replace(notices=list(survey.held))
+        self.sequence = survey.sequence or label << _COUNTER_BITS  # of the last write
         self._file = file
         self._setpoint = math.nan if self.found.setpoint is None else self.found.setpoint
         self._held = survey.held  # the pages of each synced notice
         self._retired: dict[bytes, None] = {}  # of those, the oldest first
+        self._archived = survey.archived  # the retired notices that lie after the working pages
+        self._archive_end = survey.archive_end
         self._slot = 1 - survey.newest.page if survey.newest else 0  # the one to overwrite
         self._end = survey.end  # the first page after the synced notices
         self._free = survey.free  # unused pages below that, in rising order
@@ -196,7 +218,7 @@ class Store:
     ) -> None:
         """Write a setpoint (NaN keeps the last one) and the notices that are not here yet.
 
-        A ``retired`` notice no longer counts. It stays until its room is needed.
+        A ``retired`` notice no longer counts. It moves when its room is needed.
         """
         self.sequence += 1
         if math.isnan(setpoint):
@@ -207,6 +229,8 @@ class Store:
         else:
             self._prepare(1)
         evicted = self._evictions()
+        if evicted:
+            self._archive(evicted)
         payload = _SETPOINT.pack(setpoint, len(self._held) + len(fresh) - len(evicted))
         self._file.write(
             self._slot * PAGE, _encoded(self._slot, 0, 1, self.sequence, round, payload)
@@ -246,7 +270,11 @@ class Store:
         self._end = max(self._end, max(taken, default=0) + 1)
         for notice in evicted:
             del self._retired[notice]
-            self._stale.update(self._held.pop(notice))
+            own = self._held.pop(notice)
+            self._stale.update(own)
+            if notice not in self._archived:
+                self._archived.add(notice)
+                self._archive_end += len(own)
         if evicted or (taken and self._free):
             self._free = sorted((set(self._free) - taken) | self._stale)
 
@@ -264,7 +292,7 @@ class Store:
             at = next((i for i in starts if free[i + count - 1] - free[i] == count - 1), -1)
             if at >= 0:
                 first, free = free[at], free[:at] + free[at + count :]
-            elif end + count <= MAX_PAGES:
+            elif end + count <= WORKING_PAGES:
                 first, end = end, end + count
             else:
                 raise OSError(errno.EFBIG, "the store is full")
@@ -272,10 +300,19 @@ class Store:
         return placed
 
     def _evictions(self) -> list[bytes]:
-        """The retired notices to give up. Their pages are reused once a sync has said so."""
-        if MAX_PAGES - self._end + len(self._free) >= _SPARE:
+        """The retired notices to move. Their pages are reused once a sync has said so."""
+        if WORKING_PAGES - self._end + len(self._free) >= _SPARE:
             return []
         return list(islice((notice for notice in self._retired if notice in self._held), _SPARE))
+
+    def _archive(self, notices: list[bytes]) -> None:
+        """Copy their pages, with the dates that they have, to the end of the file."""
+        self._reserve(WORKING_PAGES)
+        found = {record.page: record for record in records(self._file.head(self._end * PAGE))}
+        new = (notice for notice in notices if notice not in self._archived)
+        old = [found[page] for notice in new for page in self._held[notice] if page in found]
+        for page, record in enumerate(old, self._archive_end):
+            self._file.write(page * PAGE, record._replace(page=page).encode().ljust(PAGE, b"\0"))
 
     def _prepare(self, pages: int) -> None:
         self._reserve(pages)
@@ -288,7 +325,7 @@ class Store:
 
     def _reserve(self, pages: int) -> None:
         if self._goal < pages * PAGE:
-            self._goal = min(pages + _GROWTH, MAX_PAGES) * PAGE
+            self._goal = min(pages + _GROWTH, WORKING_PAGES) * PAGE
         if self._size < self._goal:
             self._file.write(self._size, bytes(self._goal - self._size))
             self._size = self._goal

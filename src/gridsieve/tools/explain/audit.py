@@ -30,7 +30,7 @@ _SLANDER = (
 _SIGNATURE = 64  # bytes, at the start of each record
 _NAMED = 6  # keepers of copies
 _REPORTED_WITHIN = 100  # rounds from signing a record, on a sound disk
-_CROWDED = store.MAX_PAGES // 2  # a store with fewer records has given up none
+_CROWDED = store.WORKING_PAGES // 2  # a store of 0.2.0 with fewer records has given up none
 
 
 class AuditedIsolation(Struct, kw_only=True):
@@ -41,7 +41,7 @@ class AuditedIsolation(Struct, kw_only=True):
     synced_round: int | None  # None, like `round`, if it was never reported
     round: int | None  # when it took effect
     reloaded_rounds: list[int]
-    # lost: with a disk or a host. retired: void, and given up by a full store.
+    # lost: with a disk or a host. retired: void, and given up by a full store of 0.2.0.
     kept: Literal["original", "copy", "lost", "retired", "missing"]
     copies: list[str]  # other nodes whose stores hold the record
     evidence: Evidence | None
@@ -242,7 +242,7 @@ class Audit:
         orders = self._reinstated(observer) + self._reinstated(subject)
         if observer in holders:
             isolation.kept = "original"
-        elif len(self._written[observer]) > _CROWDED and max(orders, default=-1) >= when:
+        elif self._gave_up_records(observer) and max(orders, default=-1) >= when:
             isolation.kept = "retired"
         elif loss is None and (rows or not slander):
             charges.problems.append(
@@ -254,6 +254,9 @@ class Audit:
         isolation.words = _tell(isolation, loss, self._unfinished)
         charges.isolations.append(isolation)
         charges.problems += _flaws(isolation, rows)
+
+    def _gave_up_records(self, node: int) -> bool:
+        return not self._dossier.version and len(self._written[node]) > _CROWDED
 
     def _holders(self, accusation: Accusation) -> list[int]:
         near = accusation.observer, *self._links[accusation.observer]
@@ -290,6 +293,11 @@ class Audit:
             wipe = wiped_between(dossier.crashes, name, since, written)
             crashes += [DossierHit.scheduled(0, wipe)] if wipe else []
         for hit in crashes:
+            if hit.until is None and hit.event == MEASURED:
+                return (
+                    "The observer lost the record with its host: after the run's end "
+                    f"it came back on a disk that was {hit.kind}."
+                )
             if hit.until is not None and hit.until > since:
                 cause = "with its host" if hit.event == MEASURED else "in a scheduled crash"
                 return (

@@ -1,0 +1,45 @@
+"""Two hosts' logs with isolations in them, and what a folder holds of them."""
+
+import json
+from collections import Counter
+
+from log_rigs import life, pair, rows
+
+from gridsieve.engine.node import store
+from gridsieve.runfolder import raw
+from gridsieve.runfolder.info import PublicKeys
+
+SCENARIO = pair()
+
+
+def host(number, rounds=range(100), **options):
+    """Each segment has an isolation, and the first a key."""
+    segments = life(SCENARIO, number, rounds, hosts=2, **options)
+    segments[0].start.keys = PublicKeys({f"isle/{'ab'[number]}": "11" * 32})
+    for segment in segments:
+        lines, round = [], segment.rounds - 1
+        raw.Notes(lines.append).verdict(round, number, 1 - number, "hijacked", "lied", round)
+        segment.notes.append((0, b"".join(lines)))
+    return segments
+
+
+def everything(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+def flip(path, at):
+    data = bytearray(path.read_bytes())
+    data[at % len(data)] ^= 1
+    path.write_bytes(data)
+
+
+def holdings(folder):
+    held = Counter(
+        (table, *row[:2]) for table in ("rounds", "plant") for row in rows(folder, table)
+    )
+    held.update(row for row in rows(folder, "verdicts") if row[3] == "hijacked")
+    held.update(json.loads((folder / "keys.json").read_text())["nodes"].items())
+    for path in folder.glob("state/*/*/store"):
+        held[path] = store.last_write(path.read_bytes())[0]
+        held.update((path, notice) for notice in store.read(path.parent).notices)
+    return held

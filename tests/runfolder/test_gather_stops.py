@@ -1,0 +1,77 @@
+"""Where a run ends if not every host had the order to stop."""
+
+import pytest
+from gather_rigs import SCENARIO, holdings, host
+from log_rigs import gathered, image, life, rows, save
+
+from gridsieve import scenario as scenarios
+from gridsieve.engine.live.orders import Orders, Stop
+from gridsieve.runfolder import log
+from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.segment import Injected, Observation, Segment, SegmentKey
+from gridsieve.scenario.model import Event
+
+
+@pytest.mark.parametrize("again", [range(30, 100), range(70, 100)], ids=["before", "after"])
+def test_a_stopped_run_ends_there_whatever_a_host_that_missed_the_order_does(tmp_path, again):
+    away = host(1, range(25), end=None) + host(1, again)
+    info = gathered(tmp_path, host(0, range(50), end="asked") + away)
+    assert info.rounds_run == 50
+    assert max(row[0] for table in ("rounds", "verdicts") for row in rows(tmp_path, table)) == 49
+
+
+def test_rows_after_a_stop_stay_in_the_logs(tmp_path):
+    info = gathered(tmp_path, host(0, range(50), end="asked") + host(1))
+    assert (info.rounds_run, info.complete) == (50, False)
+    assert len(log.index([tmp_path])) == 2 + 4
+
+
+@pytest.mark.parametrize("judged", [False, True])
+@pytest.mark.parametrize("end", ["finished", "asked", None])
+def test_a_stop_that_reached_no_other_host_ends_only_its_own(tmp_path, judged, end):
+    own = save(tmp_path / "own", host(0, range(75), end=end))
+    if judged:
+        gather(own)
+    info = gather(own, [save(tmp_path / "cut off", host(1, range(25), end="asked"))])
+    assert (info.rounds_run, info.asked_to_stop) == (75, end == "asked")
+    assert len(rows(own, "rounds")) == 2 * (75 + 25)
+    assert log.files(own)
+
+
+def test_no_stop_takes_back_rounds_that_were_gathered(tmp_path):
+    own = tmp_path / "own"
+    gathered(own, host(1))
+    held = holdings(own)
+    gather(own, [save(tmp_path / "stopped", host(0, range(50), end="asked"))])
+    assert not held - holdings(own)
+    assert len(rows(own, "rounds")) == 2 * (100 + 50)
+
+
+@pytest.mark.parametrize(("disk", "faults"), [("empty", ["disk=empty"]), ("keep", [])])
+def test_a_replacement_after_a_stop_does_not_pass_for_the_disk_that_was_lost(
+    tmp_path, disk, faults
+):
+    spare = host(1, range(70, 100))
+    spare[0].observations = [Observation("disk", 70, detail=disk)]
+    spare[-1].stores = [(0, 1, image(90))]
+    gathered(tmp_path, host(0, range(50), end="asked") + host(1, range(25), end=None) + spare)
+    restarts = [row for row in rows(tmp_path, "faults") if row[2:5] == ("isle/b", None, "restart")]
+    assert [(row[1], row[5]) for row in restarts] == [(None, one) for one in faults]
+
+
+@pytest.mark.parametrize(("at", "rounds"), [(20, 50), (49, 50), (50, 100), (60, 100), (None, 50)])
+def test_a_stop_of_most_hosts_cuts_off_no_event_that_host_0_confirmed(tmp_path, at, rounds):
+    chair = life(SCENARIO, 0, range(100), hosts=3)
+    if at is not None:
+        event = scenarios.read_event('{do = "load", nodes = ["isle/a"], scale = 0.5}', SCENARIO, at)
+        chair[0].injected = [Injected(0, event)]
+    guests = [Segment(SegmentKey(number, 0, 0), 50, end="asked", stopped=True) for number in (1, 2)]
+    assert gathered(tmp_path, chair + guests).rounds_run == rounds
+    recorded = scenarios.read_resolved(tmp_path / "scenario.toml").events
+    assert [event.at for event in recorded] == [at] * (at is not None)
+
+
+def test_a_stop_that_crosses_an_event_on_its_way_lets_that_begin():
+    injected, stopped = Orders([Event(at=60, do="load")]), Orders(stop=Stop(50, "asked"))
+    assert injected.merged(stopped) == stopped.merged(injected)
+    assert stopped.merged(injected).merged(stopped).stop == Stop(61, "asked")

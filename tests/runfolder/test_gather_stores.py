@@ -1,0 +1,171 @@
+"""Which copy of a store a gathering takes, and which it names or refuses."""
+
+import shutil
+
+import msgspec
+import pytest
+from gather_rigs import everything, flip, host
+from log_rigs import gathered, image, put_store, save
+
+from gridsieve.engine.node import store
+from gridsieve.errors import InputError
+from gridsieve.runfolder import folders, log, manifest
+from gridsieve.runfolder.gather import gather
+from gridsieve.runfolder.mark import Mark
+from gridsieve.runfolder.segment import Segment, SegmentKey
+from gridsieve.tools.explain import explain
+
+
+def test_a_lost_or_altered_store_stays_named_until_a_true_copy_is_given(tmp_path):
+    own = tmp_path / "own"
+    for node in "isle/a", "reef/a":
+        put_store(own, node, image(90))
+    gathered(own, host(0, end=None))
+    backup = shutil.copytree(own, tmp_path / "backup")
+    (own / "state/isle/a/store").unlink()
+    flip(own / "state/reef/a/store", 2000)
+    named = manifest.problems(own)
+    assert len(named) == 2
+    for parts in [], [save(tmp_path / "more", host(1))]:
+        gather(own, parts)
+        assert manifest.problems(own) == named
+    (tmp_path / "new").mkdir()
+    gather(tmp_path / "new", [own])
+    assert len(manifest.problems(tmp_path / "new")) == 2
+    gather(own, [backup])
+    assert manifest.problems(own) == []
+
+
+@pytest.mark.parametrize("more", [False, True], ids=["the same logs", "another host's too"])
+def test_a_later_store_stays_named_if_no_log_shows_that_its_host_ran_on(tmp_path, more):
+    own = tmp_path / "own"
+    put_store(own, "isle/a", image(40))
+    gathered(own, host(0, range(50), end=None))
+    put_store(own, "isle/a", image(90))
+    named = manifest.problems(own)
+    gather(own, [save(tmp_path / "more", host(1))] * more)
+    assert manifest.problems(own) == named != []
+
+
+def test_a_backup_gives_a_finished_folder_its_stores_back(tmp_path):
+    own = tmp_path / "own"
+    for node in "isle/a", "reef/a":
+        put_store(own, node, image(90))
+    gathered(own, host(0) + host(1))
+    backup, other = (shutil.copytree(own, tmp_path / name) for name in ("backup", "other"))
+    shutil.rmtree(own / "state/isle")
+    for folder, at in (own, 2000), (other, 2001):
+        flip(folder / "state/reef/a/store", at)
+    gather(own, [other])
+    assert manifest.problems(own)[0].startswith("state/reef/a/store is damaged")
+    gather(own, [other, backup])
+    assert manifest.problems(own) == []
+
+
+def test_stores_are_not_called_altered_once_host_0_has_rejoined(tmp_path):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    put_store(tmp_path, "isle/a", image(90))
+    assert "store is damaged" in manifest.problems(tmp_path)[0]
+    save(tmp_path, host(0, range(60, 100), end=None))
+    (problem,) = manifest.problems(tmp_path)
+    assert "gridsieve gather" in problem
+    with folders.running(tmp_path):
+        found = explain(tmp_path, "isle/b")
+    assert (found.exit_code, "still going on" in found.unfinished) == (3, True)
+
+
+def test_a_damaged_manifest_is_made_anew_and_no_store_is_blamed(tmp_path):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    path = tmp_path / manifest.FILE_NAME
+    sound = path.read_bytes()
+    flip(path, sound.index(b"  state/isle/a/store") - 1)
+    gather(tmp_path)
+    assert path.read_bytes() == sound
+
+
+@pytest.mark.parametrize("more", [range(60, 100), range(100)], ids=["rejoined", "copied again"])
+def test_a_store_that_was_written_after_a_gathering_is_not_damaged(tmp_path, more):
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, host(0, range(50), end=None))
+    put_store(tmp_path, "isle/a", image(90))
+    gathered(tmp_path, host(0, more, end=None))
+    assert manifest.problems(tmp_path) == []
+    assert store.read(tmp_path / "state/isle/a").setpoint == 1.09
+
+
+@pytest.mark.parametrize("other", ["finished", "killed", "stores alone"])
+def test_another_runs_stores_are_refused(tmp_path, other):
+    own, part = save(tmp_path / "a", host(0, range(50), end=None)), tmp_path / "b"
+    put_store(own, "isle/a", image(40))
+    put_store(part, "isle/a", image(90))
+    save(part, host(0) + host(1) if other != "stores alone" else [], "another")
+    if other == "finished":
+        gather(part)
+    before = everything(tmp_path)
+    with pytest.raises(InputError, match=r"/b\b.* (another|which) run"):
+        gather(own, [part])
+    assert everything(tmp_path) == before
+
+
+def test_an_old_disk_that_comes_back_after_the_end_leaves_the_final_stores(tmp_path):
+    spare = host(1, range(40, 100))
+    spare[-1].stores = [(0, 1, image(90))]
+    old = Segment(SegmentKey(1, 1 << 31, 0), stores=[(0, 1, image(20))], end="finished")
+    gathered(tmp_path, [*host(0), *host(1, range(25), end=None), *spare, old])
+    assert store.read(tmp_path / "state/isle/b").setpoint == 1.09
+
+
+def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
+    own, part = tmp_path / "own", save(tmp_path / "part", host(0, end=None))
+    put_store(own, "isle/a", image(40, [b"isolation"]))
+    flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
+    gathered(own, host(0, range(50), end=None), part)
+    assert store.read(own / "state/isle/a").notices == [b"isolation"]
+
+
+def marked(rounds):
+    """Host 0's log as this release writes it, and the label that it gives the store of isle/a."""
+    segments, run = host(0, rounds, end=None), log.run_id("a run").hex()
+    segments[0].start.mark = Mark(run=run, hosts=["h0", "h1"], version="now")
+    return segments, store.label(run, "isle/a")
+
+
+FOREIGN = pytest.mark.parametrize(
+    "other",
+    [("another", "isle/a"), (log.run_id("a run").hex(), "reef/a"), None],
+    ids=["another run's", "another node's", "a virtual run's"],
+)
+
+
+@FOREIGN
+def test_a_foreign_store_stays_named_although_its_hosts_log_has_grown(tmp_path, other):
+    segments, label = marked(range(50))
+    put_store(tmp_path, "isle/a", image(40, label=label))
+    gathered(tmp_path, segments)
+    put_store(tmp_path, "isle/a", image(90, label=store.label(*other) if other else 0))
+    gathered(tmp_path, marked(range(60, 100))[0])
+    assert "state/isle/a/store" in str(manifest.problems(tmp_path))
+
+
+@FOREIGN
+@pytest.mark.parametrize("where", ["own", "part"])
+def test_a_foreign_store_beside_the_runs_own_log_is_refused(tmp_path, other, where):
+    own, part = (save(tmp_path / name, marked(range(50))[0]) for name in ("own", "part"))
+    put_store(tmp_path / where, "isle/a", image(90, label=store.label(*other) if other else 0))
+    before = everything(tmp_path)
+    with pytest.raises(InputError, match=f"{where}/state/isle/a/store: .* another run"):
+        gather(own, [part])
+    assert everything(tmp_path) == before
+
+
+@pytest.mark.parametrize("rejoined", [False, True])
+def test_without_a_list_of_segments_only_later_rounds_account_for_a_later_store(tmp_path, rejoined):
+    put_store(tmp_path, "isle/a", image(40))
+    info = gathered(tmp_path, host(0, range(50), end=None))
+    msgspec.structs.replace(info, segments=[]).save(tmp_path, sync=False)
+    manifest.write(tmp_path, sync=False)
+    put_store(tmp_path, "isle/a", image(90))
+    gathered(tmp_path, host(0, range(60, 100), end=None) * rejoined)
+    assert ("state/isle/a/store" in str(manifest.problems(tmp_path))) != rejoined
