@@ -6,4 +6,4 @@ Any disk with a segment of the host counted as kept. A host now logs which start
 and records `disk=old` if the disk missed a start, or over a second of the last one, as a restored snapshot does. The host could not decide this itself, since its backups may be out of reach.
 
 The tests are `test_a_restart_on_an_outdated_disk_is_measured_as_one` and `test_a_disk_is_old_if_it_missed_the_end_of_the_life_before`.
-A host that dies while its log's disk is over a second behind is also called old, so its stores are not held to its last isolations.
+Segments were the wrong measure of age: see [what replaced them](gather-before-a-rejoin-hides-an-old-disk.md).

@@ -1,5 +1,6 @@
 """The faults that follow from made-up logs: a witness is needed, and excuses only what it saw."""
 
+import struct
 from types import SimpleNamespace
 
 import pytest
@@ -28,6 +29,7 @@ def derive(*lives, events=(), injected=(), **gaps):
         rounds=ROUNDS,
         start=SimpleNamespace(hosts=HOSTS),
         injected=dict.fromkeys(injected),
+        late={},
         incarnations={(own.host, own.first_round): own for own in lives},
     )
     model = scenarios.loads(scenario(ROUNDS, *events))
@@ -227,15 +229,15 @@ def test_at_a_fixed_pace_a_slow_way_from_the_plant_costs_no_verdict():
 
 
 @pytest.mark.parametrize(
-    ("start", "segments", "disk"),
-    [(300, 40, "keep"), (300, 37, "keep"), (300, 20, "old"), (0, 40, "old")],
+    ("start", "writes", "disk"),
+    [(300, "7 9", "keep"), (300, "8 9", "keep"), (300, "8 8", "old"), (0, "7 9", "old")],
 )
-def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, segments, disk):
+def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, writes, disk):
     seen = (
         Observation("disk", 0, detail="keep"),
-        Observation("resumed", start, detail=str(segments)),
+        Observation("resumed", start, detail=writes),
     )
-    earlier = life(1, rounds=250, segments=40), life(1, first=300, rounds=550, segments=40)
+    earlier = life(1, rounds=250), life(1, first=300, rounds=550, writes=struct.pack("<2I", 7, 9))
     found = derive(*earlier, life(1, *seen, first=600))
     assert [one.detail for one in found.faults if one.until == 600] == [f"disk={disk}"] * 2
 

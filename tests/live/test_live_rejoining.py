@@ -285,6 +285,9 @@ def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path,
     second.kill(first)
     shutil.rmtree(second.out)
     (tmp_path / "old").rename(second.out)
+    if old == "a snapshot":  # its log is then as new as any, but not its stores
+        frames = [entry.frame() for entry in log.index([first.out]).values()]
+        log.Log(second.out / "host-1", 1, 0, sync=False).append(*frames)
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
     assert "disk=old" in first.faults("restart", node="isle-0/1")[-1]["detail"]
     assert first.summary["promises"]["durable"] == "held"

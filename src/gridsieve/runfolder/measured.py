@@ -8,6 +8,7 @@ docs/verify.md lists the kinds. Spans of rounds are masks here, with an entry fo
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from operator import lt
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 
 from gridsieve.runfolder.history import History, Incarnation
 from gridsieve.runfolder.hits import Deliveries, Signals
-from gridsieve.runfolder.segment import Fault, FaultKind, Observation
+from gridsieve.runfolder.segment import WRITES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
 from gridsieve.scenario.model import Scenario
@@ -27,7 +28,6 @@ _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
-_UNWRITTEN_SEGMENTS = 4  # may be on a backup, and not yet on the host's own disk
 _SLOW_WAY_ROUNDS = 100  # half of the time that a grid has to settle
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 
@@ -377,9 +377,13 @@ def _disk(before: Incarnation | None, seen: list[Observation]) -> list[str]:
 
 
 def _missed_some_of(before: Incarnation, seen: list[Observation]) -> bool:
-    """Whether a host came back on a disk that had not been in use until its last life ended."""
-    logged = before.first_round, before.segments - _UNWRITTEN_SEGMENTS
-    return any((one.round, int(one.detail)) < logged for one in seen if one.what == "resumed")
+    """Whether a host came back on a disk that missed its last life, or a write that was synced."""
+    synced = np.frombuffer(before.writes, WRITES).tolist()
+    return any(
+        one.round < before.first_round or any(map(lt, map(int, one.detail.split()), synced))
+        for one in seen
+        if one.what == "resumed"
+    )
 
 
 def _with_catching_up(span: Span) -> Span:

@@ -16,6 +16,7 @@ FaultKind = Literal["restart", "lost", "skipped", "silence", "no_plant", "slow_s
 End = Literal["finished", "interrupted", "asked"]
 
 PLANT: Final = -1
+WRITES: Final = "<u4"
 # An incarnation from this on is no start of its host. It holds only copies of the host's stores.
 AFTER_THE_END: Final = 1 << 31
 
@@ -103,6 +104,7 @@ class Segment(Struct, omit_defaults=True):
     rows: list[Rows] = []
     notes: list[tuple[int, bytes]] = []  # island, and whole lines of one writer's ``Notes``
     stores: list[tuple[int, int, bytes]] = []  # island, controller's index and image
+    writes: bytes = b""  # how many each of the host's stores had synced, as ``WRITES``
     observations: list[Observation] = []
     start: Start | None = None
     injected: list[Injected] = []

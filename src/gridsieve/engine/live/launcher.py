@@ -186,7 +186,7 @@ class Launcher:
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         logged, plant_rows = self._catch_up() if terms else (0, None)
         configs = Configs(part, joined.nonce, ports, plant_rows)
-        found = self._survey(joined.last_start) if terms else []
+        found = survey(part.folder, list(self._nodes), joined.last_start) if terms else []
         group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
@@ -232,15 +232,6 @@ class Launcher:
             exits.callback(announcing.join)
         self._progress.started(sum(map(len, part.nodes)), terms.slowdown)
         return running
-
-    def _survey(self, last_start: int | None) -> list[Observation]:
-        """What the disk holds. Only all the logs together can tell whether it is an old one."""
-        part, nodes = self._part, list(self._nodes)
-        if last_start is None:
-            return survey(part.folder, nodes, 0, "empty")
-        own = [key for key in self._held.of_host(part.host) if key.incarnation == last_start]
-        resumed = Observation("resumed", last_start, detail=str(len(own)))
-        return [resumed, *survey(part.folder, nodes, 0, "keep")]
 
     def _stop(self) -> int:
         end = self._dispatcher.stop("asked")
@@ -385,7 +376,7 @@ class Launcher:
             self._fail(recorder, str(error))
         if (stop := self._dispatcher.orders.stop) and stop.failure and self._failure is None:
             recorder.fail(stop.failure, stop.failed_round)  # that host's own log may be lost
-        recorder.take(group.spool)
+        recorder.take(group)
         stores, stopped = read_stores(part.folder, self._nodes), end not in (None, "finished")
         recorder.close(rounds, end or "interrupted", stores, stopped=stopped)
         return early and (self._failure is None or self._superseded)
@@ -404,7 +395,7 @@ class Launcher:
             rounds = min(max(rounds, group.clock.first), group.clock.end)
             if now >= cut_due:
                 cut_due = max(cut_due + SEGMENT_S, now)
-                recorder.take(group.spool)
+                recorder.take(group)
                 self._look(running)
                 recorder.cut(rounds)
             else:

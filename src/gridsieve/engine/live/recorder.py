@@ -5,15 +5,25 @@ import time
 from pathlib import Path
 from threading import Lock
 
+import numpy as np
 import pyarrow as pa
 
+from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.hostlog import HostLog
-from gridsieve.engine.live.spool import Spool
 from gridsieve.engine.node import store
+from gridsieve.engine.node.files import RealFile
 from gridsieve.errors import InputError
 from gridsieve.runfolder import log
 from gridsieve.runfolder.info import Pace
-from gridsieve.runfolder.segment import End, Injected, Observation, Segment, SegmentKey, Start
+from gridsieve.runfolder.segment import (
+    WRITES,
+    End,
+    Injected,
+    Observation,
+    Segment,
+    SegmentKey,
+    Start,
+)
 
 SEGMENT_S = 0.25
 TRIM_SEGMENTS = 40
@@ -51,9 +61,11 @@ class Recorder:
     def add_pace(self, pace: Pace) -> None:
         self._next.paces.append(pace)
 
-    def take(self, spool: Spool) -> None:
-        self._next.rows += spool.take_rows()
-        self._next.notes += spool.take_notes()
+    def take(self, group: ProcessGroup) -> None:
+        """The writes come last, so that they cover every commit that a row tells of."""
+        self._next.rows += group.spool.take_rows()
+        self._next.notes += group.spool.take_notes()
+        self._next.writes = np.array(group.writes(), WRITES).tobytes()
 
     def cut(self, rounds: int) -> None:
         with self._lock:
@@ -86,15 +98,24 @@ def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:
     return [(*nodes[name], path.read_bytes()) for name, path in paths.items() if path.is_file()]
 
 
-def survey(folder: Path, nodes: list[str], round: int, disk: str) -> list[Observation]:
-    """What the stores hold at a restart, before any controller has opened one."""
-    seen = [Observation("disk", round, detail=disk)]
+def survey(folder: Path, nodes: list[str], last_start: int | None) -> list[Observation]:
+    """What the stores hold at a restart, before any controller has opened one.
+
+    ``last_start`` is the incarnation that last ran on this disk, if one did. Only all the logs
+    together can tell whether the disk is an old one.
+    """
+    seen = [Observation("disk", 0, detail="empty" if last_start is None else "keep")]
+    writes = dict.fromkeys(nodes, 0)
     for node in nodes:
+        image = RealFile(folder / "state" / node / store.FILE_NAME, folder).read()
         try:
-            found = store.read(folder / "state" / node)
+            found = store.parse(image)
         except InputError:
             continue
+        writes[node] = store.writes(store.last_write(image)[1])
         if found.setpoint is not None or found.notices:
             detail = f"setpoint={found.setpoint!r} notices={len(found.notices)}"
-            seen.append(Observation("found", round, node=node, detail=detail))
+            seen.append(Observation("found", 0, node=node, detail=detail))
+    if last_start is not None:
+        seen.append(Observation("resumed", last_start, detail=" ".join(map(str, writes.values()))))
     return seen

@@ -20,6 +20,7 @@ BEHIND: Final = 5  # the most rounds by which it was late, since the monitor too
 BACKUP: Final = 6  # of the monitor: the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 7
 LEAST_SLOWDOWN: Final = MEAN_COST  # after the warm-up, the launcher's word to the monitor
+WRITES: Final = CALM_COST  # after the warm-up, how many a controller's store has synced
 # A controller's fork server writes these.
 PAUSED: Final = BACKUP  # 1 while an event has it paused
 EXPECTED: Final = BACKUP_INCARNATION  # the round from which it is to run; infinity while it cannot

@@ -42,6 +42,7 @@ from gridsieve.engine.live.status import (
     MEAN_COST,
     STAGE,
     WARM,
+    WRITES,
     StatusPages,
 )
 from gridsieve.engine.live.wires import PlantLink, frame_size
@@ -126,6 +127,7 @@ class ControllerConfig(NamedTuple):
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
         stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
         drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
+        drive.on_sync = lambda writes: page.set(0, WRITES, float(writes))
 
         def tell_restart(stage: str) -> int:
             """Returns the round."""

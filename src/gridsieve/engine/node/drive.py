@@ -5,6 +5,7 @@ write that was synced, and a copy of the store after its first commit. They let 
 a SIGKILL, which loses nothing, into a power loss or a restore from an old backup.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -16,6 +17,7 @@ from gridsieve.engine.node.files import File, MemoryFile, RealFile
 class Drive:
     def __init__(self, file: File, synced: File, early: File, label: int = 0) -> None:
         self.file = file
+        self.on_sync: Callable[[int], object] = int  # hears how many writes the disk has
         self._label = label
         self._synced = synced
         self._early = early
@@ -70,6 +72,7 @@ class Drive:
             file.close()
 
     def _mark(self, opened: store.Store) -> None:
+        self.on_sync(store.writes(opened.sequence))
         self._synced.write(0, opened.sequence.to_bytes(8, "little"))
 
 

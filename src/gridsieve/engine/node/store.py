@@ -116,6 +116,11 @@ def labels(image: bytes) -> set[int]:
     return {record.sequence >> _COUNTER_BITS for record in records(image)}
 
 
+def writes(sequence: int) -> int:
+    """How many a store has taken, by its sequence number."""
+    return sequence % (1 << _COUNTER_BITS)
+
+
 def trim(image: bytes) -> bytes:
     """The same store without the blank pages at its end."""
     while len(image) % PAGE == 0 and image.endswith(_BLANK):
