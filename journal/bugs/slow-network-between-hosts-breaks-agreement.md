@@ -6,8 +6,9 @@ A controller steers once a sample shows its last setpoint, so it steered in one 
 The law cannot make that up. Its gains are 0.5 to 0.85 of the error in each step, so several steps under way at once would overshoot; this was reasoned, not tried.
 The lateness is the simulator's, and so is the fix: the slowdown now leaves a round for the way to each plant.
 
-Where `--slowdown` forbids that, or the network slows later, heartbeats are the witness. If all of them take over 2.5 rounds for 100 rounds, the simulator has failed: the run is inconclusive, and names the cause.
-That is the result in the finder's case, which fixes the slowdown at 1. The grid settles no sooner there. The first fix took such rounds out of `agreement` and gave status 0, but a delay of up to 10 rounds must excuse nothing.
+Where `--slowdown` forbids that, or the network slows later, the first fix took the slow rounds out of `agreement`, but a delay of up to 10 rounds must excuse nothing.
+The second failed the run if all heartbeats took over 2.5 rounds for 100 rounds, which [missed jitter](jittery-way-to-a-plant-is-called-broken.md) and [cost sound runs their verdict](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md).
+Now such a run is judged in full, and a wrong grid behind a slow way is inconclusive.
 
-The tests are `test_the_pace_leaves_a_round_for_the_way_to_a_plant`, `test_a_steady_delay_of_heartbeats_is_logged` and `test_a_steadily_slow_way_from_the_plant_is_the_simulators_failure`.
+The tests are `test_the_pace_leaves_a_round_for_the_way_to_a_plant` and `test_a_slow_way_costs_a_verdict_only_if_the_grid_is_wrong`.
 A spread run whose round trips take over two rounds is now slowed by default.

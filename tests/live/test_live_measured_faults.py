@@ -204,30 +204,6 @@ def test_an_injected_event_hits_when_its_host_obeyed(obeyed, rounds):
     assert [hit.round for hit in found.hits] == rounds
 
 
-def slow(*rounds):
-    return [Observation("slow", start, until, peer=0) for start, until in rounds]
-
-
-@pytest.mark.parametrize(
-    ("seen", "expected"),
-    [
-        (slow((100, 150), (150, 200)), [100]),
-        (slow((100, 150), (300, 350)), []),
-        ([*slow((100, 200)), out(140, 160, waited=20)], []),  # it only read them late
-    ],
-)
-def test_a_steadily_slow_way_from_the_plant_is_the_simulators_failure(seen, expected):
-    found = derive(life(1, *seen))
-    assert [round for round, text in found.failures if "--slowdown" in text] == expected
-    assert not found.faults
-
-
-@pytest.mark.xfail(strict=True, reason="a controller steers once in each round trip to its plant")
-def test_at_a_fixed_pace_a_slow_way_from_the_plant_costs_no_verdict():
-    found = derive(life(1, *slow((100, 150), (150, 200))))
-    assert not found.failures and not found.faults
-
-
 @pytest.mark.parametrize(
     ("start", "writes", "disk"),
     [(300, "7 9", "keep"), (300, "8 9", "keep"), (300, "8 8", "old"), (0, "7 9", "old")],

@@ -178,27 +178,6 @@ def test_heartbeats_that_are_lost_or_late_are_logged():
     assert [one.until for one in seen if one.peer == 2] == [10, 20, 30, 40, 50]
 
 
-@pytest.mark.parametrize(("delay", "spans"), [(1.5, []), (3.8, [(0, 10), (10, 20), (26, 36)])])
-def test_a_steady_delay_of_heartbeats_is_logged(delay, spans):
-    told = []
-    near, far = monitor(0, told=told), monitor(1)
-    for round in range(40):
-        near.hear(far.beat(round, float(round))[0][1], round + delay * (round != 25))
-    seen = msgspec.json.Decoder(Observation).decode_lines(b"".join(told))
-    assert [(one.round, one.until) for one in seen if one.what == "slow"] == spans
-
-
-@pytest.mark.xfail(strict=True, reason="only a delay that is always over 2.5 rounds is logged")
-@pytest.mark.parametrize("delays", [(2, 3, 4, 5), (2.4,)], ids=["jitter", "just under"])
-def test_every_delay_that_can_break_agreement_is_logged(delays):
-    told = []
-    near, far = monitor(0, told=told), monitor(1)
-    for round in range(200):
-        near.hear(far.beat(round, float(round))[0][1], round + delays[round % len(delays)])
-    seen = msgspec.json.Decoder(Observation).decode_lines(b"".join(told))
-    assert sum(one.until - one.round for one in seen if one.what == "slow") >= 100
-
-
 def test_only_a_hosts_latest_incarnation_is_heard_and_an_earlier_one_learns_so():
     near, old, new = monitor(0), monitor(1), monitor(1, first=40)
     assert near.hear(monitor(1, key=b"x").beat(50, 50.0)[0][1]) == -math.inf

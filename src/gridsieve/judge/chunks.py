@@ -62,6 +62,7 @@ class Chunk:
         self.setpoint, self.committed = own["setpoint"], own["committed"]
         self.heard, self.late_ms = own["heard"], own["late_ms"]
         self.asked_share = own.get("asked_share", np.broadcast_to(np.nan, self.status.shape))
+        self.sample_age = own.get("sample_age", np.broadcast_to(0, self.status.shape))
         # Under a measured fault a node counts as paused, whatever it recorded.
         self.active = self.present & ~setting.timeline.away[self.stretch]
 
@@ -171,8 +172,9 @@ def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
     statuses = {"status": {name: code for code, name in enumerate(STATUS_NAMES)}}
     buses = {"bus": {name: at for at, name in enumerate(setting.grid.names[graph.size :])}}
     pairs = {"observer": graph.index, "subject": graph.index}
+    since_format_2 = ("asked_share",) + ("sample_age",) * (len(case.run.hosts) > 1)
     wanted = {
-        "rounds": (_ROUND_COLUMNS + ("asked_share",) * (case.run.format > 1), nodes | statuses),
+        "rounds": (_ROUND_COLUMNS + since_format_2 * (case.run.format > 1), nodes | statuses),
         "plant": (_PLANT_COLUMNS, nodes),
         "buses": (("voltage",), buses),
         "verdicts": (("synced_round",), pairs | {"verdict": VERDICTS}),

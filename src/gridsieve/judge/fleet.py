@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, gate, hosts, measured
+from gridsieve.judge import case, gate, hosts, measured, steering
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import IslandOutcome, judge_island
@@ -35,6 +35,8 @@ _REASONS = 20
 _NAMES = 8
 _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _MOST_MISSED = 0.01  # in a run that is called real time
+_GAP = "missing rows or an error"
+_SLOW_WAY = "the way between hosts to its plant, which needs a larger --slowdown,"
 _RIG = (
     "The plant was a rig, so this run is judged on sensed values: what its sensors read stands"
     " for the truth."
@@ -189,7 +191,8 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
     """Strike out the failures that the records cannot prove, and give them in words.
 
     Damaged files prove nothing. A gap in the island's rows, or a live host's error, may explain any
-    later failure that is not grave. In a virtual run, an error only ends the run.
+    later failure that is not grave. In a virtual run, an error only ends the run. A slow way to the
+    plant may explain a wrong grid.
     """
     doubtful = 0 if outcome.turnout.skipped_fraction > _MOST_SKIPPED else outcome.first_gap
     if run.failures and run.engine != "virtual":
@@ -198,8 +201,11 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
     for promise, finding in outcome.findings.items():
         grave = outcome.grave[promise]
         seen = earliest([*finding.violations, *grave])
+        held_up = outcome.held_up if promise in steering.PROMISES else set()
         finding.violations = [
-            one for one in ([] if damaged else seen) if one.round < doubtful or one in grave
+            one
+            for one in ([] if damaged else seen)
+            if (one.round < doubtful and one.round not in held_up) or one in grave
         ]
         if not finding.violations:
             finding.violation_count = finding.unattacked_count = 0
@@ -207,7 +213,7 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
                 finding.status = "inconclusive"
             doubts += [
                 f"{promise} failed at {one.node or one.island} in round {one.round},"
-                f" but missing rows or an error may explain that: {one.words}"
+                f" but {_SLOW_WAY if one.round in held_up else _GAP} may explain that: {one.words}"
                 for one in seen[: not damaged]
             ]
         outcome.verdict.promises[promise] = finding.status

@@ -50,6 +50,12 @@ def copied_nodes(run: RunInfo) -> set[str]:
     return {node for host in of(run) if host.lost or not host.final for node in host.nodes}
 
 
+def remote_nodes(run: RunInfo, island: str) -> list[str]:
+    """The island's controllers that ran on another host than its plant. Format 1 has no ages."""
+    apart = (host for host in of(run) if island not in host.islands and run.format > 1)
+    return [node for host in apart for node in host.nodes if node.startswith(f"{island}/")]
+
+
 def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[str]:
     """A line for each span of rounds whose rows were lost, on a host with a part in the island."""
     lines, machines = [], dict(enumerate(of(run) if run.gone else []))

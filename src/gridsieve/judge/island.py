@@ -16,6 +16,7 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.steering import Steering
 from gridsieve.judge.verdict import (
     Incident,
     IslandVerdict,
@@ -33,6 +34,7 @@ class IslandOutcome:
     findings: dict[str, PromiseFinding]  # by promise
     grave: dict[str, list[Violation]]
     first_gap: int  # the first round from which rows are missing for no known reason
+    held_up: set[int]  # the rounds in which a slow way to the plant may explain a wrong grid
     turnout: Turnout
     liars: list[Liar]
     idle_hijacks: list[CaseHit]
@@ -46,14 +48,14 @@ class IslandOutcome:
 
 def judge_island(case: Case) -> IslandOutcome:
     setting = Setting(case)
-    attendance, coverage = Attendance(setting), Coverage()
+    attendance, coverage, steering = Attendance(setting), Coverage(), Steering(setting)
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
     damage: list[str] = []
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, damage):
-            for reader in (attendance, coverage, *checks):
+            for reader in (attendance, coverage, steering, *checks):
                 reader.see(chunk)
         caught.close()
         durable.close(damage)
@@ -89,6 +91,7 @@ def judge_island(case: Case) -> IslandOutcome:
         findings=findings,
         grave={check.promise: check.ledger.grave for check in checks},
         first_gap=attendance.first_gap,
+        held_up=steering.held_up,
         turnout=attendance.turnout,
         liars=liars,
         idle_hijacks=caught.liars.idle(),

@@ -28,7 +28,6 @@ _UNTOLD_ROUNDS = _HEARTBEAT_ROUNDS + TIMELY_ROUNDS  # a log's last ones may lack
 # A stall of 9 rounds can make a sample 11 old, and only its first heartbeats are overdue.
 _DELAYED_BEATS = TIMELY_ROUNDS - 1 - _HEARTBEAT_ROUNDS
 _MOST_LOST, _LOSS_WINDOW = 20, 100  # heartbeats
-_SLOW_WAY_ROUNDS = 100  # half of the time that a grid has to settle
 _CATCHING_UP = 0.2  # of a stall: how long a plant may take to step through the rounds that it owes
 
 
@@ -110,12 +109,6 @@ class _Host:
         for seen in self.seen["steal"]:
             rounds, _, core = seen.detail.partition(" ")
             yield _Stall(*_span(seen), int(rounds), core)
-
-    def slow_from(self, sender: int) -> list[Span]:
-        """When the way from that host was slow for long, and the monitor ran."""
-        told = (_span(one) for one in self.seen["slow"] if one.peer == sender)
-        spans = _spans(_mask(told, self._rounds) & self.beating)
-        return [(start, until) for start, until in spans if until - start >= _SLOW_WAY_ROUNDS]
 
     def missed(self, sender: int) -> Mask:
         """The rounds whose heartbeat from that host did not come in time."""
@@ -264,7 +257,6 @@ class _Run:
             unlogged = _mask(self._gaps.plant.get(island.name, []), self._rounds)
             absent = ~self.hosts[plant].logged | self._without_rig(plant)
             unlogged &= _widened(absent, TIMELY_ROUNDS, TIMELY_ROUNDS)
-            self._check_way(island.name, island.nodes, plant)
             for node in island.nodes:
                 # A controller runs on without its plant, so this excuses no gap of its own.
                 gaps = self.hosts[self._host_of[node]].unexplained[node]
@@ -272,16 +264,6 @@ class _Run:
                 yield from _faults(unlogged & ran, node, None, "no_plant", "rows")
                 if (apart := self._without_plant(island.name, node, plant)) is not None:
                     yield from _faults(apart & ~unlogged & ran, node, None, "no_plant")
-
-    def _check_way(self, island: str, nodes: list[str], plant: int) -> None:
-        """A controller steers once in each round trip to its plant. A slow one is not its fault."""
-        for host in {self._host_of[node] for node in nodes}:
-            for start, _ in self.hosts[host].slow_from(plant)[:1]:
-                text = (
-                    f"from round {start}, the way from the plant of {island} to host {host} was "
-                    "too slow for this pace. Give a larger --slowdown, or none"
-                )
-                self.failures[island] = min((start, text), self.failures.get(island, (start, text)))
 
     def _without_rig(self, plant: int) -> Mask:
         """When a rig could not be read. Unlike a simulated plant, it does not catch up."""

@@ -1,7 +1,7 @@
 """The datagram that a monitor sends to its peers in every round.
 
 Heartbeats carry the run's time from host to host, choose the backup, and are the witness of what
-the real network did. They decide no fault: missed and slow ones are only logged.
+the real network did. They decide no fault: missed ones are only logged.
 """
 
 from __future__ import annotations
@@ -19,7 +19,6 @@ from gridsieve.errors import Superseded
 from gridsieve.runfolder.segment import Observation
 
 TIMELY_ROUNDS: Final = 5
-SLOW_ROUNDS: Final = 2.5  # on the way; a controller then steers only in one round of six
 SILENT_ROUNDS: Final = 30  # after which a host is passed over as the backup
 LINK: Final = -2  # where a plant link has its number
 # LINK, the sender, its incarnation and round; the same of the receiver, as last heard; the time.
@@ -37,7 +36,6 @@ class _Peer:
         self.echo: i64 = first  # this host's latest round that was heard there
         self.timely: set[int] = set()
         self.missed_since: i64 = -1
-        self.slow_since: i64 = -1
 
 
 @final
@@ -62,7 +60,7 @@ class Heartbeats:
             outgoing.append((peer.slot, body + self._tag(body)))
         return outgoing
 
-    def hear(self, datagram: bytes, now: float = 0.0) -> float:
+    def hear(self, datagram: bytes) -> float:
         """The time at which it was sent; minus infinity if it is no heartbeat of this run."""
         body = datagram[:-_TAG]
         if len(body) != _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
@@ -77,7 +75,6 @@ class Heartbeats:
         peer.newest, peer.echo = max(peer.newest, round), max(peer.echo, echo)
         if round >= self._reviewed:
             peer.timely.add(round)
-        self._tell_slow(peer, round, now - position > SLOW_ROUNDS)
         return float(position)
 
     def review(self, now: i64, last: bool) -> None:
@@ -108,16 +105,6 @@ class Heartbeats:
         if peer.missed_since >= 0:
             self._observer.tell(Observation("missed", peer.missed_since, until, peer=peer.host))
             peer.missed_since = -1
-
-    def _tell_slow(self, peer: _Peer, round: i64, slow: bool) -> None:
-        """Only a steady delay is logged: a stretch in which no heartbeat was quicker."""
-        if not slow:
-            peer.slow_since = -1
-        elif peer.slow_since < 0:
-            peer.slow_since = round
-        elif round - peer.slow_since >= RETELL_ROUNDS:
-            self._observer.tell(Observation("slow", peer.slow_since, round, peer=peer.host))
-            peer.slow_since = round
 
     def _tag(self, body: bytes) -> bytes:
         mac = self._keyed.copy()

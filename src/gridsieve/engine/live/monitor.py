@@ -141,8 +141,7 @@ class Monitor:
                 self._deliver(end, datagram)
             elif number == heartbeats.LINK and beats is not None:
                 # A heartbeat cannot arrive before it was sent, so this never overshoots.
-                now = clock.position()
-                behind = beats.hear(datagram, now) - now
+                behind = beats.hear(datagram) - clock.position()
                 if behind > _NOTICEABLE_ROUNDS:
                     clock.set(clock.epoch - behind * clock.period, clock.period)
 

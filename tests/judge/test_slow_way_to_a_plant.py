@@ -1,0 +1,62 @@
+"""Controllers on another host than their plant steer less often. That can only cost a verdict."""
+
+import numpy as np
+import pytest
+from judge_rigs import calm
+
+HOSTS = [
+    {"name": "a", "nodes": [f"i/{at}" for at in range(4)], "islands": ["i"]},
+    {"name": "b", "nodes": [f"i/{at}" for at in range(4, 8)]},
+]
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory):
+    run = calm(tmp_path_factory.mktemp("slow-way") / "run", rounds=700)
+    run.info(hosts=HOSTS)
+    return run
+
+
+def old_samples(where, ages):
+    def spoil(run):
+        frame = run.read("rounds")
+        rows = frame.query(where).index
+        frame.loc[rows, "sample_age"] = np.resize(np.int32(ages), len(rows))
+        run.write("rounds", frame)
+
+    return spoil
+
+
+def late_setpoints(run):
+    run.set("plant", "node == 'i/5' and round % 2 == 0", setpoint=lambda old: old + 1e-9)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "status"),
+    [
+        (old_samples("node == 'i/5'", [4]), "inconclusive"),
+        (old_samples("node == 'i/5'", [2, 3, 0, 5]), "inconclusive"),
+        (old_samples("node == 'i/5'", [1]), "inconclusive"),
+        (late_setpoints, "inconclusive"),
+        (old_samples("node == 'i/5'", [0]), "broken"),
+        (old_samples("node == 'i/5'", [0] * 9 + [3]), "broken"),
+        (old_samples("node == 'i/5' and round < 300", [4]), "broken"),
+        (old_samples("node == 'i/1'", [4]), "broken"),
+    ],
+    ids=["steady", "jitter", "a round", "one way", "quick", "seldom", "long ago", "at the plant"],
+)
+def test_a_slow_way_costs_a_verdict_only_if_the_grid_is_wrong(sound, tmp_path, spoil, status):
+    run = sound.copy(tmp_path / "run")
+    spoil(run)
+    assert run.judge().status == "held"
+    run.set("plant", "node == 'i/6' and round >= 600", share=lambda old: old + 0.1)
+    verdict = run.judge()
+    assert verdict.promises["agreement"] == status
+    assert ("--slowdown" in str(verdict.inconclusive)) == (status == "inconclusive")
+
+
+def test_a_slow_way_casts_no_doubt_on_a_false_isolation(sound, tmp_path):
+    run = sound.copy(tmp_path / "run")
+    old_samples("node == 'i/5'", [4])(run)
+    run.mark(600, "i/5", "i/6", "hijacked")
+    assert run.judge().promises["stale"] == "broken"
