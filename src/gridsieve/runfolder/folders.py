@@ -106,7 +106,7 @@ def claim(
     """Make the folder of ``mark`` ours by putting that file into it, and then those ``beside`` it.
 
     The folder must be new or empty. A ``shared`` one may hold anything but a different mark.
-    If the block is refused or cut short, and leaves nothing of its own, no trace is left.
+    If the block fails or is cut short, and leaves nothing of its own, no trace is left.
     """
     folder = mark.parent
     require_utf8(folder.absolute())
@@ -122,7 +122,7 @@ def claim(
         publish(folder / name, content, sync=sync)
     try:
         yield
-    except (InputError, OSError, KeyboardInterrupt):
+    except BaseException:
         left = (folder / name for name in _contents(folder) if name not in (mark.name, *beside))
         if first and all(path.is_dir() and not os.listdir(path) for path in left):
             for name in (*beside, mark.name):
