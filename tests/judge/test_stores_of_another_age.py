@@ -171,13 +171,21 @@ def test_a_record_that_an_order_overtook_in_the_disks_queue_was_not_kept_back(tm
     assert found.exit_code == 0
 
 
-def test_a_write_may_be_out_for_longer_than_a_chunk_remembers(tmp_path):
+@pytest.fixture(scope="module")
+def long_write(tmp_path_factory):
     isle = {"name": "i", "controllers": 8, "passive": 56, "degree": [3, 4]}
     slow = event(680, "disk", "i/2", fault="slow", delay_ms=6000)
     step = {"at": 690, "do": "load", "island": "i", "scale": 1.4}
-    run = calm(tmp_path / "run", slow, step, rounds=1030, isle=isle)
-    own = run.read("rounds").query("node == 'i/2'")
-    stored = store.read(run.store("i/2").parent).setpoint
+    return calm(tmp_path_factory.mktemp("long-write") / "run", slow, step, rounds=1030, isle=isle)
+
+
+def test_a_write_may_be_out_for_longer_than_a_chunk_remembers(long_write):
+    own = long_write.read("rounds").query("node == 'i/2'")
+    stored = store.read(long_write.store("i/2").parent).setpoint
     assert own.query(f"setpoint == {stored!r}")["round"].max() < 1024 - 256
-    # It freezes before the mean is quite restored, which may keep its share apart: a known miss.
-    assert broken(run.judge()) <= {("agreement", "true shares apart")}
+    assert broken(long_write.judge()) <= {("agreement", "true shares apart")}  # see the next test
+
+
+@pytest.mark.xfail(strict=True, reason="it freezes before the mean is restored, a share apart")
+def test_such_a_write_breaks_no_promise(long_write):
+    assert broken(long_write.judge()) == set()

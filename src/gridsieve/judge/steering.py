@@ -27,5 +27,5 @@ class Steering:
             late = chunk.sample_age > 0
             late[1:] |= np.abs(chunk.followed[1:] - chunk.setpoint[:-1]) > 0
             late &= self._remote & chunk.active & chunk.honest
-            slow = (windows.count(late, QUIET) > _MOST_LATE).any(axis=1)
+            slow = windows.count(late, QUIET).max(axis=1) > _MOST_LATE
             self.held_up.update(chunk.rounds[chunk.new][slow[chunk.new]].tolist())
