@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 BACKLOG_TRIAL = """
-import os, pathlib, sys, psutil
+import os, pathlib, sys, types, psutil
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.recorder import TRIM_SEGMENTS, Recorder
 from gridsieve.runfolder.raw import ROW_SIZE
@@ -19,7 +19,7 @@ held = HostLog(pathlib.Path(sys.argv[1]), 0)
 recorder = Recorder(held, "run", SegmentKey(0, 0, 0), None)
 for first in (25, 2000):
     for rounds in [first, *[25] * (TRIM_SEGMENTS - 1)]:
-        recorder.take(Spool(rounds))
+        recorder.take(types.SimpleNamespace(spool=Spool(rounds), writes=list))
         recorder.cut(0)
         held.sync()
     print(psutil.Process().memory_info().rss >> 20)
