@@ -14,4 +14,4 @@ A live run now starts each store's sequence numbers at a label, 30 bits of a dig
 A folder that 0.2.0 gathered lists no segments. There a changed store passes only if its host's log has rounds after those that were sealed.
 Among the stores of 0.2.0's own runs, which have no label, nothing more can be told.
 
-The tests are in `tests/runfolder/test_gather_stores.py`, from `test_a_foreign_store_stays_named_although_its_hosts_log_has_grown` on, and `test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name`.
+The tests are `tests/runfolder/test_store_labels.py`, `test_without_a_list_of_segments_only_later_rounds_account_for_a_later_store` and `test_a_rejoin_with_a_store_that_is_not_the_nodes_own_is_refused_by_name`.

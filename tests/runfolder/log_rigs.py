@@ -90,7 +90,8 @@ def life(scenario, host, rounds, *, hosts=1, step=25, end="finished", mark=0.0):
 def image(round, notices=(), label=0):
     """A store whose setpoint shows the round of its last write."""
     file = MemoryFile()
-    opened = store.Store(file, label)
+    opened = store.Store(file)
+    opened.sequence = label << 32
     opened.write(round, 1 + round / 1000, list(notices))
     opened.sync()
     return file.read()

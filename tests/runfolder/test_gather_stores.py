@@ -9,9 +9,8 @@ from log_rigs import gathered, image, put_store, save
 
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log, manifest
+from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.gather import gather
-from gridsieve.runfolder.mark import Mark
 from gridsieve.runfolder.segment import Segment, SegmentKey
 from gridsieve.tools.explain import explain
 
@@ -123,41 +122,6 @@ def test_a_damaged_later_copy_does_not_cost_the_folder_a_record(tmp_path):
     flip(put_store(part, "isle/a", image(90, [b"isolation"])), 2 * store.PAGE + 40)
     gathered(own, host(0, range(50), end=None), part)
     assert store.read(own / "state/isle/a").notices == [b"isolation"]
-
-
-def marked(rounds):
-    """Host 0's log as this release writes it, and the label that it gives the store of isle/a."""
-    segments, run = host(0, rounds, end=None), log.run_id("a run").hex()
-    segments[0].start.mark = Mark(run=run, hosts=["h0", "h1"], version="now")
-    return segments, store.label(run, "isle/a")
-
-
-FOREIGN = pytest.mark.parametrize(
-    "other",
-    [("another", "isle/a"), (log.run_id("a run").hex(), "reef/a"), None],
-    ids=["another run's", "another node's", "a virtual run's"],
-)
-
-
-@FOREIGN
-def test_a_foreign_store_stays_named_although_its_hosts_log_has_grown(tmp_path, other):
-    segments, label = marked(range(50))
-    put_store(tmp_path, "isle/a", image(40, label=label))
-    gathered(tmp_path, segments)
-    put_store(tmp_path, "isle/a", image(90, label=store.label(*other) if other else 0))
-    gathered(tmp_path, marked(range(60, 100))[0])
-    assert "state/isle/a/store" in str(manifest.problems(tmp_path))
-
-
-@FOREIGN
-@pytest.mark.parametrize("where", ["own", "part"])
-def test_a_foreign_store_beside_the_runs_own_log_is_refused(tmp_path, other, where):
-    own, part = (save(tmp_path / name, marked(range(50))[0]) for name in ("own", "part"))
-    put_store(tmp_path / where, "isle/a", image(90, label=store.label(*other) if other else 0))
-    before = everything(tmp_path)
-    with pytest.raises(InputError, match=f"{where}/state/isle/a/store: .* another run"):
-        gather(own, [part])
-    assert everything(tmp_path) == before
 
 
 @pytest.mark.parametrize("rejoined", [False, True])
