@@ -9,5 +9,5 @@ The guard against shrinking compared rows only if `run.json` listed no segments,
 Now every draft is compared with the folder's tables, row counts and isolations alike. A stop ends the run only if host 0 obeyed it, or more hosts did than went on,
 and never before a round that the folder holds. Logs with rows after a stop are kept. A stop that did not end the run no longer excuses a later kill.
 
-The tests are `test_a_stop_that_reached_no_other_host_ends_only_its_own` and the three beside it, in `tests/runfolder/test_gather_safety.py`.
+The tests are `test_a_stop_that_reached_no_other_host_ends_only_its_own` and those beside it, in `tests/runfolder/test_gather_stops.py`.
 The cost: a folder that was gathered past a stop differs from a new one made of the same logs. Keeping its rows matters more.
