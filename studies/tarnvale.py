@@ -3,7 +3,7 @@
 import math
 
 from gridsieve import api
-from gridsieve.judge.liars import PLAIN
+from gridsieve.judge.terms import PLAIN
 from gridsieve.judge.verdict import PROMISES, Verdict
 from gridsieve.scenario.model import Scenario
 from studies.trials import Plan, judged, percentiles, table

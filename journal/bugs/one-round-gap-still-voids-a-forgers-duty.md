@@ -8,4 +8,4 @@ A forger's duty began only after 51 unbroken connected rounds. The other clocks 
 A duty now also begins for a forgery that is seen in part, and counts the rounds that are seen. A link is steady if it was connected for most of the last 40 rounds.
 The tests are `test_a_gap_in_the_middle_of_a_forgery_only_stops_the_clock` and the next two in `tests/judge/test_duties.py`.
 
-A link that is down for half of every 40 rounds still starts no clock for later lies. The promise is for neighbors that stay connected.
+That still left out [a link that is down half of the time](a-flapping-link-switches-caught-off.md), so the rule has since been replaced.

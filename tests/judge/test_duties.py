@@ -272,3 +272,61 @@ def test_a_mark_is_due_though_no_connection_lasts_over_20_rounds(tmp_path, fault
     assert run.judge().promises["caught"] == "held"
     run.drop("verdicts", "subject == 'i/0' and round >= 50")
     assert run.judge().promises["caught"] == "broken"
+
+
+def flapping(do, node, up, down, **keys):
+    return [event(at, do, node, until=at + down, **keys) for at in range(45, 600, up + down)]
+
+
+@pytest.mark.parametrize(
+    "fault", [lie(50), event(50, "sensor", "i/0", sensor="voltage", fault="dead")]
+)
+@pytest.mark.parametrize(("do", "up", "down"), [("cut", 20, 20), ("cut", 1, 6), ("pause", 5, 30)])
+def test_brief_connections_add_up(tmp_path, monkeypatch, fault, do, up, down):
+    run = calm(tmp_path / "run", fault, *flapping(do, "i/0", up, down), rounds=600)
+    assert run.judge().promises["caught"] == "held"
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 50 and verdict != 'stale'")
+    whole = run.judge()
+    assert whole.promises["caught"] == "broken"
+    monkeypatch.setattr(chunks, "CELLS", 1)
+    assert run.judge().findings == whole.findings
+
+
+def test_but_none_that_is_over_before_a_message_is_through(tmp_path):
+    slow = event(0, "link", "i/0", delay_ms=50)
+    run = calm(tmp_path / "run", lie(50), slow, *flapping("cut", "i/0", 5, 10), rounds=600)
+    assert run.read("lies").delivered.isna().all()
+    holds(run)
+
+
+def test_a_neighbor_that_restarts_again_and_again_is_due_too(tmp_path):
+    run = calm(tmp_path / "run", lie(50), *flapping("crash", "i/1", 10, 30), rounds=600)
+    holds(run)
+    run.set("verdicts", f"{pair('i/1', 'i/0')} and verdict == 'hijacked'", verdict="suspect")
+    assert ISOLATED in broken(run.judge())
+
+
+@pytest.mark.parametrize("until", [{}, {"until": 103}], ids=["for good", "briefly"])
+@pytest.mark.parametrize(
+    ("missed", "due"),
+    [
+        ([event(45, "cut", "i/0", until=100)], 120),
+        ([event(at, "reinstate", "i/1") for at in (20, 60, 99)], 120),
+    ],
+    ids=["behind a cut", "reinstated"],
+)
+def test_a_later_lie_has_the_same_20_rounds(tmp_path, missed, due, until):
+    run = calm(tmp_path / "run", lie(50, **until), *missed, rounds=200)
+    holds(run)
+    again = f"{pair('i/1', 'i/0')} and verdict == 'hijacked' and round >= 100"
+    run.set("verdicts", again, round=due, synced_round=due)
+    holds(run)
+    run.set("verdicts", again, round=due + 1, synced_round=due + 1)
+    assert first_break(run.judge()) == due
+
+
+def test_gaps_only_stop_the_clock_of_the_news_that_over_f_have_isolated_a_liar(tmp_path):
+    run = calm(tmp_path / "run", lie(50), *pauses("i/4", 60, 40), rounds=400)
+    holds(run)
+    run.drop("left_out", pair("i/4", "i/0"))
+    assert broken(run.judge()) == {("caught", "rounds until the island leaves it out")}

@@ -103,13 +103,22 @@ def test_a_one_way_cut_connects_neither_way_and_silences_one():
     assert found.timeline.heard_until[1, [sent, received]].tolist() == [100, NEVER]
 
 
-@pytest.mark.parametrize("round", [419, 420])
-def test_range_binds_20_rounds_after_the_assumptions_return(still, round):
-    still.add_event(300, "sensor", "i/0", "i/1", until=400, sensor="line", fault="dead")
-    still.set("rounds", f"node == 'i/4' and round == {round}", est_share=2.0)
-    verdict = still.judge()
-    assert verdict.promises["range"] == ("broken" if round == 420 else "held")
-    assert verdict.judged["range"] == 700 / 800
+@pytest.mark.parametrize(
+    ("order", "loss", "binds"), [(False, 0.0, 408), (False, 0.2, 420), (True, 0.2, 400)]
+)
+def test_range_binds_once_news_can_have_come_that_the_assumptions_are_back(
+    still, order, loss, binds
+):
+    still.add_event(0, "link", "i/0", loss=loss)
+    if order:
+        still.add_event(300, "hijack", "i/0", "i/1", until=400, attack="stealth")
+        still.add_event(400, "reinstate", "i/0", "i/1")
+    else:
+        still.add_event(300, "sensor", "i/0", "i/1", until=400, sensor="line", fault="dead")
+    for round, status in ((binds - 1, "held"), (binds, "broken")):
+        still.set("rounds", f"node == 'i/4' and round == {round}", est_share=2.0)
+        verdict = still.judge()
+        assert (verdict.promises["range"], verdict.judged["range"]) == (status, 700 / 800)
 
 
 def test_start_up_is_no_reason_to_lean_toward_nominal(still):

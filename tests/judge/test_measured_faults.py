@@ -121,7 +121,7 @@ def test_a_slow_sync_delays_an_isolation_by_as_much(run):
 
 
 def test_so_do_syncs_of_under_10_rounds_but_they_do_not_end_the_quiet(run):
-    run.set("verdicts", ISOLATION, round=475, synced_round=475)
+    run.set("verdicts", ISOLATION, round=472, synced_round=472)
     run.mark(452, "isle/6", "isle/0", "suspect")
     fails(run, "caught", "rounds until a liar is isolated")
     for start in (453, 462, 1050):
@@ -129,6 +129,17 @@ def test_so_do_syncs_of_under_10_rounds_but_they_do_not_end_the_quiet(run):
     holds(run)
     run.set("plant", rows("isle/5", 1100), share=0.9)
     assert broken(run.judge()) == {APART}
+
+
+@pytest.mark.parametrize(("sync", "latest"), [(6, 470), (7, 470), (9, 473)])
+def test_real_syncs_extend_the_deadline_only_if_two_do_not_fit_into_it(run, sync, latest):
+    run.info(engine="live")
+    run.measure("slow_sync", 452, 452 + sync, "isle/6")
+    run.mark(452, "isle/6", "isle/0", "suspect")
+    run.set("verdicts", ISOLATION, round=latest, synced_round=latest)
+    holds(run)
+    run.set("verdicts", ISOLATION, round=latest + 1, synced_round=latest + 1)
+    fails(run, "caught", "rounds until a liar is isolated")
 
 
 def test_but_a_commit_only_as_a_slow_disk_would(run):

@@ -39,7 +39,7 @@ def test_it_comes_back_after_a_lost_disk(run):
 def test_and_the_liar_is_not_trusted_meanwhile(run):
     ok = run.read("rounds").query(f"{rows('isle/2', 660, 700)} and status == 'ok'")["round"].min()
     run.drop("verdicts", f"{pair('isle/2', 'isle/0')} and round >= 660")
-    run.mark(700, "isle/2", "isle/0", "hijacked")
+    run.mark(680, "isle/2", "isle/0", "hijacked")
     assert fails(run, "durable", "it catches up first").round == ok
     run.mark(ok, "isle/2", "isle/0", "suspect")
     holds(run)

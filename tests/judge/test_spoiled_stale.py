@@ -98,7 +98,7 @@ def test_false_alarms_are_counted(run, round, observer, subject, verdict, alarms
     assert run.judge().false_alarms == alarms
 
 
-@pytest.mark.parametrize(("round", "blamed"), [(620, False), (621, False), (640, True)])
+@pytest.mark.parametrize(("round", "blamed"), [(600, False), (629, False), (630, True)])
 def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still, round, blamed):
     still.add_event(0, "link", "i/1", loss=0.05)
     still.add_event(500, "hijack", "i/0", "i/2", until=620, attack="stealth")
@@ -108,10 +108,11 @@ def test_a_mark_just_after_the_assumptions_return_is_not_laid_to_lateness(still,
     assert still.judge().promises["stale"] == ("broken" if blamed else "held")
 
 
-def test_liars_that_share_no_line_with_a_node_explain_no_later_mark_on_it(still):
+@pytest.mark.parametrize("round", [600, 621])
+def test_liars_that_share_no_line_with_a_node_explain_no_mark_on_it(still, round):
     still.add_event(0, "link", "i/5", loss=0.05)
     still.add_event(500, "hijack", "i/0", "i/2", until=620, attack="stealth")
     still.add_event(620, "reinstate", "i/0", "i/2")
-    still.mark(621, "i/4", "i/5", "faulty")
-    still.mark(622, "i/4", "i/5", "trusted")
+    still.mark(round, "i/4", "i/5", "faulty")
+    still.mark(round + 1, "i/4", "i/5", "trusted")
     assert still.judge().promises["stale"] == "broken"

@@ -62,7 +62,12 @@ def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
 
 def in_range(isle: Island) -> Iterator[str]:
     delayed = isle.delay.any() or isle.scenario["network"]["spike_rate"] > 0
-    unknown = lately(~isle.assumed, 60 if delayed else 20)
+    unknown = ~isle.assumed
+    for _, back in spans(~isle.assumed):
+        same = all((x[back - 1] == x[back : back + 1]).all() for x in (isle.connects, isle.sound))
+        told = same and any(order["round"] == back for order in isle.of("reinstate"))
+        grace = 0 if told else 60 if delayed else 31
+        unknown[back : back + grace + 10 * (not isle.folder.virtual)] = True
     unknown |= lately(np.isnan(isle.voltage).any(axis=1), SETTLE)
     judged = isle.honest & ~lately(~isle.sound, 60) & ~unknown[:, None]
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]

@@ -38,7 +38,7 @@ class Chunk:
     held: Array  # each edge's verdict at the end of each round
     changes: Rows  # the new rounds' rows of verdicts.parquet
     left_out: Rows  # and of left_out.parquet
-    claims: Rows  # and of claims.parquet
+    claims: Rows  # all of its rounds' rows of claims.parquet
 
     def __init__(
         self, setting: Setting, start: int, stop: int, cursors: dict[str, Cursor], carried: Rows
@@ -126,6 +126,12 @@ class Chunk:
         return {name: rounds for name, rounds in found.items() if rounds.any()}
 
     @cached_property
+    def fresh(self) -> Array:
+        """The rounds in which each node starts afresh."""
+        starts = map(self.setting.faults.fresh_starts, range(self.setting.graph.size))
+        return np.column_stack([np.isin(self.rounds, own) for own in starts])
+
+    @cached_property
     def awake(self) -> Array:
         """For how many rounds before this one each node has run without a gap; -1 if absent."""
         return self.streak("awake", self.active) - 1
@@ -191,7 +197,7 @@ def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
     for start in range(0, case.rounds, length):
         chunk = Chunk(setting, start, min(start + length, case.rounds), cursors, carried)
         carried = chunk.carries
-        chunk.claims = cursors["claims"].between(start, chunk.stop)
+        chunk.claims = cursors["claims"].between(chunk.first, chunk.stop)
         chunk.changes = cursors["verdicts"].between(start, chunk.stop)
         chunk.left_out = cursors["left_out"].between(start, chunk.stop)
         if (chunk.changes["verdict"] == UNKNOWN).any():

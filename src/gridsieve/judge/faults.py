@@ -3,7 +3,6 @@
 import math
 import re
 from collections import defaultdict
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +10,19 @@ import numpy as np
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import FaultSpan
-from gridsieve.judge.terms import LINGERING, MENDING, NEVER, QUIET, TIMELY, Array
+from gridsieve.judge.terms import (
+    LINGERING,
+    MENDING,
+    NEVER,
+    PLAIN,
+    QUIET,
+    TIMELY,
+    UNSEEN_SYNC,
+    Array,
+)
 
 _SLOW_DISK_MS = 500.0
+_ACCUSE_NOBODY = (*PLAIN, "forge", "stealth", "probe", "spoof", "drive")
 _LOST_DISK = re.compile(r"\b(empty|old)\b")
 
 
@@ -37,10 +46,12 @@ class Faults:
 
     On nodes:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
+      slanders                    hijacked by an attack that may accuse an honest node
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
       unrecorded                  measured: it was dead, or its records are gone
       disk                        ``amount`` is a sync's rounds
+      sync                        the same at most, with what a real one takes unmeasured
     On edges:
       cut, loss, delay            by an event
       unfit                       measured: it does not connect
@@ -79,11 +90,14 @@ class Faults:
         return min(later, default=NEVER)
 
     def forgets(self, node: int, after: int) -> int:
-        """When a node next restarts, or is hijacked or reinstated, and so may lose its marks."""
+        """The next of its ``fresh_starts``."""
+        return next((at for at in self.fresh_starts(node) if at > after), NEVER)
+
+    def fresh_starts(self, node: int) -> list[int]:
+        """When a node restarts, or is hijacked or reinstated, and so may lose its marks."""
         restarts = (one.round for one in self.restarts if one.node == node)
         hijacks = (one.start for one in self.effects["hijacked"] if one.where == node)
-        rounds = chain(restarts, hijacks, self.reinstated[node])
-        return min((at for at in rounds if at > after), default=NEVER)
+        return sorted({*restarts, *hijacks, *self.reinstated[node]})
 
     def _add(
         self, what: str, start: int, until: int, where: Array | int, amount: float = 0
@@ -108,6 +122,8 @@ class Faults:
         match event.do:
             case "hijack":
                 self._add("hijacked", start, self.cleaned(node, hit), node)
+                if event.attack not in _ACCUSE_NOBODY:
+                    self._add("slanders", start, self.cleaned(node, hit), node)
             case "sensor":
                 self._add("broken", start, until, node)
                 self._add("mending", start, until + MENDING, node)
@@ -121,7 +137,9 @@ class Faults:
                 self._add("disk", start, until, node, math.inf)
             case "disk":
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
-                self._add("disk", start, until + math.ceil(slow), node, slow)  # a write outlasts it
+                until += math.ceil(slow)  # a write outlasts it
+                self._add("disk", start, until, node, slow)
+                self._add("sync", start, until, node, slow + UNSEEN_SYNC * self._case.live)
 
     def _add_links(self, hits: list[CaseHit]) -> None:
         graph, event = self._graph, hits[0].event
@@ -167,6 +185,7 @@ class Faults:
                 self._add("plantless", start, until, node)
             case "slow_sync":
                 self._add("disk", start, until, node, sync_rounds)
+                self._add("sync", start, until, node, sync_rounds + 1)  # it began between two looks
             case "silence" | "long_spike":
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:

@@ -20,6 +20,7 @@ from gridsieve.judge.terms import (
     NOTICE,
     OK,
     PHYSICS,
+    PLAIN,
     TIMELY,
     Array,
 )
@@ -27,7 +28,6 @@ from gridsieve.judge.verdict import Fate, Liar
 from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
 
-PLAIN = ("constant", "offset", "ramp", "random", "replay", "two_faced", "garbage")
 _NEED_NOT_LIE = ("frame", "byzantine")  # they may only accuse, or keep silent
 _PER_GAP = 5  # rounds that a deadline grows by for each round between two lies
 _CHANCES = 3  # a hijack that had this many chances to lie, and never did, did not happen

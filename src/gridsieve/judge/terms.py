@@ -17,6 +17,8 @@ TIMELY: Final = 10  # a message older than this is late; a delay or gap up to it
 MENDING: Final = 60  # after its sensor is mended, until a node's estimates are judged
 LINGERING: Final = MENDING + QUIET  # and until it can no longer cause a false alarm
 START_UP: Final = 20  # what a real process may take to start or wake
+UNSEEN_SYNC: Final = 6  # what a real sync may take, and not be measured
+UNLUCKY: Final = 1e-9  # a run of losses that is less likely than this does not happen
 HOPS: Final = 8
 CALM: Final = 0.01  # the most stir in a round that counts as judged
 NEAR_LIMIT: Final = 0.01  # per unit, of a voltage or a share
@@ -25,6 +27,7 @@ SHARE_OFF: Final = 0.15
 SIGMAS: Final = 4  # where a sensor's noise is cut off
 CONNECTS_LOSS: Final = 0.2
 CONNECTS_DELAY: Final = 5
+PLAIN: Final = ("constant", "offset", "ramp", "random", "replay", "two_faced", "garbage")  # lies
 
 # What a node holds of a neighbor, as bits, so that a set of verdicts is a mask.
 TRUSTED: Final = 1

@@ -12,10 +12,25 @@ from gridsieve.judge import windows
 from gridsieve.judge.case import Case
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
-from gridsieve.judge.terms import COMMIT, CONNECTS_DELAY, CONNECTS_LOSS, NEVER, TIMELY, Array
+from gridsieve.judge.terms import (
+    COMMIT,
+    CONNECTS_DELAY,
+    CONNECTS_LOSS,
+    NEVER,
+    TIMELY,
+    UNLUCKY,
+    UNSEEN_SYNC,
+    Array,
+)
 
 _KILL_LAG = 2  # a real process may still send in the round that it is killed in
 _EPSILON = 1e-9
+
+
+def tries(loss: Array | float) -> Array:
+    """Of so many messages over a link with this loss, one surely gets through."""
+    result: Array = np.ceil(np.log(UNLUCKY) / np.log(np.maximum(loss, UNLUCKY)))
+    return result
 
 
 class Timeline:
@@ -28,7 +43,9 @@ class Timeline:
         self.ends = np.concatenate([self.starts[1:], [case.rounds]])
 
         self.honest = ~self._any("hijacked", graph.size)
-        self.healthy = self.honest & ~self._any("broken", graph.size)
+        self.sensing = ~self._any("broken", graph.size)
+        self.healthy = self.honest & self.sensing
+        self.slanders = self._any("slanders", graph.size)
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)
         self.stopped = self._any("stopped", graph.size)
@@ -37,6 +54,7 @@ class Timeline:
         self.unrecorded = self._any("unrecorded", graph.size)
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
+        self.sync = self._total("sync", graph.size, np.maximum, float(UNSEEN_SYNC * case.live))
         self.can_commit = self.disk <= COMMIT / 2
         spiked = self._any("spiked", graph.edges)
         calm = self._link_states(case, spiked)

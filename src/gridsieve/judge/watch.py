@@ -2,14 +2,23 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.terms import NEVER, TRUSTED, Array
 
-# For each round of a chunk: how far a wait's clock advances, and how far it may have got.
-Clock = Callable[[Chunk], tuple[Array, Array | int]]
+
+class Time(NamedTuple):
+    """A wait's clock in each round of a chunk."""
+
+    ticks: Array  # how far it advances
+    limit: Array | int  # how far it may have got
+    possible: Array | bool = True  # whether any controller could have given the mark by now
+
+
+Clock = Callable[[Chunk], Time]
 
 
 @dataclass
@@ -48,15 +57,15 @@ class Wait:
         self.seen, self.already = stop - self.start, bool(old[-1])
         self.met = first + int(fresh[0]) if len(fresh) else self.start if self.already else None
         if self.clock:
-            ticks, limits = self.clock(chunk)
             rows = slice(rows.start, rows.start + fresh[0] + 1) if len(fresh) else rows
-            limits = np.broadcast_to(limits, ticks.shape)
-            self._count(first, ticks[rows] * ~marked[rows], limits[rows])
+            ticks, limits, possible = np.broadcast_arrays(*self.clock(chunk))
+            self._count(first, ticks[rows] * ~marked[rows], limits[rows], possible[rows])
         return len(fresh) > 0
 
-    def _count(self, first: int, ticks: Array, limits: Array) -> None:
+    def _count(self, first: int, ticks: Array, limits: Array, possible: Array) -> None:
         waited = self.waited + np.cumsum(ticks)
         self.waited = int(waited[-1])
+        limits = np.where(possible & (ticks > 0), limits, np.maximum(limits, waited))
         if self.overdue is None:
             late = np.flatnonzero(waited > limits)
             self.overdue = first + int(late[0]) if len(late) else None

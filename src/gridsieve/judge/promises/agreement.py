@@ -50,9 +50,9 @@ class Agreement(Check):
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
         sensors = setting.case.settings.sensors
         # No controller can steer the truth finer than its sensors read. Estimates can still agree.
-        voltage_step, share_step = sensors.steps(setting.case.island)
-        self._mean_limit = MEAN_VOLTAGE_LIMIT + voltage_step / 2
-        self._share_limit = 2 * sensors.current_error + SHARE_BASE_LIMIT + share_step
+        voltage_step, share_step = setting.blind_steps
+        self._mean_limit = max(MEAN_VOLTAGE_LIMIT, sensors.voltage_error + voltage_step / 2)
+        self._share_limit = 2 * sensors.current_error + max(SHARE_BASE_LIMIT, share_step)
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
 

@@ -4,10 +4,11 @@ import math
 
 import numpy as np
 
+from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Liars
 from gridsieve.judge.promises.check import Check
-from gridsieve.judge.promises.duties import Duties, Duty, steadily
+from gridsieve.judge.promises.duties import Duties, Duty
 from gridsieve.judge.promises.exclusion import Exclusion
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
@@ -126,10 +127,11 @@ class Caught(Check):
         unnamed = chunk.streak("sensor unnamed", ~named)
         owed = off & (unnamed >= chunk.streak("sensor off", off))
         owed |= glaring & (unnamed >= chunk.streak("sensor glaring", glaring))
-        steady = steadily(bound)
+        # A cut also stops what is under way, so a message has to get through first.
+        through = windows.streak(bound) > self.timeline.flight[chunk.stretch]
         waits = (
             chunk.accrued("sensor owed", counts, owed & bound),
-            chunk.accrued("sensor owed across gaps", counts & steady, owed),
+            chunk.accrued("sensor owed across gaps", counts & through, owed),
         )
         waited = np.maximum(
             np.maximum(*waits) * counts,
@@ -173,11 +175,10 @@ class Caught(Check):
         Any other sensor shows that it is dead by repeating itself, and so does one whose noise
         is over half a step.
         """
-        settings, island = self.setting.case.settings, self.setting.case.island
-        sensors, step = settings.sensors, settings.sensors.steps(island)[1]
-        if event.sensor == "voltage" or sensors.current_noise > step / 2:
+        case, step = self.setting.case, self.setting.blind_steps[1]
+        if event.sensor == "voltage" or (case.settings.sensors.current_noise and not step):
             return -math.inf
-        return SIGMAS * sensors.current_noise + step / 2 + sensors.voltage_error / island.droop
+        return step / 2 + case.settings.sensors.voltage_error / case.island.droop
 
     def _far_off(self, chunk: Chunk, *, unhidable: bool) -> Array:
         """The edges whose subject is honest, and has a sensor dead or far off."""

@@ -1,11 +1,14 @@
 """The deadlines of promise 6: whom a neighbor must isolate, leave out or trust again, and when.
 
 A duty's clock runs only while the promise binds the observer. A pause, a cut or a gap in the
-assumptions stops the clock, and does not end the duty.
+assumptions stops the clock, and does not end the duty. However brief the connections are, their
+rounds add up.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +16,7 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack, Told
+from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
     HIJACKED,
@@ -27,7 +31,8 @@ from gridsieve.judge.terms import (
     VOLTAGE_OFF,
     Array,
 )
-from gridsieve.judge.watch import Clock, Wait, Watch
+from gridsieve.judge.timeline import tries
+from gridsieve.judge.watch import Clock, Time, Wait, Watch
 
 _ISOLATED = "rounds until a liar is isolated"
 _LEFT_OUT = "rounds until a liar is left out"
@@ -35,6 +40,14 @@ _FORGER = "rounds until a forger is left out"
 _TRUSTED = "rounds until trusted again"
 
 _Ticks = Callable[[Chunk], Array]
+
+
+class _Evidence(NamedTuple):
+    """A neighbor's evidence against a liar in each round of a chunk."""
+
+    told: Array | bool  # it has been told a lie since it last started afresh
+    read: Array  # and has surely read one
+    limit: Array | int
 
 
 class Duty(NamedTuple):
@@ -71,48 +84,67 @@ class Duties:
         self.all.append(Duty(clause, self._watch.add(wait), counted))
 
     def _expect_isolation(self, hijack: Hijack, told: Told) -> None:
-        """For the first lie, if the neighbor was there to read it, and for those that it missed."""
+        """For the first lie, if the neighbor was there to read it, and anew once it may forget."""
         edge, first_lie = told.edge, told.isolated.start
         forgotten = self._forgets(hijack, told, first_lie)
-        prompt = told.delay + 1 + self._setting.case.live
-        self._expect_sync(
-            Wait(edge, first_lie, forgotten, HIJACKED),
-            f"of its first lie in round {first_lie}",
-            partial(self._connected, edge),
-            max(hijack.limit, prompt),
-            prompt,
-        )
-        # No record says which later lies got through, so they have twice the time.
-        limit = 2 * hijack.limit
-        self._expect_sync(
-            Wait(edge, forgotten, min(hijack.cleaned, hijack.hit.until + limit), HIJACKED),
-            f"of its lies over a steady link, from round {forgotten} on",
-            partial(self._lied, hijack, edge),
-            limit,
-            limit,
-        )
 
-    def _expect_sync(self, wait: Wait, counted: str, ticks: _Ticks, limit: int, read: int) -> None:
+        def evidence(chunk: Chunk) -> _Evidence:
+            return _Evidence(True, chunk.rounds >= first_lie + told.delay, hijack.limit)
+
+        first = Wait(edge, first_lie, forgotten, HIJACKED)
+        self._expect_sync(first, f"of its first lie in round {first_lie}", evidence)
+        fresh = self._setting.faults.fresh_starts(self._setting.graph.observer[edge])
+        starts = [forgotten, *(at for at in fresh if at > forgotten)]
+        for start, following in pairwise([*starts, NEVER]):
+            if start < hijack.hit.until:
+                wait = Wait(edge, start, hijack.cleaned, HIJACKED, forgotten=following)
+                later = partial(self._later_lies, hijack, edge, start, following)
+                self._expect_sync(wait, f"of its lies from round {start} on", later)
+
+    def _later_lies(
+        self, hijack: Hijack, edge: int, start: int, following: int, chunk: Chunk
+    ) -> _Evidence:
+        """No record says which of these got through, so it takes enough for one to be sure.
+
+        A neighbor that starts afresh again and again has twice the time in all.
+        """
+        setting, key = self._setting, f"{hijack.hit.number} {edge} {start}"
+        life = (chunk.rounds >= start) & ~chunk.fresh[:, setting.graph.observer[edge]]
+        sent = chunk.accrued(f"lies sent {key}", self._lied(hijack, edge, chunk), life)
+        passed = chunk.accrued(f"lies passed {key}", self._passed(hijack, edge, chunk), life)
+        loss = self._worst(self._timeline.loss[:, edge] * self._bound[:, edge], start, chunk)
+        limit = hijack.limit * np.where(chunk.rounds < following, 1, 2)
+        return _Evidence(sent > 0, passed >= tries(loss), limit)
+
+    def _expect_sync(
+        self, wait: Wait, counted: str, evidence: Callable[[Chunk], _Evidence]
+    ) -> None:
         """An isolation waits for its write, and meanwhile the liar must be left out."""
         if wait.start >= min(wait.until, self._timeline.rounds):
             return
-        observer = int(self._setting.graph.observer[wait.edge])
-        stretches = self._timeline.during(wait.start - 1, wait.until - 1)
-        disk = self._timeline.disk[stretches, observer]
-        if disk.any():
-            left_out = Wait(wait.edge, wait.start, wait.until, LEFT_OUT, _within(ticks, limit))
-            self._add(_LEFT_OUT, counted, left_out)
+        timeline, observer = self._timeline, self._setting.graph.observer[wait.edge]
+        disk, key = timeline.disk[:, observer], f"lie in hand {len(self.all)}"
 
-        def clock(chunk: Chunk) -> tuple[Array, Array]:
-            at = (chunk.stretch - stretches.start).clip(0, len(disk) - 1)
-            full = np.isinf(disk)
-            # Two syncs, as one may be under way already.
-            syncs = np.ceil(2 * np.maximum.accumulate(np.where(full, 0, disk)))[at]
-            limits = (read + syncs + self._setting.start_up).clip(limit, limit + syncs)
-            return ticks(chunk) * ~full[at], limits
+        def clock(writes: bool, chunk: Chunk) -> Time:
+            told, read, limit = evidence(chunk)
+            ticks = self._connected(wait.edge, chunk) & told
+            needed: Array | int = 1 + self._setting.case.live
+            if writes:  # two syncs, as one may be under way already
+                ticks &= np.isfinite(disk[chunk.stretch])
+                needed += np.ceil(2 * self._worst(timeline.sync[:, observer], wait.start, chunk))
+            return Time(ticks, limit, chunk.accrued(f"{key} {writes}", ticks, read) > needed)
 
-        wait.clock = clock
-        self._add(_ISOLATED, counted, wait)
+        if disk[timeline.during(wait.start - 1, wait.until - 1)].any():
+            self._add(
+                _LEFT_OUT, counted, replace(wait, wanted=LEFT_OUT, clock=partial(clock, False))
+            )
+        self._add(_ISOLATED, counted, replace(wait, clock=partial(clock, True)))
+
+    def _worst(self, values: Array, start: int, chunk: Chunk) -> Array:
+        """Of a value by stretch: the greatest from just before ``start`` up to each round."""
+        begun = self._timeline.ends >= start
+        result: Array = np.maximum.accumulate(values * begun)[chunk.stretch]
+        return result
 
     def _expect_flag(self, chunk: Chunk, hijack: Hijack, told: Told) -> bool:
         """Start the clock on a forgery once it has been far enough off for long enough.
@@ -159,15 +191,17 @@ class Duties:
     def _expect_later_flag(self, hijack: Hijack, told: Told) -> None:
         """For a forgery that is interrupted too often to last for 50 rounds."""
 
+        every = hijack.hit.event.every
+
         def ticks(chunk: Chunk) -> Array:
             lasting = windows.streak(_far_off(hijack, chunk)) > START_UP
-            result: Array = self._lied(hijack, told.edge, chunk) * lasting
+            result: Array = (self._passed(hijack, told.edge, chunk) & lasting) * every
             return result
 
-        start, limit = told.isolated.start, 2 * PHYSICS * hijack.hit.event.every
+        start, limit = told.isolated.start, 2 * PHYSICS * every
         until = min(hijack.cleaned, hijack.hit.until + PHYSICS)
         wait = Wait(told.edge, start, until, LEFT_OUT, _within(ticks, limit))
-        self._add(_FORGER, f"of its forgeries over a steady link, from round {start} on", wait)
+        self._add(_FORGER, f"of its forgeries from round {start} on", wait)
 
     def _expect_trust(self, node: int) -> None:
         """Trust takes an unbroken run of good messages, so this clock starts afresh after a gap."""
@@ -202,31 +236,38 @@ class Duties:
         return result
 
     def _lied(self, hijack: Hijack, edge: int, chunk: Chunk) -> Array:
-        """The rounds that each lie to this neighbor stands for, once their link is steady."""
+        """The rounds in which it told this neighbor a lie, while the two were connected."""
         claims, lied = chunk.claims, np.zeros(len(chunk.rounds), bool)
         ours = (claims["event"] == hijack.hit.number) & (claims["node"] == hijack.node)
         ours &= claims["to"] == self._setting.graph.observer[edge]
         lied[claims["round"][ours] - chunk.first] = True
-        steady = steadily(self._connected(edge, chunk))
-        result: Array = (lied & steady) * hijack.hit.event.every
+        result: Array = lied & self._connected(edge, chunk)
+        return result
+
+    def _passed(self, hijack: Hijack, edge: int, chunk: Chunk) -> Array:
+        """The rounds in which the neighbor has read one of those, unless it was lost by chance.
+
+        A cut also stops what is under way, and a node that is down reads nothing.
+        """
+        timeline, rows = self._timeline, np.arange(len(chunk.rounds))
+        flight = self._worst(timeline.flight[:, edge] * self._bound[:, edge], 0, chunk)
+        left = rows - 1 - self._setting.case.live  # the sender's end, at the latest
+        sent = left - flight
+        lasted = windows.streak(self._connected(edge, chunk))[left.clip(0)] > flight
+        awake = chunk.awake[:, self._setting.graph.observer[edge]] >= rows - left
+        result: Array = (sent >= 0) & self._lied(hijack, edge, chunk)[sent.clip(0)] & lasted & awake
         return result
 
 
-def steadily(connected: Array) -> Array:
-    """Connected, and for most of the last 40 rounds: a brief gap does not make a link new."""
-    result: Array = connected & (windows.count(connected, 2 * START_UP - 1) > START_UP)
-    return result
-
-
 def _within(ticks: _Ticks, limit: int) -> Clock:
-    return lambda chunk: (ticks(chunk), limit)
+    return lambda chunk: Time(ticks(chunk), limit)
 
 
 def _far_off(hijack: Hijack, chunk: Chunk) -> Array:
     """The rounds in which a forgery is far from what its node could honestly have sent.
 
     A recorded voltage estimate can briefly trail the one that is sent, which follows the true mean.
-    So a brief forgery must be far from that too.
+    While it does, a brief forgery must be far from that too.
     """
     hit, node, off = hijack.hit, hijack.node, np.zeros(len(chunk.rounds), bool)
     since = hit.first_lie or hit.start
@@ -240,7 +281,8 @@ def _far_off(hijack: Hijack, chunk: Chunk) -> Array:
         off |= apart(voltage, chunk.est_voltage, chunk.voltage) > VOLTAGE_OFF
         if hit.until - since <= PHYSICS:
             mean = chunk.voltage[:, chunk.setting.grid.is_converter].mean(axis=1)
-            off &= np.abs(voltage - mean) > VOLTAGE_OFF
+            trails = np.abs(chunk.est_voltage[:, node] - mean) > ESTIMATE_LIMIT
+            off &= ~trails | (np.abs(voltage - mean) > VOLTAGE_OFF)
     if (share := hit.event.share) is not None:
         off |= apart(share, chunk.est_share, chunk.share) > SHARE_OFF
     return off & (chunk.rounds >= since) & (chunk.rounds < min(hit.until, hijack.cleaned))

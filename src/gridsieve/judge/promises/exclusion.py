@@ -49,15 +49,21 @@ class Exclusion:
         trusts[:, self._neighbors] |= own & LEFT_OUT == 0
         isolated = (own == HIJACKED) & chunk.healthy[:, self._neighbors]
         enough = isolated.sum(axis=1) > setting.case.settings.control.f
-        lagging = (trusts & chunk.healthy & chunk.running).any(axis=1) & enough
-        if not lagging.any():
+        owing = trusts & ~chunk.honest[:, [liar]] & enough[:, None]
+        if not (owing & chunk.honest).any():
             return
+        lagging = (owing & chunk.healthy & chunk.running).any(axis=1)
         rounds = windows.lately(lagging[::-1], _LONGEST)[::-1] & enough
         bound, limit = self._bound(chunk, isolated, np.flatnonzero(rounds))
         # A reinstatement voids an accuser's word, so the clock goes by the f + 1 that stand.
         ages = np.sort(windows.streak(own == HIJACKED) * isolated, axis=1)
         oldest = ages[:, [-1 - setting.case.settings.control.f]]
-        due = np.minimum(windows.streak(bound), oldest).clip(max=_LONGEST + 1)
+        # A gap only stops the clock, until news can have come all the way again.
+        unbroken = windows.streak(bound)
+        through = unbroken > (HOPS + limit - PHYSICS)[:, None]
+        remembers = owing & chunk.honest & ~chunk.fresh
+        added_up = chunk.accrued(f"news of {liar}", through, remembers) * bound
+        due = np.minimum(np.maximum(unbroken, added_up), oldest).clip(max=_LONGEST + 1)
 
         def describe(row: int, node: int) -> tuple[str, str, str]:
             names = setting.graph.names

@@ -13,9 +13,9 @@ from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.commits import FirstRow
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
+from gridsieve.judge.timeline import tries
 
 STORED = 50  # rounds of connection after which a neighbor has an isolation on its disk
-_UNLUCKY = 1e-9  # a run of losses that is less likely than this does not happen
 HANDED_BACK = 100  # rounds of connection in which it must hand that back
 
 
@@ -197,9 +197,9 @@ class Isolations:
         timeline, witness = self._timeline, self._graph.subject[link]
         during, sent = timeline.during(spell.start, reset), self._graph.back[link]
         usable = joined[during]
-        loss = timeline.loss[during, sent].max(initial=_UNLUCKY, where=usable)
+        loss = timeline.loss[during, sent].max(initial=0, where=usable)
         flight = timeline.flight[during, sent].max(initial=0, where=usable)
-        delivery = math.ceil(math.log(_UNLUCKY, loss)) + int(flight) + 1 + self._setting.start_up
+        delivery = int(tries(loss) + flight) + 1 + self._setting.start_up
         restarts = [
             one
             for one in self._setting.faults.restarts

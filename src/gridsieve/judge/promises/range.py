@@ -7,7 +7,8 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, HOPS, MENDING, NEVER, NOTICE, OK, SIGMAS, Array
+from gridsieve.judge.terms import DEGRADED, HOPS, MENDING, NOTICE, OK, SIGMAS, TIMELY, Array
+from gridsieve.judge.timeline import tries
 from gridsieve.judge.verdict import Excursion
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
@@ -35,12 +36,33 @@ def _outside(estimates: Array, low: Array, high: Array) -> Array:
     return result
 
 
+def _news(setting: Setting) -> Array:
+    """By stretch: the round by which every node can know that the assumptions have returned.
+
+    An order reaches all at once. Any other news goes from link to link, and silence is none
+    until it has lasted for longer than a delay may.
+    """
+    timeline, graph = setting.timeline, setting.graph
+    connects, hops = timeline.connects, min(graph.size - 1, HOPS)
+    flights = np.sort(timeline.flight * connects, axis=1)[:, graph.edges - hops :].sum(axis=1)
+    travel = hops + flights + tries((timeline.loss * connects).max(axis=1, initial=0))
+    silenced = (windows.previous(connects, False) & ~connects).any(axis=1)
+    told = np.isin(timeline.starts, np.concatenate(setting.faults.reinstated))
+    told &= (windows.previous(connects, False) == connects).all(axis=1)
+    told &= (windows.previous(timeline.sensing, True) == timeline.sensing).all(axis=1)
+    grace = np.where(told, 0, travel + TIMELY * silenced) + TIMELY * setting.case.live
+    returns = setting.inside & ~windows.previous(setting.inside, True)
+    known: Array = np.maximum.accumulate((timeline.starts + grace.clip(max=MENDING)) * returns)
+    return known
+
+
 class Range(Check):
     promise = "range"
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self.excursion = Excursion()
+        self._news = _news(setting)
 
     def see(self, chunk: Chunk) -> None:
         bound = chunk.healthy & chunk.active & ~self.timeline.mending[chunk.stretch]
@@ -88,11 +110,7 @@ class Range(Check):
     def _exceptions(
         self, chunk: Chunk, what: str, estimates: Array, low: Array, high: Array
     ) -> Exceptions:
-        # A node that was outnumbered cannot know that this has ended until the news reaches it.
-        left = np.maximum.accumulate(np.where(self.setting.inside, -NEVER, self.timeline.ends))
-        flights = np.sort(self.timeline.flight * self.timeline.connects, axis=1)[:, -HOPS:]
-        news = np.minimum(NOTICE + flights.sum(axis=1), MENDING)
-        yield "just_inside", chunk.rounds < (left + news)[chunk.stretch]
+        yield "just_inside", chunk.rounds < self._news[chunk.stretch]
         if what != "voltage":
             return
         # With a compromised node about, one that lacks a majority may lean toward nominal.

@@ -15,6 +15,7 @@ from gridsieve.judge.terms import (
     QUIET,
     STALE,
     SUSPECT,
+    TIMELY,
     TRUSTED,
     VERDICT_NAMES,
 )
@@ -69,7 +70,8 @@ class Stale(Check):
         only_silent = windows.streak(plain) > NOTICE
         unmarked = (held == TRUSTED) | (only_silent & (held & (STALE | HIJACKED) == 0))
         # One that over f liars may have accused looks like one that promise 6 wants suspect.
-        liars = windows.lately(~chunk.honest, NOTICE).astype(np.float32) @ (graph.edge >= 0)
+        slanders = windows.lately(self.timeline.slanders[chunk.stretch], NOTICE)
+        liars = slanders.astype(np.float32) @ (graph.edge >= 0)
         outnumbered = liars > self.setting.case.settings.control.f
         unmarked &= ~(outnumbered[:, graph.subject] & (held == SUSPECT))
 
@@ -116,9 +118,9 @@ class Stale(Check):
         faulty, silent = blamed == FAULTY, chunk.silence > 0
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
         # that says so may arrive after they have returned.
-        misled = ~inside & (~chunk.healthy @ self.setting.grid.far_ends > 0)
-        settled = inside & ~windows.lately(misled, NOTICE)[:, graph.subject]
-        groundless = clean[:, None] | (faulty & silent) | (settled & faulty) | (inside & silent)
+        misled = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
+        plausible = windows.lately(misled, TIMELY)[:, graph.subject] & ~silent
+        groundless = clean[:, None] | (faulty & ~plausible) | (inside & silent)
         late = windows.lately(timeline.rough[chunk.stretch], NOTICE)
         bad = alarms & groundless & late & chunk.honest[:, graph.observer]
         self.ledger.sweep(chunk, "lateness is not blamed", bad, describe)

@@ -1,0 +1,27 @@
+"""An attack that makes its node do just what it did in another run."""
+
+import pickle
+from pathlib import Path
+
+from gridsieve.attacks import Attack
+from gridsieve.control.packet import sender_of
+
+
+class Mimic(Attack):
+    """The option ``of`` names a file of what each node sensed and heard there, by round."""
+
+    def start(self):
+        self.other = pickle.loads(Path(self.options["of"]).read_bytes())
+
+    def hear(self, inbox):
+        return self.other[self.site.index][self.round + 1].datagrams
+
+    def tamper(self, slot, packet):
+        heard = self.other[self.site.neighbors[slot]].get(self.round + 1)
+        datagrams = heard.datagrams if heard else []
+        sent = [one for one in datagrams if sender_of(one) == self.site.index]
+        return None if sent == [self.seal(slot, packet)] else sent
+
+    def command(self):
+        following = self.other[self.site.index].get(self.round + 1)
+        return following and following.sensed[2]

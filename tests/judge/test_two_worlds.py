@@ -1,0 +1,163 @@
+"""Why `range`, `stale` and `caught` have the exceptions that they have, and no wider ones.
+
+Most tests run two worlds in which one node senses and hears the same, and the promises without the
+exception would ask different things of it.
+"""
+
+import pickle
+from collections import defaultdict
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from judge_rigs import broken, calm, event, island, record
+from judge_spoiling import excuses, fails, holds, pair
+
+from gridsieve.control.controller import Controller
+from gridsieve.control.packet import sender_of
+
+MIMIC = f"{Path(__file__).with_name('judge_mimic.py')}:Mimic"
+
+
+def world(path, *events, isle=None, **tables):
+    """A run, with each node's inputs by round."""
+    inputs = defaultdict(dict)
+
+    class Watched(Controller):
+        def begin(self, round, sample):
+            sensed = sample.voltage, sample.share, sample.setpoint, sample.lines
+            self.now = inputs[self.site.index][round] = SimpleNamespace(sensed=sensed, datagrams=[])
+            super().begin(round, sample)
+
+        def receive(self, frame):
+            self.now.datagrams.append(frame.dump())
+            super().receive(frame)
+
+    tables = {"rounds": 200, "island": [isle or island("i")], "event": [*events]} | tables
+    run = record(path, tables, build=Watched)
+    run.inputs = inputs
+    return run
+
+
+def mimics(other, at, *nodes, **keys):
+    path = other.path.with_suffix(".inputs")
+    path.write_bytes(pickle.dumps(dict(other.inputs)))
+    return event(at, "hijack", *nodes, attack=MIMIC, options={"of": str(path)}, **keys)
+
+
+def alike_until(one, other, node):
+    """The first round in which this node can tell the two worlds apart."""
+    own, theirs = one.inputs[node], other.inputs[node]
+    return next((round for round in own if own[round] != theirs[round]), len(own))
+
+
+def last_mark(run, observer, subject):
+    return run.read("verdicts").query(pair(observer, subject)).verdict.iloc[-1]
+
+
+def with_a_leaf():
+    isle = island("i")
+    isle["links"] = [link for link in isle["links"] if "0" not in link or "1" in link]
+    return isle
+
+
+def lie(at, **keys):
+    return event(at, "hijack", "i/0", attack="offset", share=0.001, **keys)
+
+
+def test_a_silent_node_that_over_f_slander_looks_like_a_liar_that_over_f_caught(tmp_path):
+    unheard = {"at": 100, "do": "link", "links": [["i/0", "i/6"], ["i/0", "i/7"]], "loss": 1.0}
+    silent = unheard, event(101, "pause", "i/0")
+    caught = world(tmp_path / "caught", lie(100), *silent)
+    slandered = world(tmp_path / "slandered", mimics(caught, 100, "i/1", "i/2"), *silent)
+    assert alike_until(caught, slandered, 6) == 200
+    assert last_mark(slandered, "i/6", "i/0") == "suspect"
+    assert slandered.judge().promises["stale"] == "held"
+
+    caught.set("verdicts", f"{pair('i/6', 'i/0')} and round > 100", verdict="stale")
+    fails(caught, "caught", "rounds until the island leaves it out")
+    slandered.set("events", "do == 'hijack'", kind="stealth")  # which accuses nobody
+    assert ("stale", "rounds until stale") in broken(slandered.judge())
+
+
+def test_a_liar_looks_honest_until_a_lie_arrives(tmp_path):
+    same = {"isle": with_a_leaf(), "network": {"loss": 0.2}}
+    honest = world(tmp_path / "honest", **same)
+    senders = {at: set(map(sender_of, now.datagrams)) for at, now in honest.inputs[1].items()}
+    lost = next(at for at in range(50, 150) if 0 not in senders[at + 1])
+    lying = world(tmp_path / "lying", lie(lost, every=10), **same)
+    (delivered,) = lying.read("lies").delivered
+    assert alike_until(honest, lying, 1) == delivered + 1 > lost + 10
+
+
+def test_a_lie_from_before_an_observers_reinstatement_may_be_its_own_malwares(tmp_path):
+    order = event(110, "reinstate", "i/1")
+    told = world(tmp_path / "told", lie(100, until=101), order, isle=with_a_leaf())
+    malware = mimics(told, 100, "i/1", until=110)
+    planted = world(tmp_path / "planted", malware, order, isle=with_a_leaf())
+    assert alike_until(told, planted, 1) == 200
+    holds(told)
+    planted.mark(120, "i/1", "i/0", "hijacked")
+    assert planted.judge().false_isolations == 1
+
+
+@pytest.mark.parametrize("sync", [6, 9, 10, 15])
+def test_an_isolation_that_meets_a_write_waits_for_two_syncs_and_no_longer(tmp_path, sync):
+    """`durable` forbids reporting it sooner. Syncs of up to 9 rounds still fit the 20."""
+    slow = event(0, "disk", "i/1", fault="slow", delay_ms=10 * sync)
+    commits = calm(tmp_path / "calm", slow, rounds=120).read("rounds").query("node == 'i/1'")
+    began = commits[commits.committed.diff().abs() > 0]["round"].max() - sync
+    run = calm(tmp_path / "run", slow, lie(int(began)), rounds=200)
+    isolation = f"{pair('i/1', 'i/0')} and verdict == 'hijacked'"
+    assert list(run.read("verdicts").query(isolation)["round"]) == [began + 2 * sync]
+    holds(run)
+    late = began + max(20, 2 * sync + 2) + 1
+    run.set("verdicts", isolation, round=late, synced_round=late)
+    fails(run, "caught", "rounds until a liar is isolated")
+
+
+def test_far_ends_that_outvote_a_node_have_it_marked_faulty_on_perfect_links_too(tmp_path):
+    """So on a lossy link that mark does not show that lateness was blamed."""
+    run = calm(tmp_path / "run", event(220, "hijack", "i/0", "i/2", attack="spoof", voltage=0.03))
+    assert last_mark(run, "i/3", "i/1") == "faulty"
+
+
+def test_a_dead_ammeter_reads_as_a_healthy_one_within_half_a_step_of_idle(tmp_path):
+    sensors = {"resolution_a": 10.0, "current_noise": 0, "voltage_noise": 0, "voltage_error": 0}
+    dead = event(100, "sensor", "i/2", sensor="current", fault="dead")
+
+    def worlds(load_kw):
+        isle = island("i", 4)
+        isle["buses"] = [bus | {"load_kw": load_kw} for bus in isle["buses"]]
+        same = {"isle": isle, "sensors": sensors}
+        return [world(tmp_path / f"{load_kw} {n}", *[dead] * n, **same) for n in (0, 1)]
+
+    healthy, unnoticed = worlds(1.8)  # half a step is 1.9 kW
+    assert alike_until(healthy, unnoticed, 2) == 200
+    holds(unnoticed)
+    healthy, noticeable = worlds(2.0)
+    assert alike_until(healthy, noticeable, 2) == 100
+    noticeable.write("verdicts", noticeable.read("verdicts").query("round < 100"))
+    fails(noticeable, "caught", "rounds until a sensor is faulty")
+
+
+def test_healthy_coarse_sensors_can_be_as_far_off_the_droop_line_as_a_broken_ammeter(tmp_path):
+    """A fault of that size may thus be the end of an opposite one, which must be trusted."""
+    run = calm(tmp_path / "run", rounds=100, sensors={"voltage_error": 0.02})
+    last = run.read("plant").query("round == 99")
+    missed = (last.setpoint - last.sensed_voltage) / 0.05 - last.sensed_share
+    assert missed.abs().max() > 0.15
+    assert run.judge().false_alarms == 0
+
+
+def test_a_node_that_had_to_follow_liars_cannot_know_at_once_that_they_are_gone(tmp_path):
+    """Its converter cannot move, so its own share is not the one that `agreement` asks for."""
+    others = [f"i/{at}" for at in range(1, 8)]
+    frozen = event(0, "disk", "i/0", fault="full"), event(150, "load", *others, scale=1.3)
+    honest = world(tmp_path / "honest", *frozen, rounds=520, isle=with_a_leaf())
+    cut = event(500, "cut", "i/0")
+    events = *frozen, mimics(honest, 0, *others), cut
+    misled = world(tmp_path / "misled", *events, rounds=510, isle=with_a_leaf())
+    assert alike_until(honest, misled, 0) == 501
+    assert honest.judge().islands[0].estimate_spread <= 0.005
+    assert "just_inside" in excuses(misled, "range")
