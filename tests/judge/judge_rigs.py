@@ -131,7 +131,7 @@ class Folder:
         added = Event(at=at, do=do, nodes=list(nodes), **keys)
         number = len(scenario.read_resolved(self.path / "scenario.toml").events)
         self.plan(lambda plan: plan.events.append(added))
-        frame = self.read("events")
+        frame = self.read("events").astype({"kind": object})
         for node in added.named:
             kind, lie = added.attack or added.fault, at if do == "hijack" else math.nan
             frame.loc[len(frame)] = number, at, added.until or math.nan, do, node, kind, lie

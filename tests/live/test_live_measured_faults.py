@@ -257,6 +257,25 @@ def test_a_cut_is_in_force_once_both_ends_of_its_links_have_it():
     assert spans(found, "silence", A) == spans(found, "silence", B) == [(500, 620)]
 
 
+def test_a_reinstatement_that_only_some_nodes_have_parts_its_node_from_the_rest():
+    order = {"at": 500, "do": "reinstate", "nodes": [B]}
+    found = derive(life(0, obeyed(500, 0)), life(1, obeyed(620, 0)), events=[order], injected=[0])
+    assert rounds_of(found) == [(0, 620, None)]
+    assert spans(found, "silence", B) == [(500, 620)]
+    assert all(B in (fault.node, fault.peer) for fault in found.faults)
+
+
+@pytest.mark.parametrize(("do", "links"), [("trip", []), ("cut", [(500, 600)])])
+def test_an_event_that_came_when_it_was_over_is_a_measured_fault(do, links):
+    event = {"at": 500, "until": 600, "do": do, "nodes": [B if do == "cut" else A]}
+    late, timely = (1, 0) if do == "cut" else (0, 1)
+    lives = life(timely, obeyed(500, 0)), life(late, obeyed(620, 0))
+    found = derive(*lives, events=[event], injected=[0])
+    assert rounds_of(found) == []
+    assert [(one.round, one.until) for one in found.faults if one.peer is None] == [(500, 620)]
+    assert sorted({(one.round, one.until) for one in found.faults if one.peer}) == links
+
+
 def test_a_pause_that_begins_under_a_late_crash_is_as_late():
     crash = {"at": 200, "until": 400, "do": "crash", "nodes": [B]}
     steps = [

@@ -139,6 +139,7 @@ class Island:
             row
             for row in self._rows("faults", "node", "peer")
             if row["kind"] != "skipped" or (row["until"] or self.rounds) - row["round"] > 10
+            if row["kind"] != "silence" or row["peer"]  # or it tells of an event that never hit
         ]
         self.verdicts = self._rows("verdicts", "observer", "subject")
         self.left_out = self._rows("left_out", "observer", "subject")
@@ -191,7 +192,8 @@ class Island:
             elif do == "disk":
                 lag = int(np.ceil(event["spec"].get("delay_ms", 0) / self.scenario["round_ms"]))
                 self.prompt[start : end and end + lag, i] = False
-                self.commits[start:end, i] &= event["kind"] == "slow" and lag <= 50
+                self.commits[start : end and end + lag, i] &= event["kind"] == "slow" and lag <= 50
+                edges |= {end and end + lag * (lag > 50)}
             elif do in ("crash", "pause"):
                 self.alive[start:end, i] = False
                 self.crashes += [(i, start, event["kind"])] * (do == "crash")

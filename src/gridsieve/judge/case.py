@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.judge import hosts, stores, tables
-from gridsieve.judge.measured import FaultSpan
+from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.tables import Group, whole
 from gridsieve.judge.terms import NEVER
 from gridsieve.runfolder.info import RunInfo
@@ -59,6 +60,17 @@ class Case:
     @property
     def island(self) -> Island:
         return self.settings.islands[0]
+
+    @cached_property
+    def late(self) -> dict[int, int]:
+        """By number: when each event that the plant had late, or never, reached it."""
+        began = {hit.number: hit.start for hit in self.hits}
+        return {
+            number: start
+            for number, event in enumerate(self.settings.events)
+            if event.named and event.kind.moves_grid
+            if (start := began.get(number, NEVER)) > event.at
+        }
 
     @property
     def live(self) -> bool:
@@ -142,9 +154,11 @@ def _unrecorded(case: Case) -> Iterator[CaseHit]:
     """Events that were due while a host was away. Any other that left no row is a problem.
 
     Such an event tests nothing, but it may have begun after the host's last row, and other hosts
-    carry out their part of it. Only a crash or a pause surely did not happen.
+    carry out their part of it. Only a crash or a pause surely did not happen, and an event whose
+    order came when it was over.
     """
     recorded = {(hit.number, hit.node) for hit in case.hits}
+    untold = {(fault.start, fault.node) for fault in case.faults if fault.kind == LATE_ORDER}
     away = defaultdict(list)
     for fault in case.faults:
         if fault.kind in _AWAY:
@@ -155,7 +169,7 @@ def _unrecorded(case: Case) -> Iterator[CaseHit]:
             if (number, node) in recorded:
                 continue
             case.unrun.add(number)
-            if event.at >= case.rounds:
+            if event.at >= case.rounds or (event.at, node) in untold:
                 continue
             own = away[node if node in case.island.nodes else case.island.nodes[0]]
             if not any(fault.start <= event.at < fault.until for fault in own):

@@ -105,7 +105,7 @@ class Chunk:
     @cached_property
     def loads(self) -> Loads:
         case = self.setting.case
-        now = conditions(case.settings, case.island, self.first, self.stop)
+        now = conditions(case.settings, case.island, self.first, self.stop, case.late)
         return Loads(self.setting.grid, now)
 
     @cached_property

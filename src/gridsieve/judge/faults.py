@@ -9,13 +9,14 @@ import numpy as np
 
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
-from gridsieve.judge.measured import FaultSpan
+from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.terms import (
     LINGERING,
     MENDING,
     NEVER,
     PLAIN,
     QUIET,
+    SLOWEST_SYNC,
     TIMELY,
     UNSEEN_SYNC,
     Array,
@@ -46,6 +47,7 @@ class Faults:
 
     On nodes:
       hijacked, broken, stopped   by an event: malware, a sensor, a crash or pause
+      ordered                     its reinstatement has reached only some nodes, if any
       slanders                    hijacked by an attack that may accuse an honest node
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
@@ -78,7 +80,7 @@ class Faults:
         for hits in spans.values():
             self._add_links(hits)
         for fault in case.faults:
-            if fault.node in graph.index:
+            if fault.node in graph.index and fault.kind != LATE_ORDER:
                 self._add_measured(fault, graph.index[fault.node])
         self.restarts.sort()
         # Start-up, and each start or end of something that ends the quiet.
@@ -112,6 +114,7 @@ class Faults:
             if hit.event.do == "reinstate" and hit.node in index:
                 self._orders[index[hit.node]].append(hit)
                 rounds[hit.node].add(hit.start)
+                self._add("ordered", hit.event.at, hit.start, index[hit.node])
         for event in case.settings.events if case.live else []:
             for node in event.nodes if event.do == "reinstate" and event.at < case.rounds else []:
                 rounds[node].add(event.at)
@@ -139,6 +142,8 @@ class Faults:
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
                 until += math.ceil(slow)  # a write outlasts it
                 self._add("disk", start, until, node, slow)
+                if slow > SLOWEST_SYNC:  # the node may not move until then
+                    self._marks.add(until)
                 self._add("sync", start, until, node, slow + UNSEEN_SYNC * self._case.live)
 
     def _add_links(self, hits: list[CaseHit]) -> None:

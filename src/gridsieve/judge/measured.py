@@ -11,6 +11,7 @@ from gridsieve.runfolder.info import RunInfo
 from gridsieve.scenario.model import Scenario
 
 _COLUMNS = ("kind", "round", "until", "node", "peer", "detail")
+LATE_ORDER = "late order"  # a silence with no peer
 _WORDS = {
     "restart": "restarted with its host",
     "lost": "killed, or its records are gone",
@@ -19,6 +20,7 @@ _WORDS = {
     "no_plant": "without its plant",
     "slow_sync": "waiting for a slow disk",
     "long_spike": "behind a long delay spike",
+    LATE_ORDER: "not told of an injected event until it was over",
 }
 
 
@@ -42,6 +44,8 @@ def read(folder: Path, scenario: Scenario, run: RunInfo, damage: list[str]) -> l
         for kind, start, until, node, peer, detail in tables.records(path, _COLUMNS, damage):
             if kind not in _WORDS:
                 raise ValueError(f"{kind!r} is no kind of fault")
+            if kind == "silence" and peer is None:
+                kind = LATE_ORDER
             ends = NEVER if (last := tables.whole(until)) is None else last
             if ends - start > TIMELY or kind != "skipped":
                 faults.append(

@@ -12,6 +12,7 @@ QUIET: Final = 200  # after start-up or an event, until an island counts as quie
 NOTICE: Final = 20  # to notice silence, or a plain lie
 PHYSICS: Final = 50  # to notice a reading that physics contradicts
 COMMIT: Final = 100  # at most, between two commits of a moving setpoint
+SLOWEST_SYNC: Final = COMMIT // 2  # of a node that can commit
 ORDER: Final = 50  # to carry out an operator's order
 TIMELY: Final = 10  # a message older than this is late; a delay or gap up to it is no fault
 MENDING: Final = 60  # after its sensor is mended, until a node's estimates are judged

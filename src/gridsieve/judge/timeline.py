@@ -13,10 +13,10 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
 from gridsieve.judge.terms import (
-    COMMIT,
     CONNECTS_DELAY,
     CONNECTS_LOSS,
     NEVER,
+    SLOWEST_SYNC,
     TIMELY,
     UNLUCKY,
     UNSEEN_SYNC,
@@ -45,6 +45,7 @@ class Timeline:
         self.honest = ~self._any("hijacked", graph.size)
         self.sensing = ~self._any("broken", graph.size)
         self.healthy = self.honest & self.sensing
+        self.ordered = self._any("ordered", graph.size)
         self.slanders = self._any("slanders", graph.size)
         self.mending = self._any("mending", graph.size)
         self.sound = self.honest & ~self._any("lingering", graph.size)
@@ -55,7 +56,7 @@ class Timeline:
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)
         self.sync = self._total("sync", graph.size, np.maximum, float(UNSEEN_SYNC * case.live))
-        self.can_commit = self.disk <= COMMIT / 2
+        self.can_commit = self.disk <= SLOWEST_SYNC
         spiked = self._any("spiked", graph.edges)
         calm = self._link_states(case, spiked)
 

@@ -136,7 +136,7 @@ class Deliveries:
             if order < len(self._events):
                 self._cut_short[hijack] = order, seen.until
         self._obeyed = cache(self._find_obeyed)
-        self._partial: set[tuple[int, int, str, str]] = set()
+        self._faults: set[Fault] = set()
 
     def correct(self, hit: Hit) -> bool:
         """Whether it may have had an effect. Where a log is missing, it may.
@@ -153,23 +153,25 @@ class Deliveries:
             return True
         order, end = before[-1], hit.until or self._rounds  # a hijack may go on as a new event
         hit.round = self._obeyed(order, island if event.kind.target == "plant" else hit.node)
-        if hit.round >= end:
-            return False
-        if event.kind.target == "operator":
-            last = max(self._obeyed(order, node) for node in self._islands[island].nodes)
-            hit.round = min(last, end - 1)
-        elif event.kind.target == "network":
+        happened = hit.round < end
+        if not happened and event.at < end:
+            until = hit.round if hit.round < self._rounds else None
+            self._faults.add(Fault(event.at, until, hit.node, None, "silence", "order"))
+        if event.kind.target in ("operator", "network"):
             links = list(self._links(event, island))
-            obeyed = [hit.round, *(self._obeyed(order, node) for link in links for node in link)]
-            first, hit.round = min(obeyed), min(max(obeyed), end - 1)
-            self._partial |= {(first, hit.round, *link) for link in links if first < hit.round}
-        return True
+            nodes = [node for link in links for node in link]
+            if event.kind.target == "operator":  # it spreads from the first, and rekeys the links
+                nodes = self._islands[island].nodes
+            obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
+            first, hit.round = min(obeyed), min(max(obeyed), end - happened)
+            for a, b in links if first < hit.round else []:
+                for ends in ((a, b), (b, a)):
+                    self._faults.add(Fault(first, hit.round, *ends, "silence", "order"))
+        return happened
 
-    def faults(self) -> Iterator[Fault]:
-        """The links on which a `cut` or `link` was in force at some ends, and not yet at all."""
-        for start, until, a, b in sorted(self._partial):
-            yield Fault(start, until, a, b, "silence", "order")
-            yield Fault(start, until, b, a, "silence", "order")
+    def faults(self) -> list[Fault]:
+        """The events that came too late, and the links on which one was in force only in part."""
+        return sorted(self._faults, key=repr)
 
     def _links(self, event: Event, island: str) -> Iterator[tuple[str, str]]:
         named, pairs = set(event.nodes), set(map(frozenset, event.links))

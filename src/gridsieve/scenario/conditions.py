@@ -1,11 +1,12 @@
 """An island's loads, its converters' limits and its lines' states, as arrays by round."""
 
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gridsieve.scenario.model import Island, Scenario
@@ -34,16 +35,30 @@ class Conditions(NamedTuple):
         return self.power_kw + self.current_kw + self.resistance_kw
 
 
-def conditions(scenario: Scenario, island: Island, start: int, stop: int) -> Conditions:
-    """What the plant faces in the rounds from `start` up to, but not including, `stop`."""
-    schedule = Schedule(scenario, island)
+def conditions(
+    scenario: Scenario, island: Island, start: int, stop: int, late: Mapping[int, int] = {}
+) -> Conditions:
+    """What the plant faces in the rounds from `start` up to, but not including, `stop`.
+
+    ``late`` has, by number, the round in which it was told of each event that came late.
+    """
+    timely = [
+        replace(event, nodes=[], lines=[]) if number in late else event
+        for number, event in enumerate(scenario.events)
+    ]
+    schedule = Schedule(replace(scenario, events=timely), island)
+    coming = sorted((round, number) for number, round in late.items())
 
     def moves() -> Iterator[int]:
         round = start
         while round < stop:
+            while coming and coming[0][0] <= round:
+                told, number = coming.pop(0)
+                schedule.advance(told - 1)
+                schedule.apply(number, scenario.events[number])
             schedule.advance(round)
             yield round
-            round = schedule.due
+            round = min([schedule.due, *(told for told, _ in coming[:1])])
 
     rounds, rows = _recorded(schedule, island, moves())
     lengths = np.diff([*rounds, stop]).astype(np.intp)

@@ -82,7 +82,8 @@ class Exclusion:
         setting, timeline = self._setting, self._setting.timeline
         bound, limit = np.zeros(chunk.healthy.shape, bool), np.full(len(chunk.rounds), PHYSICS)
         for stretch in np.unique(chunk.stretch[rows]):
-            if timeline.honest[stretch, self._liar] or not setting.inside[stretch]:
+            forgiven = (timeline.honest[stretch] | timeline.ordered[stretch])[self._liar]
+            if forgiven or not setting.inside[stretch]:
                 continue
             own, bonds = rows[chunk.stretch[rows] == stretch], timeline.bonds[stretch]
             near = setting.graph.within(bonds, HOPS)[self._neighbors].astype(np.float32)

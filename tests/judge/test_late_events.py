@@ -1,0 +1,61 @@
+"""Injected events that reached their nodes late, in part, or when they were over."""
+
+import pytest
+from judge_rigs import broken, calm, event
+from judge_spoiling import holds, inconclusive, pair
+
+from gridsieve.judge import chunks
+
+
+def planned_for(run, number, at):
+    run.plan(lambda plan: setattr(plan.events[number], "at", at))
+
+
+@pytest.mark.parametrize("cells", [chunks.CELLS, 1])
+@pytest.mark.parametrize("keys", [{"do": "load", "scale": 2.5}, {"do": "limit", "max_kw": 2.0}])
+def test_the_grid_moves_when_its_plant_is_told(tmp_path, monkeypatch, keys, cells):
+    run = calm(tmp_path / "run", {"at": 500, "nodes": ["i/0"], **keys}, rounds=600)
+    timely = run.judge()
+    planned_for(run, 0, 210)
+    monkeypatch.setattr(chunks, "CELLS", cells)
+    holds(run)
+    assert run.judge().judged == timely.judged
+
+
+def test_a_late_load_gives_way_to_one_that_was_planned_for_later(tmp_path):
+    run = calm(tmp_path / "run", event(300, "load", "i/0", scale=1.5), rounds=800)
+    timely = run.judge()
+    run.add_event(550, "load", "i/0", scale=3.0)
+    planned_for(run, 1, 250)
+    assert run.judge().judged == timely.judged
+
+
+def test_an_event_that_came_when_it_was_over_tests_and_excuses_nothing(still):
+    judged = still.judge().judged
+    still.add_event(300, "trip", "i/0", until=400)
+    still.drop("events", "event == 0")
+    inconclusive(still, "never hit i/0")
+    still.measure("silence", 300, 450, "i/0", detail="order")
+    holds(still)
+    verdict = still.judge()
+    assert verdict.judged == judged
+    assert "not told of an injected event" in verdict.measured_faults[0]
+
+
+def test_a_liar_need_not_be_left_out_while_its_reinstatement_spreads(tmp_path):
+    lie = event(50, "hijack", "i/0", until=60, attack="offset", share=0.001)
+    run = calm(tmp_path / "run", lie, event(300, "reinstate", "i/0"), rounds=400)
+    run.set("left_out", f"{pair('i/4', 'i/0')} and round >= 300", round=200)
+    assert broken(run.judge()) == {("caught", "rounds until the island leaves it out")}
+    planned_for(run, 1, 200)
+    holds(run)
+
+
+@pytest.mark.parametrize(("delay_ms", "quiet_from"), [(500, 610), (3000, 910)])
+def test_a_write_that_keeps_a_node_from_moving_ends_the_quiet_as_it_lands(
+    tmp_path, delay_ms, quiet_from
+):
+    slow = event(400, "disk", "i/1", until=410, fault="slow", delay_ms=delay_ms)
+    verdict = calm(tmp_path / "run", slow, rounds=1000).judge()
+    between = 100 * (delay_ms == 3000)  # from 610, until the write can have landed
+    assert verdict.judged["agreement"] == (200 + between + 1000 - quiet_from) / 1000
