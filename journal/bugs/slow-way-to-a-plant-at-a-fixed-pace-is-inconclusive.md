@@ -1,9 +1,12 @@
-# With a fixed `--slowdown`, a slow way to the plant made a run inconclusive that should hold
+# With a fixed `--slowdown`, a slow way to the plant can make a run inconclusive that should hold
 
-A model that tested the hosts found the bug, and this is what remained after [its first fix](slow-network-between-hosts-breaks-agreement.md). That failed every run whose way took over 2.5 rounds, whatever its grid did.
+**Open.** A model that tested the hosts found the bug, and this is what remains after [its first fix](slow-network-between-hosts-breaks-agreement.md). A controller on another host steers once in each round trip to its plant.
+At 38 ms each way in real time that is one round in nine, and the finder's mean voltage is 0.989 in round 200, where 0.99 is due. The run names the cause. A larger `--slowdown`, or none, avoids it.
+
 One attempt took the slow rounds out of `agreement`. It was withdrawn, since a delay of up to 10 rounds must excuse nothing.
+A second [judges such a run in full](jittery-way-to-a-plant-is-called-broken.md), so it holds if its grid is right. I expected that to be enough: with every setpoint 7 rounds late, the virtual engine gave 0.995.
+The live run did not. There a third of the controllers are on the plant's host, and the trial had left that out, along with the age of the samples.
 
-Nobody had looked again after the law's gains changed. With setpoints held back by 0, 1, 2, 4 and 7 rounds in the virtual engine, the finder's grid had a mean voltage of 0.9999, 0.9997, 1.0001, 0.998 and 0.995 in round 200, and held each time.
-The run is now [judged in full](jittery-way-to-a-plant-is-called-broken.md), and loses its verdict only if the grid is wrong.
+The law could lift the voltage by as many rounds as it has waited. Neighbors redo each move, so that number would be the sender's word, and a liar's stride ten times as long. It was not tried: no real controller is that far from its converter.
 
-The test is `test_a_slow_way_costs_a_verdict_only_if_the_grid_is_wrong`. A controller still steers once in each round trip, so a grid with less to spare needs the default pace.
+The strict xfail is `test_the_grid_settles_in_time_behind_a_slow_way`, which has both, and gives 0.9895.

@@ -1,8 +1,12 @@
 """Controllers on another host than their plant steer less often. That can only cost a verdict."""
 
+from collections import deque
+
 import numpy as np
 import pytest
-from judge_rigs import calm
+from judge_rigs import broken, calm, record
+
+from gridsieve.control.controller import Controller
 
 HOSTS = [
     {"name": "a", "nodes": [f"i/{at}" for at in range(4)], "islands": ["i"]},
@@ -60,3 +64,21 @@ def test_a_slow_way_casts_no_doubt_on_a_false_isolation(sound, tmp_path):
     old_samples("node == 'i/5'", [4])(run)
     run.mark(600, "i/5", "i/6", "hijacked")
     assert run.judge().promises["stale"] == "broken"
+
+
+class Distant(Controller):
+    """Two nodes in three get their samples 8 rounds late, as at 38 ms each way in real time."""
+
+    def __init__(self, site, *rest):
+        super().__init__(site, *rest)
+        self.on_the_way = deque(maxlen=9 if site.index % 3 else 1)
+
+    def begin(self, round, sample):
+        self.on_the_way.append(sample)
+        super().begin(round, self.on_the_way[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it steers once in each round trip")
+def test_the_grid_settles_in_time_behind_a_slow_way(tmp_path):
+    tables = {"rounds": 260, "island": [{"name": "a", "count": 2, "controllers": 16, "load": 0.8}]}
+    assert broken(record(tmp_path / "run", tables, build=Distant).judge()) == set()

@@ -75,3 +75,8 @@ def test_a_stop_that_crosses_an_event_on_its_way_lets_that_begin():
     injected, stopped = Orders([Event(at=60, do="load")]), Orders(stop=Stop(50, "asked"))
     assert injected.merged(stopped) == stopped.merged(injected)
     assert stopped.merged(injected).merged(stopped).stop == Stop(61, "asked")
+
+
+def test_a_host_0_that_had_been_replaced_stops_nobody(tmp_path):
+    logs = host(0, range(50), end="asked") + host(0, range(30, 100)) + host(1)
+    assert gathered(tmp_path, logs).rounds_run == 100

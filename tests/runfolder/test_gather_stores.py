@@ -133,3 +133,22 @@ def test_without_a_list_of_segments_only_later_rounds_account_for_a_later_store(
     put_store(tmp_path, "isle/a", image(90))
     gathered(tmp_path, host(0, range(60, 100), end=None) * rejoined)
     assert ("state/isle/a/store" in str(manifest.problems(tmp_path))) != rejoined
+
+
+@pytest.mark.parametrize("logs_them", [False, True], ids=["on its disk", "in its log too"])
+@pytest.mark.parametrize("spare_left", ["final stores", "a disk", "no store"])
+def test_a_replaced_host_that_ran_on_does_not_give_the_stores(tmp_path, spare_left, logs_them):
+    own, old, new = (tmp_path / name for name in ("own", "old", "new"))
+    cut_off = host(1, end="interrupted" if logs_them else None)
+    cut_off[-1].stores = [(0, 1, image(95))] * logs_them
+    put_store(save(old, cut_off), "isle/b", image(95))
+    (old / "records/part.json").write_text('{"nodes": {"isle/b": [0, 1]}, "incarnation": 0}')
+    spare, isolated = host(1, range(40, 90), end=None), image(80, [b"isolation"])
+    if spare_left == "final stores":
+        spare[-1].end, spare[-1].stores = "interrupted", [(0, 1, isolated)]
+    elif spare_left == "a disk":
+        put_store(new, "isle/b", isolated)
+    gathered(own, host(0), save(new, spare))
+    gather(own, [old])
+    taken = [path.read_bytes() for path in own.glob("state/isle/b/store")]
+    assert taken == [isolated] * (spare_left != "no store")

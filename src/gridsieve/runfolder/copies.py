@@ -1,4 +1,8 @@
-"""Which copy of a controller's store goes into the run folder: the later, if it is not damaged."""
+"""Which copy of a controller's store goes into the run folder.
+
+One that its host logged at the end of its last start is final. Of others the later stands, if it
+is not damaged, and was not written by a start that another had replaced by then.
+"""
 
 import math
 from collections.abc import Container, Iterator
@@ -37,6 +41,7 @@ class Disk:
     digests: dict[str, str]  # of the files that it was sealed with, if it was
     rounds: int  # that the run had got to by then
     ran_on: set[str]  # the nodes whose hosts have logged more since
+    replaced: dict[str, int]  # by node, the round in which another start took over from this disk's
 
     def has_lost(self, node: str, data: bytes | None) -> bool:
         """Whether a sealed store is gone, or has changed other than by its controller's writes."""
@@ -61,15 +66,23 @@ def _is_foreign(data: bytes, mark: Mark, node: str) -> bool:
     return not store.labels(data) <= own
 
 
+def outlived(data: bytes, replaced: int | None) -> bool:
+    """Whether a store was written on after the round in which another start took over."""
+    return replaced is not None and store.last_write(data)[0] >= replaced
+
+
 def keep(
-    out: Path, node: str, logged: list[Copy], final: bool, disks: list[Disk]
+    out: Path, node: str, logged: list[Copy], final: bytes | None, disks: list[Disk]
 ) -> dict[str, str]:
-    """Write the node's store. ``final``: its host logged one at the end of its last start.
+    """Write the node's store.
 
     The first disk is the run folder's own. If a sealed store is lost or altered, and nothing can
     give it back, none is written, and its name and digest are returned.
     """
     name = _name(node)
+    if final is not None:
+        _write(out / name, final)
+        return {}
     found = {disk.folder: data for disk in disks for data in _read(disk.folder / name)}
     lost = {
         disk.folder: disk.digests[name]
@@ -78,19 +91,26 @@ def keep(
     }
     sound = {folder: data for folder, data in found.items() if folder not in lost}
     own = sound.get(disks[0].folder) if disks else None
+    for disk in disks:  # the folder's own sealed store was chosen by these rules already
+        is_chosen = disk is disks[0] and name in disk.digests
+        if not is_chosen and outlived(sound.get(disk.folder, b""), disk.replaced.get(node)):
+            del sound[disk.folder]
     copies = [*logged, *(Copy.of_disk(data) for data in sound.values() if not _spoils(data, own))]
     # A part's loss is the folder's only if the folder has not been sealed without that store.
     inherits = lost and (disks[0].folder in lost or not disks[0].digests)
-    if inherits and not final and own is None:
+    if inherits and own is None:
         digest = next(iter(lost.values()))
         if all(_digest(copy.data) != digest for copy in copies):
             return {name: digest}
-    if copies:
-        path = out / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with folders.naming(path):
-            path.write_bytes(max(copies).data)
+    if (data := max(copies).data if copies else own) is not None:
+        _write(out / name, data)
     return {}
+
+
+def _write(path: Path, data: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with folders.naming(path):
+        path.write_bytes(data)
 
 
 def restore(folder: Path, lost: dict[str, str], parts: list[Path], *, sync: bool) -> None:

@@ -32,7 +32,7 @@ from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import RunInfo, saved_info
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import AFTER_THE_END, Fault, SegmentKey, Start, from_spans
-from gridsieve.runfolder.sources import Sources, find, saved_keys
+from gridsieve.runfolder.sources import Sources, find, last_starts, saved_keys
 from gridsieve.scenario.model import Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
@@ -54,7 +54,7 @@ class _Task:
     islands: list[tuple[Island, int]]  # each with its rounds
     entries: list[log.LogEntry]
     cuts: dict[tuple[int, int], int | None]  # by host and incarnation, of those that count
-    last: set[tuple[int, int]]  # the starts that no other followed
+    successors: dict[tuple[int, int], int]  # likewise, the first round of the host's next start
 
 
 def gather(
@@ -179,8 +179,15 @@ def _disk(folder: Path, found: Sources) -> Disk:
         lives = found.history.incarnations.values()
         active = {life.host for life in lives if info.rounds_run < life.rounds < AFTER_THE_END}
     hosts = enumerate(start.hosts if start else [])
-    ran_on = {node for number, host in hosts if number in active for node in host.nodes}
-    return Disk(folder, found.mark, manifest.listed(folder), info.rounds_run, ran_on)
+    homes = {node: number for number, host in hosts for node in host.nodes}
+    ran_on = {node for node, host in homes.items() if host in active}
+    successors = found.history.successors
+    replaced = {
+        node: successors[life]
+        for node, first in last_starts(folder).items()
+        if (life := (homes.get(node, -1), first)) in successors
+    }
+    return Disk(folder, found.mark, manifest.listed(folder), info.rounds_run, ran_on, replaced)
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:
@@ -220,16 +227,12 @@ def _write_tables(
         for task in {number // size for number in entry.head.islands}:
             shares[task].append(entry)
     cuts = {key: own.cut for key, own in history.incarnations.items()}
-    last = {
-        key
-        for key, own in history.incarnations.items()
-        if own.successor is None and own.first_round < AFTER_THE_END
-    }
+    successors = history.successors
     tasks = []
     for task, start in enumerate(range(0, len(rounds), size)):
         islands = [(one, rounds[one.name]) for one in scenario.islands[start : start + size]]
         numbers = range(start, start + len(islands))
-        tasks.append(_Task(out, disks, live, numbers, islands, shares[task], cuts, last))
+        tasks.append(_Task(out, disks, live, numbers, islands, shares[task], cuts, successors))
     whole = series.Remainder()
     for remainder in (one for done in pools.each(_convert, tasks, count) for one in done):
         whole.verdicts += remainder.verdicts
@@ -260,6 +263,7 @@ def _convert(task: _Task) -> list[series.Remainder]:
     }
     # By island and index, and then by host and incarnation: the last image, after its number.
     images: dict[tuple[int, int], dict[tuple[int, int], tuple[int, Copy]]] = defaultdict(dict)
+    last = {life for life in task.cuts.keys() - task.successors.keys() if life[1] < AFTER_THE_END}
     for entry in task.entries:
         key = entry.head.key
         life = key.host, key.incarnation
@@ -272,7 +276,10 @@ def _convert(task: _Task) -> list[series.Remainder]:
             islands[rows.island].add_rows(rows, wanted)
         for number, notes in segment.notes:
             islands[number].add_notes(key, notes, cut)
+        replaced = task.successors.get((key.host, key.incarnation % AFTER_THE_END))
         for number, index, data in segment.stores:
+            if copies.outlived(data, replaced):
+                continue
             as_of = min(segment.rounds, wanted.stop)
             image = key.number, Copy.logged(as_of, data) if wanted else Copy.of_disk(data)
             images[number, index][life] = max(image, images[number, index].get(life, image))
@@ -280,7 +287,8 @@ def _convert(task: _Task) -> list[series.Remainder]:
     for number, (part, _), remainder in zip(task.numbers, task.islands, remainders, strict=True):
         for index, node in enumerate(part.nodes):
             own = images[number, index]
-            logged, final = [copy for _, copy in own.values()], not task.last.isdisjoint(own)
+            logged = [copy for _, copy in own.values()]
+            final = next((own[life][1].data for life in last & own.keys()), None)
             remainder.lost_stores |= copies.keep(task.out, node, logged, final, task.disks)
     return remainders
 

@@ -131,6 +131,12 @@ class History:
         return self._rounds
 
     @property
+    def successors(self) -> dict[tuple[int, int], int]:
+        """For each start that another followed, the first round of that."""
+        lives = self.incarnations.items()
+        return {key: own.successor for key, own in lives if own.successor is not None}
+
+    @property
     def is_whole_but_for_restarts(self) -> bool:
         """Format 2 folders without ``segments`` may call such a run complete."""
         lives, hosts = self.incarnations.values(), self.start.hosts if self.start else []
@@ -194,9 +200,16 @@ class History:
 def _stops(ends: list[Segment]) -> Iterator[int]:
     """The rounds in which an order ended the run, and not just a host that was cut off.
 
-    It did if host 0 had obeyed by then, or more hosts had than went on.
+    It did if host 0 had obeyed by then, or more hosts had than went on. A start that had been
+    replaced by then speaks for no host.
     """
-    stopped = [one for one in ends if one.stopped or one.end == "asked"]
+    starts = [one.key for one in ends]
+    stopped = [
+        one
+        for one in ends
+        if (one.stopped or one.end == "asked")
+        and not any(one.key < key < SegmentKey(one.key.host, one.rounds, 0) for key in starts)
+    ]
     for round in {one.rounds for one in stopped}:
         obeyed = {one.key.host for one in stopped if one.rounds <= round}
         if 0 in obeyed or len(obeyed) > len(_ran_past(round, ends) - obeyed):

@@ -199,7 +199,7 @@ class _Host:
         # A start after the stop adds no row, but the folder may have the stores of its disk.
         last = max(self._lives, key=lambda life: life.rounds, default=None)
         disks = {disk for life in self._late for disk in _disk(last, life.observations)}
-        for disk in sorted(disks - {"disk=keep"}):
+        for disk in () if last and last.end else sorted(disks - {"disk=keep"}):
             yield Fault(self._after_last_row(node, logged, None), None, node, None, "restart", disk)
 
     def _back(self, node: str, first: int, seen: list[Observation]) -> int:

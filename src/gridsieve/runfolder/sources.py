@@ -18,6 +18,8 @@ from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import SegmentKey
 
+PART_FILE = Path(FOLDER, "part.json")
+
 
 @dataclass
 class Sources:
@@ -44,6 +46,21 @@ def saved_keys(folder: Path) -> PublicKeys:
     with suppress(OSError, ValueError):
         return msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
     return PublicKeys()
+
+
+class _Part(msgspec.Struct):
+    """What a gathering needs of a host's ``part.json``."""
+
+    nodes: dict[str, tuple[int, int]]
+    incarnation: int
+
+
+def last_starts(folder: Path) -> dict[str, int]:
+    """For each node that ran in this folder, the first round of the start that it last ran in."""
+    with suppress(OSError, ValueError):
+        part = msgspec.json.decode((folder / PART_FILE).read_bytes(), type=_Part)
+        return dict.fromkeys(part.nodes, part.incarnation)
+    return {}
 
 
 def find(folder: Path, parts: Sequence[Path]) -> Sources:

@@ -14,10 +14,8 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, sources
 from gridsieve.runfolder.info import saved_info
 from gridsieve.runfolder.mark import Mark, difference
-from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
 
-FILE = Path(FOLDER, "part.json")
 OPTIONS = "another scenario, --hosts, --spread or --slowdown"  # what the digest stands for
 
 
@@ -64,7 +62,7 @@ class PartFile:
 
     def __init__(self, folder: Path) -> None:
         self.saved: Saved | None = None
-        self._path = folder / FILE
+        self._path = folder / sources.PART_FILE
         try:
             self.saved = msgspec.json.decode(self._path.read_bytes(), type=Saved)
         except (FileNotFoundError, NotADirectoryError):
