@@ -280,3 +280,22 @@ def test_weak_lines_are_seen_beside_a_converter_that_is_not_free(tmp_path):
     step = event(150, "load", "i/5", scale=1.6)
     verdict = calm(tmp_path / "run", drive, step, rounds=500, isle=isle).judge()
     assert {one.cause for one in verdict.incidents if one.breaks} == {"weak_lines"}
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"do": "sensor", "sensor": "line", "fault": "dead"},
+        {"do": "hijack", "attack": "constant", "share": 0.0},
+    ],
+)
+def test_an_overload_is_seen_beside_a_large_compromised_converter(tmp_path, fault):
+    isle = island("i", 3, reach=1)
+    for bus, kw in zip(isle["buses"], (20, 20, 60), strict=True):
+        bus |= {"rating_kw": kw, "load_kw": kw / 2}
+    events = (
+        {"at": 200, "nodes": ["i/2"], **fault},
+        event(250, "load", "i/0", "i/1", "i/2", scale=2.1),
+    )
+    verdict = calm(tmp_path / "run", *events, isle=isle).judge()
+    assert {one.cause for one in verdict.incidents if one.breaks} == {"overload"}

@@ -122,7 +122,11 @@ def on_droop_lines(isle: Island) -> np.ndarray:
 def overload_or_weak_lines(isle: Island) -> np.ndarray:
     """It must be so with the others where they are, and where a nominal mean would have them."""
     grid, over, weak = isle.grid, True, True
-    for others in (isle.column["share"], on_droop_lines(isle)):
+    share = isle.column["share"]
+    more = grid.drawn(grid.voltages_if_shared(free(isle), share)).sum(axis=1) - share @ grid.rating
+    gives = free(isle) | ~np.any(grid.at_limit(share), axis=0)
+    in_place = share + gives * (more / np.maximum(gives @ grid.rating, 1e-6))[:, None]
+    for others in (in_place.clip(grid.floor, grid.ceiling), on_droop_lines(isle)):
         voltage = grid.voltages_if_shared(free(isle), others)
         level, shares = grid.shared_equally(free(isle), others, voltage.clip(0.7))
         full = (free(isle) & (abs(shares) > 0.95 * grid.limits["share"])).any(axis=1)

@@ -88,7 +88,14 @@ class Causes:
 
     @cached_property
     def _others_in_place(self) -> LoadFlow:
-        return self.shared_equally(self.free, self._share)
+        """The loads draw more or less than they did, and each converter takes its part of that."""
+        chunk, rows, share = self._chunk, self._rows, self._share
+        recorded = self.shared_equally(self.free, share)
+        more_kw = recorded.demand_kw - (share * self._free_kw).sum(axis=1)
+        gives = self.free | ~(chunk.at_floor | chunk.at_ceiling)[rows]
+        part = more_kw / (gives * self._grid.rating_kw).sum(axis=1).clip(_ROUNDING)
+        moved = (share + gives * part[:, None]).clip(self._floor, self._ceiling)
+        return self.shared_equally(self.free, moved) if (gives & ~self.free).any() else recorded
 
     @cached_property
     def _others_on_droop(self) -> LoadFlow:
@@ -106,7 +113,8 @@ class Causes:
         def wanting(flow: LoadFlow, share: Array) -> Array:
             return np.where(others, (setpoint - flow.voltage[:, : len(share.T)]) / droop - share, 0)
 
-        flow, share, gain = self._others_in_place, self._share, np.full((len(rows), 1), 0.1)
+        share, gain = self._share, np.full((len(rows), 1), 0.1)
+        flow = self.shared_equally(self.free, share)
         want = wanting(flow, share)
         for _ in range(_DROOP_PASSES):
             left = (share + want).clip(self._floor, self._ceiling) - share
