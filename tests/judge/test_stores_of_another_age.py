@@ -122,6 +122,17 @@ def test_a_store_that_is_still_blank_after_such_a_wipe_has_lost_no_setpoint(tmp_
     assert broken(run.judge()) == set()
 
 
+@pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
+@pytest.mark.parametrize(("ran_until", "sound"), [(350, True), (250, False)])
+def test_a_host_that_missed_a_stop_may_have_lost_a_disk_since(tmp_path, disk, ran_until, sound):
+    run = killed(tmp_path, 200, 199, HIJACK, event(300, "crash", OBSERVER, until=310, disk=disk))
+    run.info(hosts=[{"name": "h", "nodes": NODES, "ran_until": ran_until}], asked_to_stop=True)
+    drop_records(run, OBSERVER)
+    if disk == "damaged":
+        run.store(OBSERVER).write_bytes(run.store(OBSERVER).read_bytes()[:-1])
+    assert (run.judge().exit_code == 0, explained(run).exit_code == 0) == (sound, sound)
+
+
 def test_an_isolation_that_was_logged_after_the_last_whole_round_is_not_false(tmp_path):
     run = killed(tmp_path, 60, 70, HIJACK)
     shutil.copy(tmp_path / "70" / "verdicts.parquet", run.path)

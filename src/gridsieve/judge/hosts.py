@@ -1,6 +1,7 @@
 """What ``run.json`` says of a run's machines and its pace."""
 
 import math
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,7 @@ class HostRecord(msgspec.Struct):
     name: str
     lost: bool = False
     final: bool = True  # its stores were logged when its last start ended
+    ran_until: int = -1  # if it missed the order to stop; its stores may be as of then
     nodes: list[str] = []
     islands: list[str] = []  # those whose plant it ran
     absences: list[Outage] = []
@@ -48,6 +50,13 @@ def of(run: RunInfo) -> list[HostRecord]:
 def copied_nodes(run: RunInfo) -> set[str]:
     """Their hosts logged no stores at the end, so a folder's copies may be of any round."""
     return {node for host in of(run) if host.lost or not host.final for node in host.nodes}
+
+
+def ran_until(run: RunInfo) -> dict[str, int]:
+    """By node, how far its host ran after a stop that it missed. Else -1."""
+    return defaultdict(
+        lambda: -1, {node: host.ran_until for host in of(run) for node in host.nodes}
+    )
 
 
 def remote_nodes(run: RunInfo, island: str) -> list[str]:

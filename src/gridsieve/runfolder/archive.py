@@ -193,10 +193,13 @@ class Archive:
                 until = None if fault.until >= NEVER else fault.until
                 hit = DossierHit(MEASURED, fault.start, until, do, disk, None, fault.kind)
                 hits[fault.node].append(hit)
+        end, ran_until = self._run.rounds_run, hosts.ran_until(self._run)
         for number, event in enumerate(self.scenario.events):
-            late = event.at >= self._run.rounds_run and event.do in ("hijack", "reinstate")
-            for node in event.nodes if late or self._problems else ():
-                hits[node].append(DossierHit.scheduled(number, event))
+            late = event.at >= end and event.do in ("hijack", "reinstate")
+            restart = event.until if event.do == "crash" and event.until else -1
+            for node in event.nodes:
+                if late or end <= restart <= ran_until[node] or self._problems:
+                    hits[node].append(DossierHit.scheduled(number, event))
         return hits
 
     def _read_hits(self) -> dict[str, list[DossierHit]]:

@@ -70,7 +70,10 @@ class History:
         begun = max((at + 1 for at in confirmed if _ran_past(at, ends)), default=0)
         stops = [round for round in _stops(ends) if round >= max(gathered, begun)]
         self._stop = min(stops, default=None)
-        self._overrun = self._stop is not None and bool(_ran_past(self._stop, ends))
+        self._overruns: dict[int, int] = {}  # by host that missed the stop, how far it ran
+        for one in sorted(ends, key=lambda one: one.rounds):
+            if self._stop is not None and _ran_past(self._stop, [one]):
+                self._overruns[one.key.host] = one.rounds
         before: Incarnation | None = None
         for host, first in lasts:
             if first <= min([*stops, AFTER_THE_END - 1]):
@@ -168,7 +171,7 @@ class History:
         # While a host has no log of some rounds, it may have run them in a start that is not known.
         complete = bool(hosts) and self.incarnations.keys() == {(host, 0) for host in hosts}
         complete &= all(own.whole and (virtual or own.rounds == rounds) for own in lives)
-        complete &= not self._overrun  # the logs hold rows that the tables do not
+        complete &= not self._overruns  # the logs hold rows that the tables do not
         return RunInfo(
             engine=start.engine,
             run=self.run,
@@ -192,6 +195,7 @@ class History:
             hosts=[
                 msgspec.structs.asdict(host)
                 | {"lost": not (at in latest and latest[at].end), "final": at in self._final}
+                | ({"ran_until": self._overruns[at]} if at in self._overruns else {})
                 for at, host in enumerate(start.hosts)
             ],
         )

@@ -28,6 +28,7 @@ class Durable(Check):
         self._isolations = Isolations(setting, self.ledger)
         self._last = setting.case.rounds - 1
         self._copied = hosts.copied_nodes(setting.case.run)
+        self._ran_until = hosts.ran_until(setting.case.run)
 
     def see(self, chunk: Chunk) -> None:
         self._commits.see(chunk)
@@ -71,8 +72,9 @@ class Durable(Check):
 
     def _was_wiped_since(self, node: int, stored: stores.Stored) -> bool:
         logged, events = self._commits.memories[node].round, self.setting.case.settings.events
-        wipe = stores.wiped_between(events, self.names[node], logged, stored.round)
-        return stored.round > logged and wipe is not None
+        taken = max(stored.round, self._ran_until[self.names[node]])
+        wipe = stores.wiped_between(events, self.names[node], logged, taken)
+        return taken > logged and wipe is not None
 
     def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]
