@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+from machine_share import free_port
+
 BACKLOG_TRIAL = """
 import os, pathlib, sys, types, psutil
 from gridsieve.engine.live.hostlog import HostLog
@@ -30,3 +32,39 @@ def test_a_launcher_gives_back_the_memory_that_a_backlog_took(tmp_path):
     said = subprocess.check_output([sys.executable, "-c", BACKLOG_TRIAL, tmp_path])
     before, after = map(int, said.split())
     assert after <= before + 5
+
+
+COPYING_TRIAL = """
+import os, pathlib, sys, psutil
+from gridsieve.engine.cluster.client import Caller, Client
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.messages import Done, Put, Welcome
+from gridsieve.engine.cluster.server import Server
+from gridsieve.engine.live import recorder
+from gridsieve.engine.live.hostlog import BATCH_BYTES, HostLog
+from gridsieve.runfolder import log
+from gridsieve.runfolder.mark import Mark
+from gridsieve.runfolder.segment import Segment, SegmentKey
+
+names = ["127.0.0.1"]
+caller = Caller(Hosts(names, 0, port=int(sys.argv[2])), names, b"secret", None, Mark(run="run"))
+Server(caller, HostLog(pathlib.Path(sys.argv[1]), 0), lambda *_: Welcome())
+clients = [Client(caller, 0) for _ in range(16)]
+for batch, size in enumerate((1, BATCH_BYTES)):
+    for number, client in enumerate(clients):
+        segment = Segment(SegmentKey(1, batch, number), stores=[(0, 0, os.urandom(size))])
+        client.ask(Put([log.encode("run", segment)], True), Done)
+        client.ask(Put([], True), Done)
+    recorder._trim_memory()
+    memory = psutil.Process().memory_info()
+    print(memory.rss - memory.shared >> 20)
+"""
+
+
+def test_a_launcher_gives_back_the_memory_that_copying_a_log_took(tmp_path):
+    """Each connection has a thread, which outlasts the copying."""
+    said = subprocess.check_output(
+        [sys.executable, "-c", COPYING_TRIAL, tmp_path, str(free_port())]
+    )
+    before, after = map(int, said.split())
+    assert after <= before + 15

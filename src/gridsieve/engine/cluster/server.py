@@ -1,5 +1,6 @@
 """The answering end: every host serves the segments that it holds, on one TCP port."""
 
+import ctypes
 import socket
 import socketserver
 import time
@@ -34,6 +35,7 @@ LONG_POLL_S = 1.0
 _HANDSHAKE_S = 5.0
 _IDLE_S = 60.0
 _MOST_REASONS = 8
+_M_ARENA_MAX = -8
 
 
 class Server:
@@ -49,6 +51,7 @@ class Server:
         self._held = held
         self._answer_other = answer
         self._closed = False
+        _share_one_heap()
         self._server = self._listen()
         Thread(target=self._server.serve_forever, args=(0.05,), daemon=True).start()
 
@@ -148,3 +151,9 @@ class Server:
         with held.changed:
             later = held.changed.wait_for(lambda: of_rounds(held.after(request.after)), LONG_POLL_S)
         return held.frames(later)
+
+
+def _share_one_heap() -> None:
+    """Else each thread keeps the room of its largest message: only the main heap is trimmed."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none, and needs none
+        mallopt(_M_ARENA_MAX, 1)
