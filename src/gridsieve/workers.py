@@ -6,6 +6,7 @@ again, so a notebook or a script without a ``__main__`` guard can use them.
 
 import ctypes
 import gc
+import math
 import multiprocessing
 import os
 import re
@@ -18,6 +19,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from gridsieve import cgroups
 from gridsieve.errors import SimulatorError
 
 Item = TypeVar("Item")
@@ -33,8 +35,8 @@ _job: Callable[[int], Any] | None = None  # in a worker of `each`: the work on a
 
 
 def cores() -> int:
-    """How many cores this process may use."""
-    return len(os.sched_getaffinity(0))
+    """How many processes it takes to keep this process's cores busy."""
+    return math.ceil(cgroups.cores())
 
 
 def die_with(parent: int) -> None:
@@ -93,8 +95,10 @@ def flush_output() -> None:
     ctypes.CDLL(None).fflush(None)
 
 
-def ending(status: int) -> str:
+def ending(status: int | None) -> str:
     """How a process ended, from its exit code as ``multiprocessing`` gives it."""
+    if status is None:
+        return "ended"
     if status == -signal.SIGKILL:
         return "was killed; is memory short?"
     if status < 0:
@@ -144,6 +148,13 @@ def _begin(parent: int, job: Callable[[int], Any] | None) -> None:
 def _work(place: int) -> Any:
     assert _job is not None
     return _job(place)
+
+
+def apart(function: Callable[[], Result]) -> Result:
+    """The function's result, from a process of its own."""
+    with pool(1, lambda _: function()) as executor:
+        result: Result = executor.submit(_work, 0).result()
+    return result
 
 
 def each(

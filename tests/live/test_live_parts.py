@@ -17,6 +17,7 @@ from hypothesis import strategies as st
 from librt.vecs import vec
 from live_rigs import NAMES, scenario
 
+from gridsieve import cgroups, workers
 from gridsieve import scenario as scenarios
 from gridsieve._native import memory, udp
 from gridsieve.control import seal
@@ -124,8 +125,9 @@ def test_a_config_holds_no_other_workers_keys(tmp_path):
     ],
 )
 def test_a_cpu_quota_counts(monkeypatch, files, cores):
-    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
-    assert limits.cores() == cores
+    monkeypatch.setattr(cgroups, "settings", lambda _, name: iter(files.get(name, [])))
+    assert cgroups.cores() == cores
+    assert workers.cores() == math.ceil(cores)
 
 
 @pytest.mark.parametrize(
@@ -137,7 +139,7 @@ def test_a_cpu_quota_counts(monkeypatch, files, cores):
     ],
 )
 def test_a_machine_that_is_too_small_is_told_the_fix(monkeypatch, tmp_path, files, disk, fix):
-    monkeypatch.setattr(limits, "_cgroup", lambda _, name: iter(files.get(name, [])))
+    monkeypatch.setattr(cgroups, "settings", lambda _, name: iter(files.get(name, [])))
     with pytest.raises(InputError, match=fix):
         limits.check(16, 16, tmp_path, disk)
 

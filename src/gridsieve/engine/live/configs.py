@@ -9,9 +9,8 @@ from functools import partial
 from msgspec.structs import replace
 from nacl.secret import SecretBox
 
-from gridsieve import keying
+from gridsieve import cgroups, keying
 from gridsieve import scenario as scenarios
-from gridsieve.engine.live import limits
 from gridsieve.engine.live.layout import (
     SHIFT_SIZE,
     Placement,
@@ -54,7 +53,7 @@ class Configs:
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
         self._cores = self._deal()
-        self.delays = [0] * count if last_rows is None else rejoining_delays(count, limits.cores())
+        self.delays = [0] * count if last_rows is None else rejoining_delays(count, cgroups.cores())
         here = {one.island for one in self._controllers}
         self._secret, warm_up = part.key(nonce, "keys"), part.key(nonce, "warm-up keys")
         self._kits = {

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
+from gridsieve import cgroups
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live import limits, pacing
 from gridsieve.engine.live.configs import Configs
@@ -269,7 +270,7 @@ class Launcher:
 
     def _warm_up(self, group: ProcessGroup) -> tuple[float, float]:
         """The slowdown that every host can hold, and the time of round 0."""
-        part, scenario, cores = self._part, self._part.scenario, limits.cores()
+        part, scenario, cores = self._part, self._part.scenario, cgroups.cores()
         lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
         self._call_roll(group, FORKED)
         idle = limits.idle_cores()

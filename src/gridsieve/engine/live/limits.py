@@ -1,16 +1,14 @@
 """What this machine allows: checked before a run starts, with the fix in the message."""
 
-import math
 import os
 import resource
 import shutil
 import time
-from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
+from gridsieve import cgroups
 from gridsieve.engine.live.spool import RING_BYTES
 from gridsieve.errors import InputError
 
@@ -21,7 +19,6 @@ STORE_BYTES = 64 << 10
 SPARE_DESCRIPTORS = 64
 
 _GLANCE_S = 0.1
-_CGROUPS = Path("/sys/fs/cgroup")
 
 
 def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None:
@@ -36,14 +33,17 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None
     threads = 2 * workers + 16
     if os.geteuid() != 0:
         _raise_limit(resource.RLIMIT_NPROC, threads, "processes and threads", "-u")
-    room = _cgroup_room("pids", "pids.max", "pids.current")
+    room = cgroups.room("pids", "pids.max", "pids.current")
     if room < threads:
         raise InputError(
             f"this run needs {threads} processes and threads, and the control group allows "
             f"{room:.0f} more. Raise its pids.max (TasksMax in systemd, --pids-limit in Docker)"
         )
-    limits = [*_cgroup("memory", "memory.max"), *_cgroup("memory", "memory.limit_in_bytes")]
-    memory = min([psutil.virtual_memory().available, *(_number(text) for text in limits)])
+    limits = [
+        *cgroups.settings("memory", "memory.max"),
+        *cgroups.settings("memory", "memory.limit_in_bytes"),
+    ]
+    memory = min([psutil.virtual_memory().available, *(cgroups.number(text) for text in limits)])
     if memory < workers * WORKER_BYTES:
         raise InputError(
             f"this run needs about {_size(workers * WORKER_BYTES)} of memory, and {_size(memory)} "
@@ -55,14 +55,6 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None
             f"{folder}: the records need about {_size(disk_bytes)}, and {_size(free)} is free. "
             "Make room, choose a folder on another disk, or run fewer --rounds"
         )
-
-
-def cores() -> float:
-    """How many cores this process can keep busy, under its affinity and any CPU quota."""
-    quotas = [text.split() for text in _cgroup("cpu", "cpu.max")]
-    old = zip(_cgroup("cpu", "cpu.cfs_quota_us"), _cgroup("cpu", "cpu.cfs_period_us"), strict=True)
-    shares = [_number(quota) / _number(period) for quota, period in [*quotas, *old]]
-    return min([len(os.sched_getaffinity(0)), *(share for share in shares if share > 0)])
 
 
 def idle_cores() -> float:
@@ -91,25 +83,6 @@ def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
     if soft != resource.RLIM_INFINITY and soft < 2 * needed:
         ample = 2 * needed if hard == resource.RLIM_INFINITY else min(2 * needed, hard)
         resource.setrlimit(which, (ample, hard))
-
-
-def _cgroup_room(controller: str, limit: str, used: str) -> float:
-    pairs = zip(_cgroup(controller, limit), _cgroup(controller, used), strict=False)
-    return min((_number(most) - _number(now) for most, now in pairs), default=math.inf)
-
-
-def _cgroup(controller: str, name: str) -> Iterator[str]:
-    """A setting of this process's control group, and of each one above it, in v1 or v2."""
-    for entry in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = entry.split(":", 2)
-        if controllers == "" or controller in controllers.split(","):
-            for level in (Path(group), *Path(group).parents):
-                with suppress(OSError):
-                    yield (_CGROUPS / controllers / level.relative_to("/") / name).read_text()
-
-
-def _number(text: str) -> float:
-    return math.inf if text.strip() == "max" else float(text)
 
 
 def _size(count: float) -> str:
