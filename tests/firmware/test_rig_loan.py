@@ -10,12 +10,15 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from unittest import mock
 
 import pytest
 from firmware_rigs import eventually, working_in
+from msgspec.structs import replace
 from rig_bench import FOUND, WRITE, refusing, slowly, units
 
 import gridsieve
+from gridsieve.firmware import loan
 from gridsieve.firmware.modbus import Device, Lost
 from gridsieve.scenario.model import Rig, WordAddress
 
@@ -162,6 +165,39 @@ def test_the_launcher_stands_in_for_a_keeper_that_was_killed(shell, bench):
         process.kill()
     assert process.returncode == 3
     assert bench.writes()[-1] == FOUND
+
+
+def test_a_run_is_refused_a_rig_of_which_another_has_one_converter(shell, bench):
+    scenario = gridsieve.load(shell.folder / "rig.toml", overrides={"rig.port": bench.port})
+
+    def of(buses):
+        own = [one for one in scenario.rig.registers if one.bus in buses]
+        return loan.borrowed(scenario, replace(scenario.rig, registers=own))
+
+    with mock.patch.object(loan, "read_registers", return_value={}), of("abc"):
+        with pytest.raises(gridsieve.InputError, match="another run is driving it"), of("dc"):
+            pass
+        with of("de"):
+            pass
+
+
+IGNORING = """
+import signal, psutil, pytest, gridsieve
+from gridsieve.firmware import loan
+
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+loan._put_back = lambda *_, in_doubt: "the launcher stood in"
+scenario = gridsieve.load("rig.toml", overrides={"rig.port": PORT})
+with pytest.raises(gridsieve.SimulatorError, match="the launcher stood in"):
+    with loan.borrowed(scenario, scenario.rig):
+        (keeper,) = psutil.Process().children()
+        keeper.kill()
+"""
+
+
+def test_a_caller_that_gets_no_exit_statuses_still_learns_that_the_keeper_was_killed(shell, bench):
+    script = IGNORING.replace("PORT", str(bench.port))
+    subprocess.run([sys.executable, "-c", script], cwd=shell.folder, check=True)
 
 
 @pytest.mark.serial

@@ -15,7 +15,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 
 from gridsieve.engine.live.group import environment, python
@@ -30,6 +30,7 @@ _PATIENCE_S = 10.0  # for a rig that is out of reach, and for a write that is he
 _RETRY_S = 0.2
 _PLAUSIBLE_VOLTAGE = 0.5, 1.5
 _SENT, _ACCEPTED = b"?."
+_FINISHED = "\0"  # the keeper's last word; a caller that ignores SIGCHLD gets no exit status
 
 
 def read_registers(scenario: Scenario, rig: Rig) -> Words:
@@ -60,17 +61,17 @@ def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
     """
     interrupts = Interrupts()
     with interrupts.listening():
-        with _reserve(rig) as listener:
+        with _reserve(rig) as descriptors:
             found = read_registers(scenario, rig)
             keeper = subprocess.Popen(
                 python(__name__),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                pass_fds=[listener.fileno()],
+                pass_fds=descriptors,
                 env=environment(),
                 start_new_session=True,
             )
-            terms = pickle.dumps((rig, found, listener.fileno()))
+            terms = pickle.dumps((rig, found, descriptors[0]))
         assert keeper.stdin is not None and keeper.stdout is not None
         with suppress(BrokenPipeError):
             keeper.stdin.write(terms)
@@ -83,8 +84,8 @@ def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
                 raise KeyboardInterrupt
             yield
         finally:
-            regret = keeper.communicate(b"\n")[0].decode()
-            if keeper.returncode != 0:  # it was killed
+            regret, finished, _ = keeper.communicate(b"\n")[0].decode().partition(_FINISHED)
+            if not finished:  # it was killed
                 regret = _put_back(rig, found, in_doubt=True)
             if regret:
                 raise SimulatorError(regret)
@@ -96,7 +97,7 @@ class Borrower:
     """The writing process's line to the keeper. Without a keeper, nothing is written."""
 
     def __init__(self, rig: Rig) -> None:
-        self._address = _address(rig)
+        self._address = _addresses(rig)[0]
         self._line: socket.socket | None = None
 
     @contextmanager
@@ -120,26 +121,29 @@ def _setpoints(rig: Rig) -> list[Register]:
     return [one for one in rig.registers if one.signal == "setpoint"]
 
 
-def _address(rig: Rig) -> str:
+def _addresses(rig: Rig) -> list[str]:
+    """A socket's name for each setpoint register. The keeper listens at the first."""
     try:
         host = min(found[4][0] for found in socket.getaddrinfo(rig.host, rig.port))
     except OSError as error:
         raise SimulatorError(f"{Device(rig).name}: {error.strerror}") from None
-    which = host, rig.port, blocks(_setpoints(rig))
-    return f"\0gridsieve/rig/{hashlib.sha256(repr(which).encode()).hexdigest()}"
+    names = (repr((host, rig.port, *one.cells[0])).encode() for one in _setpoints(rig))
+    return [f"\0gridsieve/rig/{hashlib.sha256(name).hexdigest()}" for name in names]
 
 
 @contextmanager
-def _reserve(rig: Rig) -> Iterator[socket.socket]:
+def _reserve(rig: Rig) -> Iterator[list[int]]:
     """A second run would find the first one's setpoints, and leave the rig at those."""
-    with socket.socket(socket.AF_UNIX) as listener:
+    with ExitStack() as stack:
+        held = {one: stack.enter_context(socket.socket(socket.AF_UNIX)) for one in _addresses(rig)}
         try:
-            listener.bind(_address(rig))
+            for address, listener in held.items():
+                listener.bind(address)
+                listener.listen()
         except OSError:
             cause = "another run is driving it, or is still putting its setpoints back"
             raise InputError(f"{Device(rig).name}: {cause}") from None
-        listener.listen()
-        yield listener
+        yield [listener.fileno() for listener in held.values()]
 
 
 def _put_back(rig: Rig, found: Words, in_doubt: bool) -> str:
@@ -197,13 +201,14 @@ def main() -> None:
     rig, found, descriptor = pickle.load(sys.stdin.buffer)
     listener = socket.socket(fileno=descriptor)
     print("ready", flush=True)
-    if (line := _borrower(listener)) is None:
-        return
-    told = Counter[int]()
-    for some in iter(partial(line.recv, 4096), b""):
-        told.update(some)
-    if regret := _put_back(rig, found, in_doubt=told[_SENT] > told[_ACCEPTED]):
-        # The launcher may be dead, or die before it has told the user.
-        for stream, text in ((sys.stderr, f"gridsieve: {regret}\n"), (sys.stdout, regret)):
-            with suppress(OSError), open(stream.fileno(), "wb", closefd=False) as file:
-                file.write(text.encode())
+    regret = ""
+    if line := _borrower(listener):
+        told = Counter[int]()
+        for some in iter(partial(line.recv, 4096), b""):
+            told.update(some)
+        regret = _put_back(rig, found, in_doubt=told[_SENT] > told[_ACCEPTED])
+    # The launcher may be dead, or die before it has told the user.
+    warning = regret and f"gridsieve: {regret}\n"
+    for stream, text in ((sys.stderr, warning), (sys.stdout, regret + _FINISHED)):
+        with suppress(OSError), open(stream.fileno(), "wb", closefd=False) as file:
+            file.write(text.encode())
