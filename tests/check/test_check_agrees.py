@@ -9,7 +9,9 @@ import gridsieve
 from gridsieve import check
 from gridsieve.errors import InputError
 from gridsieve.precheck import precheck
+from gridsieve.scenario import split
 from gridsieve.scenario.conditions import conditions
+from gridsieve.tools.check import rehearsal
 
 ROUNDS = 60
 JUDGED = {"load", "neighbors", "minority", "size", "span"}
@@ -165,7 +167,8 @@ def test_without_a_temporary_folder_only_the_trial_run_is_left_out(tmp_path, mon
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "gone"))
     found, text = analysed(site(*THREE))
     assert found.rehearsal.rounds == 0 and "(TMPDIR) is left out for s" in text
-    assert "The loop is stable" in text and "No promise breaks" not in text
+    assert "it settles within" in text and "No promise breaks" not in text
+    assert "stays inside" not in text
 
 
 def test_an_event_that_lasts_to_the_end_begins_no_stage_after_it():
@@ -185,12 +188,24 @@ def test_long_spikes_that_leave_a_node_with_a_hijacked_one_are_foreseen(spike_ms
     assert foreseen & JUDGED == judged == left
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first rounds are run")
-def test_a_promise_that_breaks_after_the_trial_run_is_named(tmp_path, monkeypatch):
-    monkeypatch.setattr("gridsieve.tools.check.rehearsal._BUDGET", 0)  # as in a large fleet
+def late_steps():
     steps = series("load_kw", 3, [0] * 45 + [0, 105] * 10)
-    tables = site(*THREE, {"load_kw": 1}, rounds=650, series=[steps], island={"droop": 0.1})
+    return site(*THREE, {"load_kw": 1}, rounds=650, series=[steps], island={"droop": 0.1})
+
+
+def test_a_promise_that_breaks_late_in_a_large_fleet_is_named(tmp_path):
+    tables = late_steps()
     run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
-    if run.verdict.promises["safe"] != "broken":
-        pytest.fail("the scenario is to break a promise")
-    assert "In trouble" in analysed(tables)[1]
+    assert run.verdict.promises["safe"] == "broken"
+    tables["island"].append({"name": "other", "count": 40, "controllers": 16})
+    fleet = gridsieve.build(tables)
+    part = next(iter(split(fleet)))
+    assert rehearsal.rehearse(part, rehearsal.affordable_rounds(fleet)).broken == ["safe"]
+
+
+def test_a_scenario_that_is_too_long_to_try_gets_no_all_clear(monkeypatch):
+    assert "In trouble" in analysed(late_steps())[1]
+    monkeypatch.setattr(rehearsal, "_BUDGET", 0)
+    text = analysed(late_steps())[1]
+    assert "Only the first 400 of 650 rounds were tried" in text
+    assert "stable" not in text and "inside" not in text

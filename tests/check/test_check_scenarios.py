@@ -170,6 +170,7 @@ def test_a_long_island_is_outside_size_and_span():
     assert [mend.goal for mend in found.mends] == ["span"]
 
 
+@pytest.mark.timeout(1200)  # it runs the whole fleet, which takes minutes if uncompiled
 def test_tarnvale_stays_inside_the_assumptions_and_survives_json():
     result = check.analyse(scenario.load("tarnvale"))
     assert sum(island.controllers for island in result.islands) == 640

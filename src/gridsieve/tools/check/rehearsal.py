@@ -6,19 +6,25 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from gridsieve.errors import InputError, SimulatorError
+from gridsieve.judge.setting import MOST_CONTROLLERS
 from gridsieve.judge.terms import QUIET
 from gridsieve.scenario import events, series
-from gridsieve.scenario.model import Scenario
+from gridsieve.scenario.model import Control, Island, Scenario
 from gridsieve.scenario.place import Place
 from gridsieve.tools.check.result import Rehearsal
 from gridsieve.tools.scratch import scratch_run
 
-_BUDGET = 250_000  # controller-rounds for the whole fleet: a few seconds
+_BUDGET = 2_000_000  # controller-rounds for the whole fleet: about half a minute of one core
 
 
 def affordable_rounds(scenario: Scenario) -> int:
-    controllers = sum(island.size for island in scenario.islands)
-    return min(scenario.rounds, max(2 * QUIET, _BUDGET // controllers))
+    tried = sum(i.size for i in scenario.islands if is_tried(scenario.control_of(i), i))
+    return min(scenario.rounds, max(2 * QUIET, _BUDGET // max(tried, 1)))
+
+
+def is_tried(control: Control, island: Island) -> bool:
+    """Whether the promises are made of this island."""
+    return control.policy == "screened" and island.size <= MOST_CONTROLLERS
 
 
 def peaceful(part: Scenario, rounds: int) -> Scenario:

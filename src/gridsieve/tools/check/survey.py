@@ -16,7 +16,7 @@ from gridsieve.tools.check import (
     stability,
     witnesses,
 )
-from gridsieve.tools.check.departures import MOST_CONTROLLERS, MOST_HOPS, departures
+from gridsieve.tools.check.departures import MOST_HOPS, departures
 from gridsieve.tools.check.result import (
     Analysis,
     Goal,
@@ -59,7 +59,7 @@ def _mends(
 
 
 def _stability(part: Scenario, stages: list[Stage]) -> Stability | None:
-    if part.control.policy != "screened" or part.islands[0].size > MOST_CONTROLLERS:
+    if not rehearsal.is_tried(part.control, part.islands[0]):
         return None
     return stability.assess(part, stages)
 

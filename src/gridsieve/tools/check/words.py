@@ -180,7 +180,12 @@ def _trouble(island: IslandAnalysis) -> str | None:
     return None
 
 
-def _details(island: IslandAnalysis) -> Iterator[str]:
+def _untried(island: IslandAnalysis, analysis: Analysis) -> bool:
+    """Whether its trial run stopped short of the scenario's end. Then it gets no all-clear."""
+    return island.rehearsal is not None and island.rehearsal.rounds < analysis.rounds
+
+
+def _details(island: IslandAnalysis, analysis: Analysis) -> Iterator[str]:
     """What is told only of a few islands."""
     if few := [each.node for each in _converters(island) if not each.voltage]:
         yield f"A false voltage in signed readings alone could not be named at {listing(few)}."
@@ -188,7 +193,8 @@ def _details(island: IslandAnalysis) -> Iterator[str]:
         yield from _witnesses(island.witnesses)
     if island.stability and not _trouble(island):
         rounds = _count(island.stability.settling_rounds or 0, "round")
-        yield f"The loop is stable: at fixed loads, it settles within {rounds} of start-up."
+        opening = "At" if _untried(island, analysis) else "The loop is stable: at"
+        yield f"{opening} fixed loads, it settles within {rounds} of start-up."
     if island.rehearsal and island.rehearsal.rounds and not island.rehearsal.broken:
         rounds = _count(island.rehearsal.rounds, "round")
         yield f"No promise breaks in its first {rounds} without attacks and faults."
@@ -286,8 +292,16 @@ def _summary(analysis: Analysis) -> Iterator[str]:
             "The trial run in the temporary folder (TMPDIR) is left out for "
             f"{listing([*untried])}: {next(iter(untried.values()))}"
         )
+    partly = [i.rehearsal.rounds for i in islands if i.rehearsal and _untried(i, analysis)]
+    if partly and not untried:
+        yield (
+            f"Only the first {partly[0]} of {analysis.rounds} rounds were tried. "
+            "Whether the promises hold after them, only a run shows."
+        )
     if outside:
         yield f"Outside an assumption of the promises at some time: {listing(outside)}."
+    elif partly and not small and not troubled:
+        yield "No load or event takes an island outside an assumption of the promises."
     elif not small and not troubled:
         yield "Every island stays inside the promises' assumptions."
 
@@ -306,7 +320,7 @@ def describe(analysis: Analysis) -> str:
     for island in islands:
         notes = list(_weak_spots(island, analysis))
         if len(islands) <= SHOWN:
-            notes += _details(island)
+            notes += _details(island, analysis)
         if notes:
             lines += ["", island.name, *(f"  {note}" for note in notes)]
     return "\n".join([*lines, "", *_summary(analysis)])
