@@ -225,9 +225,6 @@ def test_an_export_that_is_cut_short_leaves_nothing(attacked, tmp_path, monkeypa
     assert not (tmp_path / "out").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no table says that a plug-in left its message alone"
-)
 def test_a_plug_in_that_only_drives_does_not_lie(tmp_path):
     (tmp_path / "push.py").write_text(
         "from gridsieve.attacks.attack import Attack\n"

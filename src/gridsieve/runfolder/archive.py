@@ -260,7 +260,7 @@ class Wiretap:
             value[cell] = np.where(np.isnan(claimed), np.nan, claimed)  # never a signalling one
         recorded, lying = np.zeros((2, *silent.shape), bool)
         recorded[cell] = True
-        # A driven converter's true messages are among the claims, since they mark the attack.
+        # Release 0.2 recorded a driven converter's true messages among the claims.
         false = ~np.isin(
             rows["event"], [hit.event for _, hit in self._hijacks if hit.kind == "drive"]
         )

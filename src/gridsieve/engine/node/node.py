@@ -247,6 +247,7 @@ class Node:
             tampered, self.setpoint = malware.intercept(round, sample, inbox, self._output)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
+        honest = self._output.datagrams
         for frame in self.frames:
             frame.clear()
         place, neighbors = self._kit.place, self._kit.neighbors
@@ -261,7 +262,8 @@ class Node:
             self._rounds_lied[event, slot] = before + 1
             if before == 0:
                 self._notes.lie(round, place, neighbors[slot], "sent", event)
-            self._notes.claim(round, place, neighbors[slot], event, datagram)
+            if datagram != honest[slot]:  # else it only marks a driven converter
+                self._notes.claim(round, place, neighbors[slot], event, datagram)
         for event, slot in self._weather.lies:
             if (event, slot) not in self._delivered:
                 self._delivered.add((event, slot))
