@@ -43,11 +43,9 @@ def report(
     folder: Path, figures: Path | None, format: str, island: str | None, workers: int | None
 ) -> Answer:
     """Write DIR/report.html, one file that works offline."""
-    from gridsieve.tools.report import fleet
-
     run = api.open_run(folder, workers=workers)
     page = run.report(figures, format, island=island, workers=workers)
-    damage = fleet.damage(run.folder, run.verdict)
+    damage = run.verdict.damage
     words = [*(f"{folder}: {problem}" for problem in damage), f"Wrote {page}"]
     data = {"report": page, "figures": figures, "problems": damage}
     return Answer(data, "\n".join(words), shell.INCONCLUSIVE if damage else 0)

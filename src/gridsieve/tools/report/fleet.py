@@ -1,12 +1,9 @@
 """The overview: the verdict in a line, and how much trouble each island is in."""
 
-import re
-from pathlib import Path
 from typing import Final, NamedTuple
 
 from gridsieve.grammar import counted
 from gridsieve.judge.verdict import Harm, IslandVerdict, Verdict
-from gridsieve.runfolder import manifest
 from gridsieve.runfolder.archive import Dossier
 from gridsieve.scenario.model import Island
 from gridsieve.tools.report.traces import rated_amperes
@@ -58,16 +55,6 @@ def headline(verdict: Verdict) -> str:
 def tone(verdict: Verdict) -> str:
     """The headline's color, as a status. It is green only if the run exits with 0."""
     return {0: verdict.status, 3: "inconclusive"}.get(verdict.exit_code, "broken")
-
-
-_ABOUT_A_FILE = re.compile(r"state/|\S*\.(parquet|json|toml)")
-
-
-def damage(folder: Path, verdict: Verdict) -> list[str]:
-    """Format 1 has no digests, so all that is known of it is what the judge could not read."""
-    if not verdict.inconclusive or manifest.is_format_1(folder):
-        return [line for line in verdict.inconclusive if _ABOUT_A_FILE.match(line)]
-    return manifest.problems(folder)
 
 
 def extremes(harm: Harm, islands: list[Island]) -> list[Extreme]:

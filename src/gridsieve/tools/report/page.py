@@ -66,7 +66,7 @@ def write(
         _make_folder(figures)
     entries: list[IslandEntry] = []
     drawn: list[tuple[IslandEntry, Section]] = []
-    damaged = not verdict.islands or bool(fleet.damage(folder, verdict))
+    damaged = not verdict.islands or bool(verdict.damage)
     if verdict.islands:  # else the folder is too damaged to say more than why
         archive = Archive(folder)
         entries = _entries(archive, verdict, damaged)
