@@ -1,9 +1,11 @@
-# With `step_s`, a title above a header of numbered buses is refused if it is as wide as the header
+# With `step_s`, a title above a header of numbered buses was refused, and no key settled it
 
-Found by a model that tested the fixes to the reading of tables. `Loads` above the heading `1` gives "unknown bus 'Loads'".
+Found by a model that tested the fixes to the reading of tables. `Loads` above the heading `1` gave "unknown bus 'Loads'", even with `columns`.
 
-**Open.** The file reads in two ways: a title and the bus `1`, or the heading `Loads` and the value 1. The reader used to take the
-first, and so could drive the wrong bus in silence. Telling a title by its punctuation mended `Loads, kW`, but one word has none.
-The message says to begin the title with `#`.
+**Cause.** Numbers under a row that could head them were always data.
 
-**Test.** The strict xfail of `test_a_title_above_numbered_buses` in `tests/scenario/test_plain_tables.py`.
+**Fix.** A header that `columns` names wins. Without that key the file stays refused, and no rule can do better: the lines `Loads`, `1`, `10` are a title
+above bus 1 for one user, and a heading above the values 1 and 10 for another. The last release took the first, and so could drive the wrong bus in silence.
+Telling a title by its punctuation mends `Loads, kW`, but one word has none.
+
+**Test.** `tests/scenario/test_plain_tables.py::test_a_word_above_a_number_is_a_title_or_a_heading_as_the_scenario_says` reads one file both ways.

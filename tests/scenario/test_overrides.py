@@ -34,6 +34,16 @@ def test_a_misspelled_key_cannot_be_removed(key):
         built(overrides={key: None})
 
 
+def test_a_misspelled_option_is_not_removed_in_silence():
+    file, notes = FILE | {"control": {"policy": "threshold", "options": {"pull": 0.1}}}, []
+    with pytest.raises(InputError, match="unknown option 'pul'; did you mean 'pull'"):
+        built(file, overrides={"control.options.pul": None})
+    for name, left in {"pull": {}, "smoothing": {"pull": 0.1}}.items():
+        found = built(file, overrides={f"control.options.{name}": None}, notify=notes.append)
+        assert found.control.options == left
+    assert notes == ["control.options.smoothing: the file has no such option to remove"]
+
+
 def test_a_known_key_that_the_file_leaves_out_can_be_removed():
     assert built(overrides=dict.fromkeys(["network.loss", "island.droop", "rig"])) == built()
 

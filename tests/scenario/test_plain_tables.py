@@ -1,5 +1,8 @@
 """Tables with one plain reading, which a guard against another table's misreading must let pass."""
 
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from test_misread_tables import BOTH, BUSES, DAY, HOURS, KW, Site, drawn, ohms, table
 
@@ -60,22 +63,106 @@ NUMBERED = {
 }
 
 
-@pytest.mark.parametrize(
-    "head",
-    [
-        "Loads, kW\n1,2",
-        "# Loads\n1",
-        pytest.param(
-            "Loads\n1",
-            marks=pytest.mark.xfail(
-                strict=True, raises=InputError, reason="the title is taken for the header"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("head", ["Loads, kW\n1,2", "# Loads\n1"])
 def test_a_title_above_numbered_buses(site, head):
     rows = [f"{kw},1" if "," in head else str(kw) for kw in DAY]
     assert drawn(site.build(NUMBERED | {"p.csv": "\n".join([head, *rows])}, STEPS), "1") == DAY
+
+
+def test_a_word_above_a_number_is_a_title_or_a_heading_as_the_scenario_says(site):
+    files = NUMBERED | {"p.csv": "\n".join(["Loads", "1", *map(str, DAY)])}
+    with pytest.raises(InputError, match="name the columns"):
+        site.build(files, STEPS)
+    assert drawn(site.build(files, STEPS | {"columns": {"1": "1"}}), "1") == DAY
+    assert drawn(site.build(files, STEPS | {"columns": {"1": "Loads"}}), "1") == [1, *DAY[:3]]
+
+
+@pytest.mark.parametrize("index", ["", ","])
+def test_a_header_of_numbered_buses_that_comes_again_is_no_step(site, index):
+    first = index and "0,"
+    text = f"{index}1,2\n{first}10,1\n{first}50,1\n{index}1,2\n{first}30,1\n{first}5,1"
+    with pytest.raises(InputError, match="line 4: the header again, or values"):
+        site.build(NUMBERED | {"p.csv": text}, STEPS)
+    values = text.replace(f"\n{index}1,2", f"\n{first}1.0,2")
+    assert drawn(site.build(NUMBERED | {"p.csv": values}, STEPS), "1") == [10, 50, 1, 30]
+
+
+def test_a_gap_mark_in_single_precision_is_one(site):
+    values = pa.array([10, -99.9, 30, 5], pa.float32())
+    pq.write_table(pa.table({"time": HOURS.split("|"), "shop": values}), site.folder / "p.parquet")
+    profile = KW | {"file": "p.parquet"}
+    assert drawn(site.build({}, profile | {"missing": [-99.9]})) == [10, 10, 30, 5]
+    with pytest.raises(InputError, match="may mark a missing value"):
+        site.build({}, profile)
+
+
+def test_periods_are_not_taken_for_seconds(site):
+    index = pd.period_range("2026-06-01", periods=4, freq="60min", name="time")
+    pd.DataFrame({"shop": DAY}, index).to_parquet(site.folder / "p.parquet")
+    with pytest.raises(InputError, match=r"periods.*step_s"):
+        site.build({}, KW | {"file": "p.parquet"})
+    assert drawn(site.build({}, STEPS | {"file": "p.parquet"})) == DAY
+
+
+@pytest.mark.parametrize("shop, loads", [("20,", [0, 20, 5]), ("20,7000", [0, 20, 0])])
+def test_a_named_power_beats_another_only_if_a_row_has_both(site, shop, loads):
+    files = {"b.csv": f"name,rating_kw,P,load_w\nbat,90,,\nshop,,{shop}\nmill,,,5000"}
+    (island,) = site.build(files, buses={"file": "b.csv", "load_kw": "P"}).islands
+    assert [bus.load_kw for bus in island.buses] == loads
+
+
+def test_a_row_of_units_counts_under_a_named_column(site):
+    files = {"b.csv": "name,rating_kw,P\n,kW,W\nbat,90,\nshop,,20000\nmill,,5000"}
+    with pytest.raises(InputError, match="'P' is in w, and load_kw is not"):
+        site.build(files, buses={"file": "b.csv", "load_kw": "P"})
+    assert drawn(site.build(files, buses={"file": "b.csv", "load_w": "P"})) == [20] * 4
+
+
+def test_a_load_event_leaves_a_generation_profile_and_its_factor_alone(site):
+    files = {
+        "buses.csv": BUSES.replace("shop,,10", "shop,,"),
+        "p.csv": table("time,shop", HOURS),
+        "f.csv": "time,shop\n00:00,0.5",
+    }
+    profiles = {"drives": "generation"}, {"file": "f.csv", "drives": "load_factor"}
+    event = {"at": 120, "do": "load", "island": "shops", "scale": 2}
+    built = site.build(files, *profiles, events=[event])
+    assert drawn(built) == [-kw / 2 for kw in DAY] and drawn(built, "mill") == [1, 2, 2, 2]
+
+
+def test_one_value_that_equals_its_heading_is_a_step_with_a_note(site):
+    assert drawn(site.build(NUMBERED | {"p.csv": "1\n10\n1\n30\n5"}, STEPS), "1") == [10, 1, 30, 5]
+    assert site.noted("line 3 is like the header")
+
+
+@pytest.mark.parametrize(
+    "unit, keys",
+    [
+        ("W", {"drives": "generation", "multiply": 1.2}),
+        ("W", {"multiply": 0.001}),
+        ("kW", {"multiply": 1.2}),
+        ("MW", {"drives": "generation", "multiply": 2}),
+        ("Wh", {"drives": "generation", "multiply": 4}),
+    ],
+)
+def test_multiply_does_not_hide_the_unit_of_a_heading(site, unit, keys):
+    with pytest.raises(InputError, match=f"is in {unit.lower()}; give the profile"):
+        site.day(table(f"time,P ({unit})", HOURS), columns={"shop": f"P ({unit})"}, **keys)
+
+
+@pytest.mark.parametrize(
+    "unit, keys, factor",
+    [
+        ("W", KW | {"multiply": 0.001}, 0.001),
+        ("W", {"unit": "w", "multiply": 2}, 0.002),
+        ("kWh", KW | {"multiply": 4}, 4),
+        ("Wh", KW | {"multiply": 0.004}, 0.004),
+        ("kW", {"unit": "scale", "multiply": 0.01}, 0.1),
+    ],
+)
+def test_multiply_converts_the_unit_of_a_heading(site, unit, keys, factor):
+    found = site.day(table(f"time,P ({unit})", HOURS), columns={"shop": f"P ({unit})"}, **keys)
+    assert found == [factor * value for value in DAY] and not site.notes
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from gridsieve.errors import InputError
 from gridsieve.scenario.model import Bus, Event, Island, Series
 
 
@@ -45,13 +46,21 @@ def settle(
     apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
     # An event's multiple of a starting value of 0 would erase what the profile generates.
     scaled = generating & {node for event in events if event.scale for node in event.nodes}
-    for node in scaled - _driven(all_series, "factor"):
-        if not (buses[node].generation_kw or buses[node].load_kw or buses[node].load_a):
-            apart.add(node)
+    bare = {
+        n for n in scaled if not (buses[n].generation_kw or buses[n].load_kw or buses[n].load_a)
+    }
+    apart |= bare - _driven(all_series, "factor")
     for series in all_series:
         if series.drives in ("scale", "load_kw"):
             draws = series.drives == "load_kw" and max(array("d", series.values)) > 0
             apart |= (concerned if draws else generating).intersection(series.nodes)
+
+    if spared := bare - apart:  # they stay a negative load for their factor's sake
+        for event in (event for event in events if event.scale):
+            if spared.issuperset(event.nodes):
+                cause = "has no starting load for a load event to scale; use its load_factor"
+                raise InputError(f"{event.nodes[0]} {cause}")
+            event.nodes = [node for node in event.nodes if node not in spared]
 
     def settled(island: Island, bus: Bus) -> Bus:
         node = f"{island.name}/{bus.name}"

@@ -7,6 +7,7 @@ scenario may give the heading for a key; otherwise the key, or a usual word for 
 import difflib
 import math
 import os
+import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
@@ -55,13 +56,10 @@ _KEYS: dict[str, dict[str, tuple[str, ...]]] = {
 }
 _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
 _RATINGS = ("rating_kw", "rating_w", "rating_mw")
-_ALTERNATIVES = (  # keys that give the same quantity
-    _RESISTANCES,
-    ("length_km", "length_m"),
-    *(tuple(f"{what}_{unit}" for unit in KW_IN) for what in _POWERS),
-)
+_ALTERNATIVES = _RESISTANCES, ("length_km", "length_m")  # keys that give the same quantity
 _WORDS = ("name", "from", "to", *service.KEYS, *_KEYS["switches"])  # every other key is a quantity
 _UNITS = {"ohm": "ohms", "milliohm": "mohm", "per_unit": "pu", "ohm_per_km": "ohm/km"}
+_OTHER_KEYS_UNITS = (*KW_IN, *_UNITS.values(), "ohm", "m", "km")
 _CONDUCTORS = ("cables", "circuits")  # may be in parallel, or may be one circuit's conductors
 _ROUNDING = 0.05  # by which two columns for one quantity may differ
 _COUPLER_OHM = 1e-6
@@ -130,6 +128,22 @@ class _Sheet:
             found[key] = find(self._named[key], headings)[:1] if key in self._named else usual
         return {key: columns for key, columns in found.items() if columns}
 
+    def _loses(self, key: str, column: int) -> bool:
+        """Whether a named column gives this power too. If none does in any of its rows, each row
+        has its own unit."""
+        what, _, unit = key.partition("_")
+        rivals = [self._named.get(f"{what}_{other}") for other in KW_IN if unit in KW_IN]
+
+        def filled(at: int) -> set[int]:
+            cells = enumerate(self.table.texts(at))
+            return {row for row, cell in cells if re.search("[1-9]", cell)}
+
+        return key not in self._named and any(
+            not (own := filled(column)) or own & filled(self.table.column(heading))
+            for heading in rivals
+            if heading is not None
+        )
+
     def _fit(self, cells: list[str]) -> float:
         found = self._candidates(cells)
         groups = [*self._needed, *((key,) for key in self._named)]
@@ -140,6 +154,7 @@ class _Sheet:
         for heading in self._named.values():
             table.column(heading)
         found = self._candidates(table.headings)
+        found = {key: columns for key, columns in found.items() if not self._loses(key, columns[0])}
         example = f'{self._kind} = {{ file = "{self.source.file}", KEY = "HEADING" }}'
         for group in self._needed:
             if not any(key in found for key in group):
@@ -161,7 +176,7 @@ class _Sheet:
         for key, at in quantities.items():
             stated = "%" if "%" in table.headings[at] else table.units.get(at)
             own = (key.rpartition("_")[2], key, _UNITS.get(key, ""))
-            settled = key in self._named and key != "scaling"
+            settled = key in self._named and key != "scaling" and stated not in _OTHER_KEYS_UNITS
             if stated and not settled and stated.replace(".", "") not in own:
                 raise table.place.error(
                     f"the column {shown(table.headings[at])} is in {stated}, and {key} is not; "

@@ -1,6 +1,6 @@
 """The built-in policies, and the options that each takes."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from difflib import get_close_matches
 from typing import Any
 
@@ -63,6 +63,32 @@ def check_spare_options(
         notify(
             f"ignored the file's options that {control.policy} does not take: {', '.join(spare)}"
         )
+
+
+def check_removals(
+    data: Mapping[str, Any],
+    changes: Mapping[str, object],
+    policy: str,
+    place: Place,
+    notify: Callable[[str], None],
+) -> None:
+    """An option that the file lacks may be removed, as a sweep does, unless nothing takes it."""
+    there = set(_option_names(data))
+    for key in (key for key in changes if changes[key] is None):
+        holder, _, name = key.rpartition(".options.")
+        if holder and name.partition(".")[0] not in there:
+            if holder == "control" and policy in OPTIONS:
+                (place / key).choose("option", name, sorted(there.union(_BUILT_IN)))
+            notify(f"{key}: the file has no such option to remove")
+
+
+def _option_names(value: object, holder: object = None) -> Iterator[str]:
+    if isinstance(value, dict):
+        yield from value if holder == "options" else ()
+        for key in value.keys() & {"control", "island", "event", "options"}:
+            yield from _option_names(value[key], key)
+    elif isinstance(value, list):
+        yield from (name for item in value for name in _option_names(item))
 
 
 def replaced(

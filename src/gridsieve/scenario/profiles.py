@@ -32,7 +32,7 @@ _DAY_S = 86400
 _PICK = (
     'To pick columns, give the profile columns = { BUS = "HEADING" }; '
     "for a table with a row for each bus, bus_column and value_column. "
-    "Above numbered buses, begin a title with #"
+    "Above numbered buses, begin a title with #, or name the columns"
 )
 _PICK_ROWS = 'To pick rows by their name in bus_column, give the profile columns = { BUS = "NAME" }'
 # What loggers write for a reading that they missed.
@@ -123,8 +123,15 @@ class _Reader:
                 *self._by_name,
                 *(n for one in profile.columns.values() for n in _several(one)),
             }
-            path, decimal = base / profile.file, profile.decimal
-            tables[key] = Table(path, self._fit, notify, decimal=decimal, footer=True, names=names)
+            tables[key] = Table(
+                base / profile.file,
+                self._fit,
+                notify,
+                decimal=profile.decimal,
+                footer=True,
+                names=names,
+                headed=bool(profile.columns),
+            )
         table = self._table = tables[key]
         self._own = self._time_columns()
         table.require_rows()
@@ -244,6 +251,8 @@ class _Reader:
                 columns[heading] = [at]
         quantities = [at for each in columns.values() for at in each]
         table.take_units(quantities, self._own, bool(profile.step_s))
+        if profile.step_s:
+            steps.check_headers(table)
         every = range(table.rows)
         return {
             bus: [_Part(table.headings[at], every, at) for at in each]
@@ -351,7 +360,7 @@ class _Reader:
         table, profile, heading = self._table, self._profile, self._table.headings[column]
         own = "" if self._spelled(heading) in self._by_name else tidy(heading)
         stated = _STATED_UNIT.search(table.units.get(column, own))
-        if not stated or stated[0] == self._unit or profile.multiply is not None:
+        if not stated or stated[0] == self._unit or self._converts(stated[0]):
             return
         cause = f"the column {shown(heading)} is in {stated[0]}"
         if stated[0] == "%" and self._unit == "scale":
@@ -361,20 +370,33 @@ class _Reader:
             table.note(f"{cause}, but is read as unit = {shown(profile.unit)} says")
         else:
             give = f'unit = "{stated[0]}"' if stated[0] in KW_IN else "a unit, and multiply,"
-            raise table.place.error(f"{cause}; give the profile {give} to read it so")
+            other = f', or unit = "{self._unit}" if multiply converts it' * bool(profile.multiply)
+            raise table.place.error(f"{cause}; give the profile {give} to read it so{other}")
+
+    def _converts(self, stated: str) -> bool:
+        """Whether `multiply` can be what turns this unit into the profile's. One that is nearer
+        to 1 than to the step between them, as 1.2 for W, is meant for something else."""
+        if (multiply := self._profile.multiply) is None:
+            return False
+        if stated in ("%", "a"):
+            return True
+        if self._unit == "scale":
+            return self._profile.unit is not None
+        step = KW_IN[stated.rstrip("whva") + "w"] / KW_IN[self._unit]
+        return step == 1 or (multiply > step**0.5) == (step > 1)
 
     def _numbers(self, column: int, quantities: tuple[int, ...]) -> Numbers:
         table, missing = self._table, self._profile.missing
         self._check_unit(column)
         values = table.numbers(column, "%" if self._unit == "scale" else self._unit, quantities)
         if missing:
-            values = np.where(np.isin(values, missing), np.nan, values)
+            values = np.where(_is_among(values, missing), np.nan, values)
         for worst in (np.fmin.reduce(values), np.fmax.reduce(values)):
             if abs(worst) > limits.MAGNITUDE:
                 cause = f"expected a number within {limits.MAGNITUDE:g} of 0, got {worst:g}"
             elif (
                 missing is None
-                and worst in (*_GAP_MARKS, *_GAP_MARKS_ABOVE)
+                and _is_among(worst, (*_GAP_MARKS, *_GAP_MARKS_ABOVE))
                 and abs(worst) > 3 * np.fmax.reduce(np.abs(values[values != worst]), initial=0)
                 and (worst < 0 or (values != worst).any())
             ):
@@ -492,6 +514,12 @@ class _Reader:
             if max(scaled.max(), -scaled.min()) > limits.MAGNITUDE:
                 raise (self._table.place / column.heading).error("too large once it is converted")
             yield Series(drives=drives, nodes=nodes, rounds=when, values=scaled.tobytes())
+
+
+def _is_among(values: Numbers, marks: Sequence[float]) -> NDArray[np.bool_]:
+    """A table may hold the marks in single precision."""
+    with np.errstate(over="ignore"):
+        return np.isin(values, [*marks, *np.array(marks, np.float32)])
 
 
 def _several(given: str | list[str] | None) -> list[str]:

@@ -51,6 +51,7 @@ def resolve(
     for key in ("island", "event", "profile", "series", "program"):
         if isinstance(data.get(key), dict):
             raise (place / key).error(f"write [[{key}]], with two brackets; in Python, a list")
+    written = data
     if "control.policy" in changes:
         data = policies.replaced(data, changes["control.policy"] or POLICIES[0], notify)
     tables = overrides.apply(data, changes, place)
@@ -63,6 +64,7 @@ def resolve(
         Path.cwd() if "control.policy" in changes else base,
         place / "control" / "policy",
     )
+    policies.check_removals(written, changes, document.control.policy, place, notify)
     for number, table in enumerate(document.island):
         if table.get("policy") is policies.REPLACED:
             if table.get("options"):

@@ -46,6 +46,19 @@ def _steps(table: Table, rows: Sequence[int], holes: list[Hole]) -> NDArray[np.f
     return np.arange(len(rows), dtype=np.float64) + before
 
 
+def check_headers(table: Table) -> None:
+    """A header of numbered buses may come again, where files were joined, and look like values."""
+    rows = set(range(table.rows))
+    for column, heading in enumerate(table.headings):
+        cells = table.texts(column) if rows and heading[:1].isdigit() == bool(heading) else []
+        rows &= {row for row, cell in enumerate(cells) if cell == heading}
+    if rows and len(table.headings) > 1:
+        cause = "the header again, or values; delete it, or write one of them with a decimal mark"
+        raise table.at(min(rows)).error(cause)
+    if rows:  # one value often equals one heading
+        table.note(f"{table.at(min(rows)).key} is like the header, but is read as a step")
+
+
 def check_last_row(
     table: Table, times: list[int], others: list[int], values: list[NDArray[np.float64]]
 ) -> None:

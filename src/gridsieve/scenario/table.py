@@ -76,6 +76,7 @@ class Table:
     `fit` says how well a row would do as the header: 1 if it will, and less the more it lacks.
     With `footer`, text without numbers that follows an empty line at the end is skipped.
     A row that begins with one of the `names` is no comment, even if that begins with ``#``.
+    If the table is `headed` by name, even a row of numbers under a title can be that header.
     """
 
     def __init__(
@@ -88,13 +89,15 @@ class Table:
         footer: bool = False,
         names: Collection[str] = (),
         most_rows: int | None = None,
+        headed: bool = False,
     ) -> None:
         self.place, self._notify, self._decimal = Place(str(path)), notify, decimal
-        self._names, self._most_rows = names, most_rows
+        self._names, self._most_rows, self._headed = names, most_rows, headed
         self._learned: dict[tuple[int, ...], set[str]] = {}
         self.holes: list[Hole] = []
         self.units: dict[int, str] = {}  # by column, from a row under the header
         self.durations: set[int] = set()  # columns whose type says that they are seconds
+        self.periods: set[int] = set()  # and those that count pandas' periods
         self._separator, self._row_word = ",", "line"
         self._columns: Sequence[Any]
         self._lines: Sequence[int]
@@ -273,6 +276,9 @@ class Table:
         order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
         self.headings, columns = [headings[at] for at in order], table.select(order).columns
         for at, values in enumerate(columns):
+            field = table.field(order[at])
+            if "pandas.period" in f"{field.type} {field.metadata}":  # as pandas is loaded or not
+                self.periods.add(at)
             if pa.types.is_duration(values.type):
                 counts = values.cast(pa.int64()).cast(pa.float64(), safe=False)
                 columns[at] = pc.divide(counts, _PER_SECOND[values.type.unit])
@@ -306,7 +312,8 @@ class Table:
                 # Buses may be numbered, but numbers under a row that could head them are data.
                 # A comma before a space may be a title's, so it does not count toward that.
                 span = max(1, width - lines[reader.line_num - 1].count(", ") * (separator == ","))
-                if not (_is_values(cells) and (fitted or span <= widest[separator])):
+                under = span <= widest[separator] and not (self._headed and fit(cells) >= 1)
+                if not (_is_values(cells) and (fitted or under)):
                     score = (fit(_without_index_name(cells)), not comment, width)
                     if score > best:
                         best, found = score, (separator, count, reader.line_num, cells)

@@ -93,6 +93,8 @@ class Times:
             self._counts = table.numbers(self._column, "", (self._column, *quantities))
             for row in np.flatnonzero(~np.isfinite(self._counts))[:1]:
                 raise table.at(row, self._column).error("missing")
+            if self._column in table.periods and not reading.unit:
+                raise self.doubt("periods of any length; give step_s, or save to_timestamp()")
             if self._column not in table.durations:
                 self._unit = SECONDS_IN[reading.unit or self._unit_name(heading)]
         elif self.kind == "clock" and first.count(":") == 1 and re.search(r"\bmm?:ss", heading):
