@@ -3,10 +3,11 @@
 Found by a model that tested the fix of stale classes. After a trial call had changed an object with two names, `ACTIVE is STRICT` was false in the
 controllers, the detector was off, and the verdict turned from `broken` to `held`. The last release, which sent no state, had it right.
 
-**Open.** Two globals that name one object are now sent as one. An object that a list or another object also holds still arrives twice, if it has changed since the import.
+**Cause.** Each global that differed from a fresh import was pickled and set by itself.
 
-**Cause.** Each global that differs from a fresh import is pickled and set by itself. One pickle of all would keep them together, but a C library
-among them pickles and does not load, and would take the rest with it. That was reasoned, not built. The fix stays, as without it every changed
-threshold is unseen in a live run.
+**Fix.** Values that share any mutable object, by the pickler's own memo, are compared and sent as one. The class is one of them, so an object that a cell
+imported by name stays its module's. An object that only a closure or an installed package also holds can still arrive twice.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_a_changed_object_is_still_one_object_in_a_live_run`; its second case is a strict xfail.
+**What failed.** Joining only the globals that are one object missed an object in a list. One pickle of everything would fail whole for one C library.
+
+**Test.** `tests/firmware/test_plug_in_code.py`: `test_a_changed_object_is_still_one_object_in_a_live_run`, `test_a_cells_class_shares_its_objects_with_their_module`.

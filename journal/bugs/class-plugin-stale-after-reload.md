@@ -13,7 +13,7 @@ is never done. A copied Struct had also lost its constants and options. Importin
 user's own class is there and unchanged, it runs itself. Dropping the cache alone would have left `module.LIMIT = 2` unseen by live runs.
 **Cost.** A file that loads a model does so once for each call, and a module's globals are pickled at each `build`.
 
-A second tester saw a module get its flag `loaded` without the C library that the flag stood for. The modules' state now goes whole or not at all.
+A second tester saw a module get its flag `loaded` without the C library that the flag stood for. [What cannot be pickled](one-unpicklable-global-drops-all-changes.md) has its own file.
 
 **Test.** `tests/firmware/test_plug_in_code.py`: `test_an_imported_class_runs_as_it_is_in_memory`, `test_a_file_is_run_afresh_with_what_it_imports`.
 For the failed attempt: `test_an_imported_class_is_its_modules_own_and_no_copy`, `test_a_cells_struct_keeps_its_constants_and_options`.

@@ -1,7 +1,11 @@
-# `compare` of a live run takes an edit to a plug-in's import for the attack's harm
+# `compare` of a live run took an edit to a plug-in's import for the attack's harm
 
 Found by a model that tested the fixes to the pages. It gave 10.5 V before the hijack had begun.
 
-**Open.** No fix was tried. The run's mark has a digest of the plug-in's own file alone. A sweep already follows imports, and the mark could do the same.
+**Cause.** The run's mark had a digest of the plug-in's own file alone.
 
-**Test.** The strict xfail `tests/report/test_compare.py::test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark`.
+**Fix.** The digest covers the local modules that its import statements reach, as a sweep's does. `compare` loads the plug-ins first, since one may add to the import path.
+
+**Cost.** Hosts with different versions of such a module now refuse each other.
+
+**Test.** `tests/report/test_compare.py::test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark`.

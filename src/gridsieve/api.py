@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from pathlib import Path
@@ -16,6 +17,7 @@ from gridsieve import notebook, plugins, recording
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders
+from gridsieve.runfolder.mark import plug_in_digests
 from gridsieve.scenario.files import Options
 from gridsieve.scenario.model import Scenario
 from gridsieve.scenario.place import Place
@@ -153,7 +155,6 @@ def save(scenario: Source, path: str | Path) -> None:
         folders.publish(path.with_name(name), content)
 
 
-@plugins.afresh()
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -170,16 +171,18 @@ def run(
     Without ``out``, the folder lasts until Python exits, and gets no report unless asked.
     ``drive_rig`` allows it to write setpoints to the device that the scenario's ``[rig]`` names.
     """
-    folder = notebook.folder(out)
-    recording.record(
-        resolve(scenario),
-        folder,
-        engine=engine,
-        slowdown=slowdown,
-        workers=workers,
-        progress=progress,
-        drive_rig=drive_rig,
-    )
+    folder, scenario = notebook.folder(out), resolve(scenario)
+    specs = plugins.specs(scenario)
+    with plugins.afresh((specs, plug_in_digests(specs))) if specs else nullcontext():
+        recording.record(
+            scenario,
+            folder,
+            engine=engine,
+            slowdown=slowdown,
+            workers=workers,
+            progress=progress,
+            drive_rig=drive_rig,
+        )
     result = open_run(folder, workers=workers)
     result.save()
     if out is not None if report is None else report:
@@ -187,7 +190,6 @@ def run(
     return result
 
 
-@plugins.afresh()
 def compare(
     first: Source | Run,
     second: str | Path | Run | None = None,

@@ -5,25 +5,40 @@ import hashlib
 import os
 import sys
 from contextlib import ExitStack, suppress
+from functools import cache, partial
 from importlib.machinery import ModuleSpec, PathFinder
+from importlib.metadata import Distribution
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 _INSTALLED = {"site-packages", "dist-packages"}
 
 changes = ExitStack()  # that plug-ins have made to this process's modules; closing it undoes them
 
 
+def is_source(name: str, file: object) -> bool:
+    """Whether a module is Python source from outside the standard library and gridsieve."""
+    theirs = name.partition(".")[0] in {*sys.stdlib_module_names, __package__}
+    return not theirs and isinstance(file, str) and file.endswith(".py") and os.path.isfile(file)
+
+
 def is_local(name: str, file: object) -> bool:
-    """Whether a module is Python source from outside the standard library and all packages."""
+    """Whether it is also from outside all installed packages."""
+    path = Path(str(file))
     return (
-        name.partition(".")[0] not in {*sys.stdlib_module_names, __package__}
-        and isinstance(file, str)
-        and file.endswith(".py")
-        and os.path.isfile(file)
-        and _INSTALLED.isdisjoint(Path(file).parts)
+        _INSTALLED.isdisjoint(path.parts)
+        and is_source(name, file)
+        and not any(path in _installed_in(folder) for folder in path.parents)
     )
+
+
+@cache
+def _installed_in(folder: Path) -> set[Path]:
+    """The files of packages in a folder such as ``pip install --target`` fills."""
+    found = map(Distribution.at, folder.glob("*.dist-info")) if os.access(folder, os.R_OK) else []
+    return {folder / file for package in found for file in package.files or ()}
 
 
 def local_modules() -> dict[str, ModuleType]:
@@ -48,14 +63,16 @@ def drop(name: str) -> None:
         delattr(sys.modules[parent], last)
 
 
-def replace(owner: object, name: str, value: object) -> None:
-    """Set an attribute of a module, class or function, as one of the `changes`."""
-    if hasattr(owner, name):
-        old = getattr(owner, "__dict__", {}).get(name, getattr(owner, name))
-        changes.callback(setattr, owner, name, old)
+def replace(owner: Any, name: Any, value: object) -> None:
+    """Set an item or an attribute, as one of the `changes`."""
+    if isinstance(owner, dict | list):
+        put, take = owner.__setitem__, owner.__delitem__
+        old = [owner[name]] if isinstance(owner, list) or name in owner else []
     else:
-        changes.callback(delattr, owner, name)
-    setattr(owner, name, value)
+        put, take = partial(setattr, owner), partial(delattr, owner)
+        old = [vars(owner).get(name, getattr(owner, name))] if hasattr(owner, name) else []
+    put(name, value)
+    changes.callback(put if old else take, name, *old)
 
 
 def local_imports(file: Path) -> dict[str, Path]:
@@ -77,17 +94,22 @@ def digest(name: str) -> str | None:
     return hashlib.sha256(Path(str(spec.origin)).read_bytes()).hexdigest()
 
 
+def parsed(file: Path) -> ast.Module:
+    with suppress(OSError, SyntaxError):  # importing it says what is wrong
+        return ast.parse(file.read_bytes())
+    return ast.Module([], [])
+
+
 def _named(file: Path, package: str | None) -> set[str]:
     """Each name that may be a module, with its parents."""
     names = []
-    with suppress(OSError, SyntaxError):  # importing it says what is wrong
-        for node in ast.walk(ast.parse(file.read_bytes())):
-            if isinstance(node, ast.Import):
-                names += [alias.name for alias in node.names]
-            elif isinstance(node, ast.ImportFrom):
-                with suppress(ImportError):  # a relative one that reaches above its package
-                    base = resolve_name("." * node.level + (node.module or ""), package)
-                    names += [f"{base}.{alias.name}" for alias in node.names]
+    for node in ast.walk(parsed(file)):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            with suppress(ImportError):  # a relative one that reaches above its package
+                base = resolve_name("." * node.level + (node.module or ""), package)
+                names += [f"{base}.{alias.name}" for alias in node.names]
     return {name.rsplit(".", cut)[0] for name in names for cut in range(name.count(".") + 1)}
 
 

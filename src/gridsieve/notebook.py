@@ -55,9 +55,9 @@ def without_folder(text: str) -> str:
 
 
 def _as_file(plug_in: type) -> str:
-    from gridsieve import pickling
+    from gridsieve import classes
 
-    source = pickling.as_source(plug_in)
+    source = classes.as_source(plug_in)
     path = Path(_session().name, f"cell-{source.fingerprint[:16]}.py")
     folders.publish(path, source.text, sync=False)
     return f"{path}:{plug_in.__name__}"

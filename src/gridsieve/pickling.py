@@ -1,156 +1,83 @@
-"""A plug-in's class as a file: the one form that reaches other processes and machines.
+"""Copies of Python's objects for other processes, and fingerprints to compare them by."""
 
-A class that can be imported is, and so are the modules that any class uses. The file then sets
-whatever the user's own modules hold that an import does not give, such as a changed global.
-"""
-
-import base64
 import dis
 import functools
 import hashlib
-import importlib
 import inspect
 import io
-import keyword
-import pickle
+import pickletools
 import re
 import sys
 from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
+from ctypes import CDLL
+from enum import Enum
+from math import inf
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
 
 import cloudpickle  # type: ignore[import-untyped]
 import msgspec
+import numpy as np
 
 from gridsieve import imports
-from gridsieve.errors import InputError
+from gridsieve.attacks import Attack
+from gridsieve.control.policy import Policy
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
-_CACHED = type(functools.cache(print))
+CACHED = type(functools.cache(print))
 _STRUCT_OPTIONS = (
     *("frozen", "eq", "order", "array_like", "omit_defaults", "forbid_unknown_fields"),
     *("tag", "tag_field", "dict", "weakref"),
 )
-
-Names = tuple[str, ...]  # of a module, and of the attributes that lead from it to a value
-
-_originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
+_IMMUTABLE = str, bytes, tuple, frozenset, CodeType, np.dtype
+_NAMED = type, FunctionType, BuiltinFunctionType, ModuleType, Enum
 
 
-class Source(NamedTuple):
-    text: bytes
-    fingerprint: str  # the same for the same class and globals, in any process
-
-
-class _Copy(NamedTuple):
+class Copy(NamedTuple):
     pickled: bytes
-    fingerprint: str
     modules: set[str]  # that it names
+    objects: dict[int, object]  # by id: those in it that would differ from a second copy
 
 
-def as_source(plug_in: type) -> Source:
-    """The class as it is now, with the globals that it uses."""
-    try:
-        copy = _copy(plug_in)
-    except Exception as error:
-        cause = f"it cannot be sent to the controllers: {error}"
-        raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
-    _originals[copy.fingerprint] = plug_in
-    modules = copy.modules & imports.local_modules().keys()
-    state = _state(modules)
-    named = sorted(name for name in copy.modules if all(map(_is_name, name.split("."))))
-    folders = [str(Path(path).resolve()) for path in sys.path]
-    lines = [
-        "import sys",
-        f"sys.path += [path for path in {folders!r} if path not in sys.path]",
-        *(f"if False: import {name}" for name in named),  # for a sweep to find and watch
-        f"from {__name__} import load",
-        f"{plug_in.__name__} = load({base64.b64encode(pickle.dumps((copy, state)))!r})\n",
-    ]
-    fingerprints = sorted((names, one.fingerprint) for aliases, one in state for names in aliases)
-    return Source("\n".join(lines).encode(), _fingerprint([copy.fingerprint, fingerprints]))
+class TooLarge(Exception):
+    pass
 
 
-def load(encoded: bytes) -> Any:
-    """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
-    copy, state = pickle.loads(base64.b64decode(encoded))
-    differing = list(_differing(state))
-    try:
-        values = [(places, pickle.loads(one.pickled)) for places, one in differing]
-    except Exception:
-        values = []  # one of them cannot come here, and half a state could be unsound
-    for places, value in values:
-        for owner, name in places:
-            if _own(owner).get(name, copy) is not value:  # as None or an Enum's member may be
-                imports.replace(owner, name, value)
-    original = _originals.get(copy.fingerprint)
-    return original if _is_same(original, copy) else pickle.loads(copy.pickled)
+class _Buffer(io.BytesIO):
+    room: float = inf
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self.room:
+            raise TooLarge
+        return super().write(data)
 
 
-def _differing(
-    state: list[tuple[list[Names], _Copy]],
-) -> Iterator[tuple[list[tuple[object, str]], _Copy]]:
-    """Each object that this process lacks, with all the places that are to hold it."""
-    for aliases, copy in state:
-        places: list[tuple[object, str]] = []
-        for module, *owners, name in aliases:
-            with suppress(AttributeError):  # its file was edited
-                owner = functools.reduce(getattr, owners, importlib.import_module(module))
-                places.append((owner, name))
-        if not all(_is_same(_own(owner).get(name), copy) for owner, name in places):
-            yield places, copy
+class _Globals(NamedTuple):
+    """Loads as a module's own globals."""
+
+    module: ModuleType
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return vars, (self.module,)
 
 
-def _state(modules: set[str]) -> list[tuple[list[Names], _Copy]]:
-    """What these local modules hold, and those that they import. Of what cannot be pickled, such
-    as a lock, only the type is kept."""
-    local = imports.local_modules()
-    reached = (imports.local_imports(Path(str(local[name].__file__))) for name in modules)
-    found: dict[int, tuple[list[Names], object]] = {}
-    for module in sorted(modules.union(*reached) & local.keys()):
-        for names, value in _values(local[module], (module,)):
-            found.setdefault(id(value), ([], value))[0].append(names)
-    state = []
-    for aliases, value in found.values():
-        try:
-            state.append((aliases, _copy(value)))
-        except Exception:
-            state.append((aliases, _Copy(b"", type(value).__qualname__, set())))
-    return state
-
-
-def _values(owner: object, names: Names) -> Iterator[tuple[Names, object]]:
-    for name, value in _own(owner).items():
-        home = isinstance(value, type | FunctionType) and (value.__module__, value.__qualname__)
-        if home == (names[0], ".".join([*names[1:], name])):
-            yield from _values(value, (*names, name))
-        elif isinstance(owner, FunctionType) or not name.startswith("__"):
-            yield (*names, name), value
-
-
-def _own(owner: object) -> dict[str, Any]:
-    if isinstance(owner, FunctionType):
-        return {"__code__": owner.__code__, "__defaults__": owner.__defaults__}
-    return dict(vars(owner))
-
-
-def _is_same(value: object, copy: _Copy) -> bool:
-    try:
-        return _fingerprint(value) == copy.fingerprint
-    except Exception:
-        return type(value).__qualname__ == copy.fingerprint
-
-
-def _copy(value: object) -> _Copy:
+def copy(value: object, most_bytes: float = inf) -> Copy:
     copier = _Copier()
+    copier.file.room = most_bytes
     copier.dump(value)
-    return _Copy(copier.file.getvalue(), _fingerprint(value), copier.modules)
+    inside = (one for _, one in copier.memo.copy().values() if not copier.library_name(one))
+    objects = {id(one): one for one in inside if not isinstance(one, _IMMUTABLE + _NAMED)}
+    return Copy(copier.file.getvalue(), copier.modules, objects)
 
 
-def _fingerprint(value: object) -> str:
+def words(pickled: bytes) -> set[str]:
+    """Each name that a pickle may use."""
+    texts = (text for _, text, _ in pickletools.genops(pickled) if isinstance(text, str))
+    return {word for text in texts for word in text.split(".") if word.isidentifier()}
+
+
+def fingerprint(value: object) -> str:
+    """The same for equal objects that share the same parts, in any process."""
     canonical = _Canonical()
     canonical.dump(value)
     return hashlib.sha256(canonical.file.getvalue()).hexdigest()
@@ -160,12 +87,21 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     """Its classes load as new ones. cloudpickle's would be merged into the user's own."""
 
     def __init__(self) -> None:
-        self.file = io.BytesIO()
+        self.file = _Buffer()
         self.modules: set[str] = set()  # that it names
+        self._library = functools.cache(_library_objects)
         super().__init__(self.file)
 
+    def library_name(self, value: object) -> str | None:
+        """If it is a library's own object, as the generator behind ``random.gauss`` is."""
+        return self._library(type(value).__module__).get(id(value))
+
     def reducer_override(self, value: object) -> Any:
-        if isinstance(value, _CACHED) and value.__module__ == "__main__":  # else sent by name
+        if not isinstance(value, _NAMED) and (name := self.library_name(value)):
+            return getattr, (sys.modules[type(value).__module__], name)
+        if isinstance(value, CDLL):  # cloudpickle takes it, but cannot load it again
+            raise TypeError(f"cannot pickle the C library {value._name}")
+        if isinstance(value, CACHED) and value.__module__ == "__main__":  # else sent by name
             return _make_cached, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, CodeType):
             self.modules.update(_imported_by(value))
@@ -173,6 +109,10 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is NotImplemented:
             named = value.__name__ if isinstance(value, ModuleType) else None
             self.modules.add(str(named or getattr(value, "__module__", "")))
+        elif isinstance(value, FunctionType) and (home := _home(value)):
+            make, (code, _, *arguments), (state, slots), *rest = reduced
+            slots |= {"__globals__": {}, "_cloudpickle_submodules": []}
+            return make, (code, _Globals(home), *arguments), (state, slots), *rest
         if reduced is NotImplemented or not isinstance(value, type):
             return reduced
         if issubclass(value, msgspec.Struct):
@@ -200,6 +140,25 @@ class _Canonical(_Copier):
         return None
 
 
+def _library_objects(name: str) -> dict[int, str]:
+    """The names of a module's globals by their ids, unless it is the user's own."""
+    held = (
+        {} if name in ("builtins", "__main__") else getattr(sys.modules.get(name), "__dict__", {})
+    )
+    own = imports.is_local(name, held.get("__file__")) or any(
+        isinstance(one, type) and one.__module__ == name and issubclass(one, (Policy, Attack))
+        for one in held.values()
+    )
+    return {} if own else {id(one): key for key, one in held.items() if not key.startswith("__")}
+
+
+def _home(function: FunctionType) -> ModuleType | None:
+    """The module, if it can be imported, whose globals even a copy of the function must use."""
+    name = function.__globals__.get("__name__", "__main__")
+    module = None if name == "__main__" else sys.modules.get(name)
+    return module if module and module.__spec__ and vars(module) is function.__globals__ else None
+
+
 def _imported_by(code: CodeType) -> Iterator[str]:
     """The modules that a function's import statements name, or may name."""
     module = ""
@@ -208,10 +167,6 @@ def _imported_by(code: CodeType) -> Iterator[str]:
             yield (module := step.argval)
         elif step.opname == "IMPORT_FROM":
             yield f"{module}.{step.argval}"
-
-
-def _is_name(word: str) -> bool:
-    return word.isidentifier() and not keyword.iskeyword(word)
 
 
 def _make_cached(function: FunctionType, parameters: dict[str, Any]) -> object:

@@ -5,6 +5,7 @@ import os
 import select
 import signal
 import sys
+import threading
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -73,21 +74,47 @@ def load(spec: str, base_class: type[T]) -> type[T]:
     return found
 
 
-def forget() -> None:
-    """Have each file run afresh, with what it imports and reads, as a live run's processes do."""
-    _run.cache_clear()
-    _ending.cache_clear()
-    imports.changes.close()
+class _Turns:
+    """Plug-ins change the modules of the whole process, so calls with different ones take turns."""
+
+    def __init__(self) -> None:
+        self.changed = threading.Condition()
+        self.threads: list[int] = []  # of the calls that have the turn
+        self.key: object = None  # what they run
+
+    def forget(self) -> None:
+        _run.cache_clear()
+        _ending.cache_clear()
+        imports.changes.close()
+        self.key = None
+
+
+_turns = _Turns()
+os.register_at_fork(after_in_child=lambda: _Turns.__init__(_turns))
 
 
 @contextmanager
-def afresh() -> Iterator[None]:
-    """For a call of the API, which leaves none of the plug-ins' modules among the caller's."""
-    forget()
+def afresh(key: object = None, *, keep: bool = False) -> Iterator[None]:
+    """Have each file run afresh in this block, with what it imports and reads, as a live run's
+    processes do. Unless it is to `keep` them, none of their modules stays among the caller's.
+
+    Blocks with the same `key` run the same code, and share it.
+    """
+    key, thread = key or object(), threading.get_ident()
+    with _turns.changed:
+        _turns.changed.wait_for(lambda: _turns.key == key or {*_turns.threads} <= {thread})
+        if _turns.key != key:
+            _turns.forget()
+        _turns.key = key
+        _turns.threads.append(thread)
     try:
         yield
     finally:
-        forget()
+        with _turns.changed:
+            _turns.threads.remove(thread)
+            if not keep and {*_turns.threads} <= {thread}:
+                _turns.forget()
+            _turns.changed.notify_all()
 
 
 def failure(spec: str, exception: BaseException) -> SimulatorError:
@@ -120,8 +147,10 @@ def _ending(path: Path, source: bytes) -> str | None:
         survived = os.read(reader, 1)
     finally:
         os.close(reader)
-        os.kill(child, signal.SIGKILL)
-        status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        status = None
+        with suppress(ProcessLookupError, ChildProcessError):  # where SIGCHLD is ignored
+            os.kill(child, signal.SIGKILL)
+            status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
     return None if survived else workers.ending(status)
 
 

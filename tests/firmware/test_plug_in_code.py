@@ -164,22 +164,208 @@ def library():
     assert script(body, engine="live") == "[7.0]"
 
 
+MODES = """
+import threading
+
+class Mode:
+    calls = 0
+
+STRICT = ACTIVE = Mode()
+LOOSE = Mode()
+MODES = [STRICT, LOOSE]
+GUARDED = Mode()
+GUARDED.lock, GUARDED.limits = threading.Lock(), {"lock": threading.Lock(), "most": 1}
+"""
+# The class as a live run's processes get it: from its file, in a new interpreter.
+ELSEWHERE = """
+import subprocess
+
+def elsewhere(policy):
+    spec = gridsieve.build(TABLES, policy=policy).control.policy
+    code = f'''
+import types; from gridsieve import plugins
+own = types.SimpleNamespace(record=lambda name, value: print(value))
+policy = plugins.load({spec!r}, object); policy.judge(policy, own, None)'''
+    done = subprocess.run([sys.executable, "-c", code], text=True, capture_output=True)
+    return done.stdout or done.stderr.strip().splitlines()[-1]
+"""
+
+
 @pytest.mark.serial
-@pytest.mark.parametrize(
-    "same",
-    [
-        "ACTIVE is STRICT",
-        pytest.param(
-            "MODES[0] is STRICT",
-            marks=pytest.mark.xfail(strict=True, reason="each global is pickled by itself"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("same", ["ACTIVE is STRICT", "MODES[0] is STRICT"])
 def test_a_changed_object_is_still_one_object_in_a_live_run(script, tmp_path, same):
-    modes = "class Mode: calls = 0\nSTRICT = ACTIVE = Mode(); MODES = [STRICT]\n"
-    (tmp_path / "detector.py").write_text(modes + DETECTOR.replace("* LIMIT", f"* ({same})"))
+    (tmp_path / "detector.py").write_text(MODES + DETECTOR.replace("* LIMIT", f"* ({same})"))
     body = "import detector; detector.ACTIVE.calls += 1; print(used(detector.Mine))"
     assert script(body, engine="live") == "[1.0]"
+
+
+@pytest.mark.parametrize(
+    "change, value",
+    [
+        ("ACTIVE = detector.LOOSE", "7 * (ACTIVE is MODES[1] is LOOSE)"),
+        ("GUARDED.calls = 7", "GUARDED.calls"),
+        ("GUARDED.limits['most'] = 7", "GUARDED.limits['most']"),
+        ("GUARDED.mode = detector.STRICT", "7 * (GUARDED.mode is MODES[0])"),
+    ],
+)
+def test_a_change_beside_a_lock_or_of_a_shared_object_arrives(script, tmp_path, change, value):
+    (tmp_path / "detector.py").write_text(MODES + DETECTOR.replace("* LIMIT", f"* {value}"))
+    body = f"import detector; detector.{change}; print(elsewhere(detector.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+
+
+WRAPPED = """
+import functools
+MODEL = None
+
+class Wrapped(Mine):
+    @WRAPPER
+    def factor(*_):
+        return 1 * LIMIT * MODEL
+
+    def judge(self, own, neighbor):
+        global MODEL
+        MODEL = 1
+        factor = object.__new__(Wrapped).factor
+        own.record("limit", factor() if callable(factor) else factor)
+"""
+
+
+@pytest.mark.parametrize("wrapper", ["property", "classmethod", "staticmethod", "functools.cache"])
+def test_a_wrapped_method_keeps_its_code_and_its_modules_globals(script, tmp_path, wrapper):
+    (tmp_path / "detector.py").write_text(DETECTOR + WRAPPED.replace("WRAPPER", wrapper))
+    body = "import detector as d; d.LIMIT = 7; edit('detector.py', '1 * LIMIT', '2 * LIMIT')"
+    assert script(ELSEWHERE, body, "print(elsewhere(d.Wrapped))") == "7"
+
+
+@pytest.mark.parametrize(
+    "imported, draw",
+    [
+        ("from random import gauss, seed", "gauss(0, 1)"),
+        ("import numpy; from numpy.random import rand; seed = numpy.random.seed", "rand()"),
+        ("from numpy.random import seed; from scipy.stats import norm", "norm.rvs()"),
+    ],
+)
+def test_a_librarys_generator_stays_the_librarys(script, tmp_path, imported, draw):
+    detector = DETECTOR.replace("self.FACTOR * LIMIT", f"(seed(3) or {draw})")
+    (tmp_path / "detector.py").write_text(f"{imported}{detector}")
+    body = f"import detector as d; print(float(elsewhere(d.Mine)) == (d.seed(3) or d.{draw}))"
+    assert script(ELSEWHERE, body) == "True"
+
+
+def test_large_data_is_sent_only_if_the_run_can_use_it(script, tmp_path):
+    data = "TRAINING = bytes(10**7); MODEL = b''\ndef train(): return TRAINING[: 2 * 10**6]\n"
+    (tmp_path / "detector.py").write_text(data + DETECTOR.replace("* LIMIT", "* len(MODEL)"))
+    body = """
+        import detector
+        detector.MODEL = detector.train()
+        file = gridsieve.build(TABLES, policy=detector.Mine).control.policy.rpartition(":")[0]
+        print(Path(file).stat().st_size // 10**6, elsewhere(detector.Mine))
+    """
+    assert script(ELSEWHERE, body) == "2 2000000"
+
+
+def test_a_cells_class_shares_its_objects_with_their_module(script, tmp_path):
+    (tmp_path / "modes.py").write_text(MODES + "def is_strict(mode): return mode is STRICT")
+    cell = DETECTOR.replace("* LIMIT", "* 7 * is_strict(STRICT)")
+    body = "from modes import STRICT, is_strict; print(elsewhere(Mine))"
+    assert script(ELSEWHERE, cell, body) == "7"
+
+
+LOADERS = {
+    "flag": """
+loaded, libc = False, None
+def library():
+    global loaded, libc
+    if not loaded:
+        loaded, libc = True, ctypes.CDLL(None)
+    return libc
+""",
+    "dict": """
+cache = {}
+def library(name=None):
+    if name not in cache:
+        cache[name] = ctypes.CDLL(name)
+    return cache[name]
+""",
+    "object": """
+class Holder:
+    def __init__(self):
+        self.loaded, self.libc = False, None
+    def __call__(self):
+        if not self.loaded:
+            self.loaded, self.libc = True, ctypes.CDLL(None)
+        return self.libc
+library = Holder()
+""",
+}
+
+
+@pytest.mark.parametrize("loader", LOADERS)
+def test_a_library_that_is_loaded_again_takes_no_other_change_with_it(script, tmp_path, loader):
+    detector = DETECTOR.replace("* LIMIT", "* library().abs(-LIMIT)")
+    (tmp_path / "detector.py").write_text(f"import ctypes\n{LOADERS[loader]}{detector}")
+    body = "import detector as d; d.library(); d.LIMIT = 7; print(elsewhere(d.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+
+
+@pytest.mark.parametrize("change", ["d.libc = ctypes.CDLL(None)", "d.set_up(7)"])
+def test_what_can_be_neither_sent_nor_made_anew_is_refused_by_name(script, tmp_path, change):
+    set_up = "def set_up(most):\n    global libc, LIMIT; libc, LIMIT = ctypes.CDLL(None), most"
+    (tmp_path / "detector.py").write_text(f"import ctypes\nlibc = None\n{DETECTOR}{set_up}")
+    body = f"import ctypes, detector as d; {change}; print(elsewhere(d.Mine))"
+    assert "detector.libc has changed since its import" in script(ELSEWHERE, body)
+
+
+def test_the_globals_of_an_installed_plug_in_arrive_too(script, tmp_path):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "detector.py").rename(tmp_path / "site-packages/detector.py")
+    body = "sys.path.append('site-packages'); import detector as d; d.LIMIT = 7"
+    assert script(ELSEWHERE, body, "print(elsewhere(d.Mine))") == "7"
+
+
+def test_runs_in_two_threads_each_get_their_own_globals(script):
+    """The first is held between loading its plug-in and running it, while the second tries."""
+    body = """
+        import threading, detector
+        from gridsieve import recording
+
+        scenarios, found = [], {}
+        for detector.LIMIT in (2.0, 3.0, 4.0):
+            scenarios.append(gridsieve.build(TABLES, policy=detector.Mine))
+
+        def run(number):
+            scores = gridsieve.run(scenarios[number], engine=ENGINE).table("scores")
+            found[number] = scores["value"].unique().to_pylist()
+
+        def precheck(*args, real=recording.precheck, **keys):
+            real(*args, **keys)
+            if threading.current_thread() is not second:
+                second.start()
+                second.join(2)
+
+        recording.precheck, second = precheck, threading.Thread(target=run, args=[1])
+        run(0)
+        second.join()
+        print(found[0], found[1], detector.LIMIT)
+    """
+    assert script(body) == "[2.0] [3.0] 4.0"
+
+
+def test_a_package_that_pip_put_in_a_folder_of_its_own_is_not_imported_twice(script, tmp_path):
+    (tmp_path / "library-1.dist-info").mkdir()
+    (tmp_path / "library-1.dist-info/RECORD").write_text("library.py,,")
+    for name in ("library", "tuning"):
+        (tmp_path / f"{name}.py").touch()
+    (tmp_path / "detector.py").write_text(f"import library, tuning\n{DETECTOR}")
+    body = "used('detector.py:Mine'); print('library' in sys.modules, 'tuning' in sys.modules)"
+    assert script(body) == "True False"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_caller_may_ignore_its_childrens_ends(script, engine):
+    body = "import signal; signal.signal(signal.SIGCHLD, signal.SIG_IGN)"
+    assert script(body, "print(used('detector.py:Mine'))", engine=engine) == "[1.0]"
 
 
 def test_a_file_is_run_afresh_with_what_it_imports(script):
@@ -319,6 +505,19 @@ def test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed(scrip
     assert "holds another sweep" in script(source, wrapped, SWEEP, changed)
 
 
+def test_a_sweep_resumes_whatever_its_class_does_not_use(script, tmp_path):
+    unused = """
+import enum, time
+from random import gauss
+T = time.time()
+KINDS = set(enum.Enum("Kind", "A B C D E"))
+"""
+    (tmp_path / "detector.py").write_text(unused + DETECTOR.replace("LIMIT)", "gauss(1, 0))"))
+    for seeds in (1, 2):
+        body = f"import detector; print(swept(detector.Mine, {seeds}))"
+        assert script(SWEEP, body) == str(seeds - 1)
+
+
 def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(script, tmp_path):
     (tmp_path / "tuning").mkdir()
     (tmp_path / "tuning/__init__.py").write_text("from .values import LIMIT")
@@ -329,6 +528,15 @@ def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(scri
     assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "1"
     (tmp_path / "tuning/values.py").write_text("LIMIT = 3.0")
     assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
+
+
+@pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0", "edit('tuning.py', '2.0', '3.0')"])
+def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, tmp_path, change):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    assert script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 1))") == "0"
+    resumed = script(SWEEP, "print(swept('detector.py:Mine', 2))")
+    assert "holds another sweep" in resumed if change else resumed == "1"
 
 
 def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):

@@ -198,7 +198,6 @@ def test_a_twin_has_no_gate_to_fail(tmp_path):
     assert not gridsieve.open_run(twin.folder).verdict.gate
 
 
-@pytest.mark.xfail(strict=True, reason="a run's mark has only the plug-in's own file")
 def test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     (tmp_path / "mine.py").write_text("import mine_tuning")

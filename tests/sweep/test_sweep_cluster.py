@@ -15,6 +15,7 @@ import pytest
 import gridsieve
 from gridsieve.tools import sweep
 from gridsieve.tools.sweep import pools, trial
+from gridsieve.tools.sweep.plan import SweepPlan
 
 # The first worker to make a controller says who it is, and hangs there until it is killed.
 STALLING = """
@@ -124,6 +125,29 @@ def test_a_worker_with_another_version_of_an_imported_file_refuses(shell, monkey
         trial.attempt_elsewhere(
             trial.SweepJob(scenario, {}, trial.build(), {}, imported, ""), shell.folder
         )
+
+
+READING = """
+from pathlib import Path
+from gridsieve.control.screened import Screened
+
+assert Path(__file__).with_name("model.txt").read_text() == "1"
+
+class Mine(Screened):
+    pass
+"""
+
+
+def test_a_worker_finds_the_data_beside_a_plug_in_and_refuses_another_version(shell):
+    (model := shell.folder / "model.txt").write_text("1")
+    (shell.folder / "mine.py").write_text(READING)
+    given = {"control.policy": f"{shell.folder}/mine.py:Mine", "control.options.model": str(model)}
+    plan = SweepPlan(shell.folder / "small.toml", 1, {}, given, print)
+    job = plan.job(plan.cells()[0])
+    assert trial.attempt_elsewhere(job, shell.folder).status == "held"
+    model.write_text("2")
+    with pytest.raises(gridsieve.InputError, match=r"another version of .*model\.txt"):
+        trial.attempt_elsewhere(job, shell.folder)
 
 
 def test_no_wait_is_endless(shell, cluster, monkeypatch):

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+from gridsieve import imports
+
 
 class Mark(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What is empty is not known: before the roll call, or in the records of an older release."""
@@ -13,7 +15,7 @@ class Mark(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     run: str = ""  # as in run.json, and in hex what each frame of its log says
     hosts: list[str] = []  # their names; a virtual run has none
     version: str = ""
-    plug_ins: dict[str, str] = {}  # the digest of each one's file, by ``file.py:Class``
+    plug_ins: dict[str, str] = {}  # the digest of each one's code, by ``file.py:Class``
     secret: str = ""  # a check value, which does not give the secret away
 
 
@@ -41,11 +43,12 @@ def _differ(ours: object, theirs: object) -> bool:
 
 
 def plug_in_digests(specs: Iterable[str]) -> dict[str, str]:
-    """Without each one's folder, which may differ from host to host."""
+    """Of each file and the local modules that it imports. Its folder may differ between hosts."""
     digests: dict[str, str] = {}
     for spec in specs:
         name, file = Path(spec).name, Path(spec.rpartition(":")[0])
         if file.is_file():  # one that is missing is refused by whoever loads it
             namesakes = digests.get(name, "").encode()
-            digests[name] = hashlib.sha256(namesakes + file.read_bytes()).hexdigest()
+            code = b"".join(map(Path.read_bytes, [file, *imports.local_imports(file).values()]))
+            digests[name] = hashlib.sha256(namesakes + code).hexdigest()
     return digests

@@ -10,6 +10,7 @@ from msgspec import structs
 from gridsieve import api, plugins
 from gridsieve.errors import InputError
 from gridsieve.judge import hosts
+from gridsieve.precheck import load_plug_ins
 from gridsieve.runfolder.mark import Mark, difference, plug_in_digests
 from gridsieve.scenario import Scenario
 from gridsieve.tools.compare import shifts
@@ -71,5 +72,7 @@ class Twins(NamedTuple):
 
 def _has_todays_mark(run: api.Run) -> bool:
     mark = hosts.read(run.folder, []).mark
-    today = Mark(version=build(), plug_ins=plug_in_digests(plugins.specs(run.scenario)))
+    with plugins.afresh():
+        load_plug_ins(run.scenario)  # one may add to the import path
+        today = Mark(version=build(), plug_ins=plug_in_digests(plugins.specs(run.scenario)))
     return mark is not None and difference(today, mark) is None

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -52,7 +53,6 @@ class Sweep:
         return exit_code({found for name in columns for found in self.table[name].to_pylist()})
 
 
-@plugins.afresh()
 def run(
     scenario: Source,
     out: str | Path | None = None,
@@ -74,9 +74,10 @@ def run(
     if scheduler is not None and workers is not None:
         raise InputError("--workers is for this machine's cores; a cluster brings its own")
     folder = notebook.folder(out)
-    plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify)
-    cells = plan.cells()
-    with open_ledger(folder, plan.identity) as ledger:
+    with ExitStack() as loaded, ExitStack() as files:
+        loaded.enter_context(plugins.afresh())
+        plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify)
+        cells, ledger = plan.cells(), files.enter_context(open_ledger(folder, plan.identity))
         outcomes = {cell: ledger.finished[cell] for cell in cells if cell in ledger.finished}
         reused = len(outcomes)
         if reused:
@@ -89,6 +90,7 @@ def run(
             )
             try:
                 with opening as pool:
+                    loaded.close()  # the workers have their own plug-ins from here on
                     progress(reused, len(cells))
                     for cell, outcome in _work(plan, missing, pool):
                         if outcome.status != "inconclusive":  # those get another try next time

@@ -6,7 +6,7 @@ import math
 import os
 import shlex
 import tomllib
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,7 +20,13 @@ from gridsieve.precheck import precheck
 from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
-from gridsieve.tools.sweep.trial import SweepJob, plug_in_files, program_digests
+from gridsieve.tools.sweep.trial import (
+    SweepJob,
+    data_digests,
+    plug_in_files,
+    program_digests,
+    words_in,
+)
 from gridsieve.version import build
 
 FORMAT = 2
@@ -68,9 +74,12 @@ class SweepPlan:
         self._imports: dict[str, str] = {}
         self._plug_ins: dict[str, bytes] = {}
         self._programs: dict[str, str] = {}
+        self._data: dict[str, str] = {}
         notes: list[str] = []
+        callers = imports.local_modules()
         for variant in self.variants:
             scenario = self._first_that_runs(variant, seeds, notes.append)
+            self._data |= data_digests(scenario)
             for file, digest in program_digests(scenario).items():
                 self._programs[file] = digest
                 self._inputs.add(Path(file), digest)
@@ -80,6 +89,12 @@ class SweepPlan:
                     for name, path in imports.local_imports(Path(file)).items():
                         self._imports[name] = hashlib.sha256(read_bytes(path)).hexdigest()
                         self._inputs.add(path, self._imports[name])
+        # A module that the caller has imported runs as it is in memory, whatever its file says.
+        if held := {name: callers[name] for name in sorted(callers.keys() & self._imports)}:
+            from gridsieve import classes
+
+            source = b" ".join(self._plug_ins.values()).decode(errors="replace")
+            self._inputs.mix(classes.unsaved(held, source))
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
@@ -121,7 +136,7 @@ class SweepPlan:
         words = {word for program in scenario.programs for word in program.command}
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
         version, inputs = self.identity.version, self.identity.inputs_sha256
-        return SweepJob(scenario, sources, version, programs, self._imports, inputs)
+        return SweepJob(scenario, sources, version, programs, self._imports, inputs, self._data)
 
     def check_unchanged(self) -> None:
         """A run counts only if this passes after its end, as it may read a file at any time."""
@@ -184,7 +199,7 @@ class _Inputs:
             self.tables = _plain("scenario", tables)
         given = [self.tables, options]
         digest = hashlib.sha256(notebook.without_folder(repr(given)).encode())
-        for word in dict.fromkeys(map(notebook.without_file, _words(given))):
+        for word in dict.fromkeys(map(notebook.without_file, words_in(given))):
             name = os.path.expanduser(word.rpartition(":")[0] if ".py:" in word else word)
             for path in dict.fromkeys(folder / name for folder in folders):
                 if os.path.isfile(path):
@@ -195,25 +210,24 @@ class _Inputs:
     def add(self, path: Path, digest: str) -> None:
         """A file that only the resolved scenario names, such as a program on the PATH."""
         self._files.setdefault(path, _version(path))
-        self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
+        self.mix(digest)
+
+    def mix(self, digest: str) -> None:
+        if digest:
+            self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
 
     def check(self) -> None:
         for path, version in self._files.items():
             if _version(path) != version:
-                raise SimulatorError(f"{path} changed during the sweep, so the runs would differ")
+                raise SimulatorError(
+                    f"{path} changed during the sweep, so the runs would differ. If they write it "
+                    "themselves, name it inside a longer word, as in --log=FILE"
+                )
 
 
 def _version(path: Path) -> tuple[int, ...]:
     found = path.stat()
     return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
-
-
-def _words(value: object) -> Iterator[str]:
-    if isinstance(value, str):
-        yield value
-    elif isinstance(value, Mapping | list | tuple):
-        for item in value.values() if isinstance(value, Mapping) else value:
-            yield from _words(item)
 
 
 def _spell(values: list[object]) -> list[str]:

@@ -1,10 +1,11 @@
 """One run of a sweep, as a worker does it, and the figures that are kept of it."""
 
-import copy
 import hashlib
 import os
 import tempfile
-from functools import lru_cache
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from copy import deepcopy
 from pathlib import Path
 from statistics import median
 from typing import TYPE_CHECKING, NamedTuple
@@ -29,6 +30,7 @@ class SweepJob(NamedTuple):
     programs: dict[str, str]  # their `program_digests` where the sweep was started
     imports: dict[str, str]  # the digests of the local modules that plug-ins import, by name
     inputs: str  # a digest of all that the sweep was given
+    data: Mapping[str, str] = {}  # the `data_digests` where the sweep was started
 
 
 class RunFigures(Struct, kw_only=True):
@@ -120,8 +122,26 @@ def plug_in_files(scenario: Scenario) -> list[str]:
 def program_digests(scenario: Scenario) -> dict[str, str]:
     """Of each file that a program's command names. These do not travel with a job."""
     words = {word for program in scenario.programs for word in program.command}
-    files = (Path(word) for word in sorted(words) if os.path.isabs(word) and os.path.isfile(word))
-    return {str(file): hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
+    return _digests(filter(os.path.isabs, words))
+
+
+def data_digests(scenario: Scenario) -> dict[str, str]:
+    """The same for each file that an option names."""
+    options = [scenario.control_of(island).options for island in scenario.islands]
+    return _digests(words_in([options, [event.options for event in scenario.events]]))
+
+
+def words_in(value: object) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, Mapping | list | tuple):
+        for item in value.values() if isinstance(value, Mapping) else value:
+            yield from words_in(item)
+
+
+def _digests(words: Iterable[str]) -> dict[str, str]:
+    files = filter(os.path.isfile, sorted(words))
+    return {file: hashlib.sha256(Path(file).read_bytes()).hexdigest() for file in files}
 
 
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
@@ -145,37 +165,43 @@ def attempt(job: SweepJob, scratch: Path) -> RunFigures:
         return RunFigures.of(run.verdict, job.scenario, measure(run))
 
 
-@lru_cache(maxsize=1)
-def _begin(inputs: str) -> None:
-    """A worker of a cluster outlives a sweep, and must not keep its modules for the next."""
-    plugins.forget()
-
-
 def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
     """The same on another machine, with copies of the plug-ins that the job brought along."""
     if job.version != build():
         raise InputError(f"a worker has gridsieve {build()}, and this machine has {job.version}")
     for file, _ in job.programs.items() - program_digests(job.scenario).items():
         raise InputError(f"a worker lacks the program {file}, or has another build of it")
-    for name, digest in job.imports.items():
-        if imports.digest(name) not in (digest, None):
-            raise InputError(f"a worker has another version of {name}, which a plug-in imports")
-    _begin(job.inputs)
-    copies = {}
-    for file, content in job.plug_ins.items():
-        path = scratch / "plug-ins" / hashlib.sha256(content).hexdigest() / Path(file).name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        folders.publish(path, content)
-        copies[file] = path
+    for file, digest in job.data.items():
+        if _digests([file]).get(file, digest) != digest:
+            raise InputError(f"a worker has another version of {file}, which an option names")
+    copies = {file: _copy(job, Path(file), scratch) for file in job.plug_ins}
 
     def moved(spec: str) -> str:
         file, _, name = spec.rpartition(":")
         return f"{copies[file]}:{name}" if file else spec
 
-    scenario = copy.deepcopy(job.scenario)
+    scenario = deepcopy(job.scenario)
     scenario.control.policy = moved(scenario.control.policy)
     for island in scenario.islands:
         island.policy = island.policy and moved(island.policy)
     for event in scenario.events:
         event.attack = event.attack and moved(event.attack)
-    return attempt(job._replace(scenario=scenario), scratch)
+    with plugins.afresh(job.inputs, keep=True):  # a worker outlives a sweep
+        figures = attempt(job._replace(scenario=scenario), scratch)
+        for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
+            if imports.digest(name) not in (digest, None):
+                raise InputError(f"a worker has another version of {name}, which a plug-in imports")
+    return figures
+
+
+def _copy(job: SweepJob, file: Path, scratch: Path) -> Path:
+    """The plug-in that the job brought, among links to what this machine has in its folder."""
+    content = job.plug_ins[str(file)]
+    key = hashlib.sha256(job.inputs.encode() + bytes(file) + content).hexdigest()
+    if not (copy := scratch / "plug-ins" / key / file.name).exists():
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        for beside in set(file.parent.glob("*")) - {file}:
+            with suppress(FileExistsError):  # another thread was first
+                copy.with_name(beside.name).symlink_to(beside)
+        folders.publish(copy, content)
+    return copy

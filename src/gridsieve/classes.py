@@ -1,0 +1,242 @@
+"""A plug-in's class as a file: the one form that reaches other processes and machines.
+
+A class that can be imported is, and so are the modules that any class uses. The file then sets
+whatever the user's own modules hold that an import does not give, such as a changed global.
+"""
+
+import base64
+import importlib
+import keyword
+import pickle
+import re
+import sys
+import warnings
+from collections.abc import Hashable, Iterable, Iterator
+from contextlib import suppress
+from ctypes import CDLL
+from math import inf
+from pathlib import Path
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from networkx.utils import UnionFind
+
+from gridsieve import imports, pickling, workers
+from gridsieve.errors import InputError
+from gridsieve.reach import Reach
+
+Names = tuple[Any, ...]  # of a module, and the attributes and keys that lead from it to a value
+_Found = tuple[Names, object, pickling.Copy | None]  # without a copy if it cannot be pickled
+
+_CLASS: Names = ("", "the class")  # in a module that only `load` has
+_ABSENT = object()
+_UNUSED_BYTES = 2**20  # smaller values go unasked, as code may work out their names
+_originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
+
+
+class Source(NamedTuple):
+    text: bytes
+    fingerprint: str  # the same for the same class and globals, in any process
+
+
+class _Group(NamedTuple):
+    """Values that share an object, and so must travel as one. Or one that cannot be pickled."""
+
+    places: list[Names]
+    pickled: bytes | None
+    fingerprint: str  # without a pickle, the value's `_outline`
+
+
+def as_source(plug_in: type) -> Source:
+    """The class as it is now, with the globals that it uses."""
+    try:
+        copy, own = pickling.copy(plug_in), pickling.fingerprint(plug_in)
+    except Exception as error:
+        cause = f"it cannot be sent to the controllers: {error}"
+        raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
+    _originals[own] = plug_in
+    modules, words = _own_modules(plug_in, copy.modules), pickling.words(copy.pickled)
+    reach = Reach(modules, words)
+    groups = list(_grouped([(_CLASS, plug_in, copy), *_state(modules, reach)]))
+    named = sorted(name for name in copy.modules if all(map(_is_name, name.split("."))))
+    folders = [str(Path(path).resolve()) for path in sys.path]
+    lines = [
+        "import sys",
+        f"sys.path += [path for path in {folders!r} if path not in sys.path]",
+        *(f"if False: import {name}" for name in named),  # for a sweep to find and watch
+        f"from {__name__} import load",
+        f"{plug_in.__name__} = load(__file__)\n#",  # a comment is quick to compile, however long
+    ]
+    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps((own, words, groups)))
+    fingerprints = sorted((repr(one.places), one.fingerprint) for one in _usable(groups, reach))
+    return Source(text, pickling.fingerprint(fingerprints))
+
+
+def load(file: str) -> Any:
+    """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
+    own, words, groups = pickle.loads(base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2]))
+    modules = {name for group in groups for name, *_ in group.places if name}
+    roots: dict[str, Any] = {name: importlib.import_module(name) for name in sorted(modules)}
+    roots[""] = {_CLASS[1]: _originals.get(own)}
+    changes: dict[Names, object] = {}
+    lacking: list[Names] = []
+    for group in (group for group in groups if _differs(group, roots)):
+        try:
+            changes.update(zip(group.places, pickle.loads(group.pickled or b""), strict=True))
+        except Exception:
+            if _CLASS in group.places:
+                raise
+            lacking += group.places
+    left = _left_to_loaders(lacking, modules, words) if lacking else set()
+    if anew := [_dotted(names) for names in (*lacking, *changes) if left & {*names[1:]}]:
+        warnings.warn(f"not sent, as their module makes them anew: {', '.join(anew)}", stacklevel=1)
+    for names, value in changes.items():
+        owner = _at(roots, names[:-1])  # absent if its file was edited
+        if left.isdisjoint(names[1:]) and owner is not _ABSENT and _at(roots, names) is not value:
+            imports.replace(owner, names[-1], value)
+    return _at(roots, _CLASS)
+
+
+def unsaved(modules: dict[str, ModuleType], source: str) -> str:
+    """A fingerprint of what these modules hold and their files would not give. Empty if nothing."""
+    reach = Reach(modules, re.findall(r"\w+", source))
+    groups = _usable(_grouped(list(_state(modules, reach))), reach)
+
+    def differing() -> list[str]:
+        for name in imports.local_modules():
+            imports.drop(name)
+        roots = {}
+        with suppress(Exception):  # then all of it differs
+            roots = {name: importlib.import_module(name) for name in modules}
+        return sorted(group.fingerprint for group in groups if _differs(group, roots))
+
+    return "".join(workers.apart(differing))
+
+
+def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -> set[Hashable]:
+    """What cannot come here must be made here, by a function that the run can call. All else
+    that such a function sets, as a flag `loaded`, must then stay as the import made it."""
+    setters = Reach(modules, words).setters()
+    left: set[Hashable] = set()
+    for names in lacking:
+        if not (loaders := [assigned for assigned in setters if assigned & {*names[1:]}]):
+            raise InputError(
+                f"{_dotted(names)} has changed since its import, and cannot be sent to the "
+                "controllers. Set it in that module's file, or in the class's __init__"
+            )
+        left.update(*loaders)
+    return left
+
+
+def _usable(groups: Iterable[_Group], reach: Reach) -> list[_Group]:
+    """Those that can bear on a run. A sweep resumes whatever the others hold."""
+    return [
+        group
+        for group in groups
+        if any(names == _CLASS or names[2:] or reach.may_use(names[1]) for names in group.places)
+    ]
+
+
+def _differs(group: _Group, roots: dict[str, Any]) -> bool:
+    values = [_at(roots, names) for names in group.places]
+    if group.pickled is None:
+        return _outline(values[0]) != group.fingerprint
+    try:
+        return pickling.fingerprint(values) != group.fingerprint
+    except Exception:
+        return True
+
+
+def _at(roots: dict[str, Any], names: Names) -> Any:
+    value: Any = roots
+    for name in names:
+        value = _parts(value).get(name, _ABSENT)
+    return value
+
+
+def _grouped(found: list[_Found]) -> Iterator[_Group]:
+    joined: UnionFind[Hashable] = UnionFind()
+    for names, _, copy in found:
+        joined.union(names, *(copy.objects if copy else ()))
+    together: dict[object, dict[Names, object]] = {}
+    for names, value, copy in found:
+        if copy:
+            together.setdefault(joined[names], {})[names] = value
+    for group in together.values():
+        values = list(group.values())
+        yield _Group(list(group), pickling.copy(values).pickled, pickling.fingerprint(values))
+    yield from (_Group([names], None, _outline(value)) for names, value, copy in found if not copy)
+
+
+def _own_modules(plug_in: type, named: set[str]) -> dict[str, ModuleType]:
+    """The local ones among the modules that a class names, and those that they import. The module
+    that defines it is the user's own even if it is installed."""
+    homes = {base.__module__: sys.modules.get(base.__module__) for base in plug_in.__mro__}
+    local = imports.local_modules() | {
+        name: module
+        for name, module in homes.items()
+        if module and name != "__main__" and imports.is_source(name, vars(module).get("__file__"))
+    }
+    first = named.union(homes) & local.keys()
+    reached = (imports.local_imports(Path(str(local[name].__file__))) for name in first)
+    return {name: local[name] for name in sorted(first.union(*reached) & local.keys())}
+
+
+def _state(modules: dict[str, ModuleType], reach: Reach) -> Iterator[_Found]:
+    """What they hold, but for large data that the run has no name for."""
+
+    def values(owner: object, names: Names, opened: set[int]) -> Iterator[_Found]:
+        for name, value in _parts(owner).items():
+            place = (*names, name)
+            if _is_defined_at(place, value):
+                yield from values(value, place, opened)
+            elif not str(name).startswith("__") or FunctionType in (type(owner), type(value)):
+                used = reach.names(str(place[1])) or place[2:]
+                try:
+                    yield place, value, pickling.copy(value, inf if used else _UNUSED_BYTES)
+                except pickling.TooLarge:
+                    pass
+                except Exception:  # as for a lock in it: then its parts may yet come
+                    yield place, value, None
+                    plain = isinstance(value, dict | list | tuple | SimpleNamespace)
+                    own = type(value).__module__ in {*modules, "__main__"}
+                    if (plain or own) and id(value) not in opened:
+                        yield from values(value, place, opened | {id(value)})
+
+    return (found for name, module in modules.items() for found in values(module, (name,), set()))
+
+
+def _is_defined_at(place: Names, value: Any) -> bool:
+    """Such a class or function is pickled as its name, so its parts must be compared."""
+    if not isinstance(value, (type, FunctionType, staticmethod, pickling.CACHED)):
+        return False
+    name = _dotted(tuple(step for step in place[1:] if step != "__wrapped__"))
+    return (value.__module__, getattr(value, "__qualname__", "")) == (place[0], name)
+
+
+def _parts(owner: object) -> dict[Any, Any]:
+    if isinstance(owner, FunctionType):
+        names = "__code__", "__defaults__", "__kwdefaults__"
+        return {name: getattr(owner, name) for name in names} | vars(owner)
+    if isinstance(owner, (staticmethod, pickling.CACHED)):
+        return {"__wrapped__": owner.__wrapped__}
+    if isinstance(owner, dict):
+        return {key: part for key, part in owner.items() if isinstance(key, str | int)}
+    if isinstance(owner, list | tuple):
+        return dict(enumerate(owner))
+    return dict(getattr(owner, "__dict__", {}))
+
+
+def _outline(value: object) -> str:
+    """As much as can be told of a value without pickling it."""
+    size = len(value) if isinstance(value, list | tuple) else ""
+    return f"{type(value).__qualname__} {value._name if isinstance(value, CDLL) else size}"
+
+
+def _dotted(names: Names) -> str:
+    return ".".join(map(str, names))
+
+
+def _is_name(word: str) -> bool:
+    return word.isidentifier() and not keyword.iskeyword(word)
