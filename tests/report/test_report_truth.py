@@ -13,7 +13,6 @@ from report_rigs import HIJACK, LIAR, copy, island, run
 
 from gridsieve import api
 from gridsieve.scenario import extended, read_event
-from gridsieve.tools.report.fleet import damage
 
 SURGE = {"at": 220, "do": "load", "island": "isle", "count": 6, "scale": 2.6}
 
@@ -149,6 +148,6 @@ def test_a_stopped_run_of_format_1_is_not_called_damaged(tmp_path):
     folder = shutil.copytree(Path(__file__).parents[1] / "formats/run-1", tmp_path / "old")
     stopped = ["the run stopped after 200 of 300 rounds"]
     verdict = structs.replace(api.open_run(folder).verdict, inconclusive=stopped)
-    assert damage(folder, verdict) == []
+    assert verdict.damage == []
     (folder / "verdicts.parquet").unlink()
     assert damage(folder, api.open_run(folder).verdict) == ["verdicts.parquet is missing"]
