@@ -150,4 +150,4 @@ def test_a_stopped_run_of_format_1_is_not_called_damaged(tmp_path):
     verdict = structs.replace(api.open_run(folder).verdict, inconclusive=stopped)
     assert verdict.damage == []
     (folder / "verdicts.parquet").unlink()
-    assert damage(folder, api.open_run(folder).verdict) == ["verdicts.parquet is missing"]
+    assert api.open_run(folder).verdict.damage == ["verdicts.parquet is missing"]

@@ -7,8 +7,8 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from gridsieve.scenario import service
+from gridsieve.scenario.cells import plain, speller
 from gridsieve.scenario.place import Place, read_bytes, shown
-from gridsieve.scenario.table import plain, speller
 
 _ZERO = re.compile(r"[+-]?[0.,]+(e[+-]?\d+)?|false", re.IGNORECASE)
 _STATES = {plain(word): key for key, others in service.KEYS.items() for word in (key, *others)}

@@ -18,9 +18,10 @@ from msgspec import Struct
 
 from gridsieve.errors import InputError
 from gridsieve.scenario import graphml, limits, service
+from gridsieve.scenario.cells import KW_IN, find, listed, plain, speller, tidy
 from gridsieve.scenario.model import Bus, Line, Positive
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import KW_IN, Table, TooManyRows, find, listed, plain, speller, tidy
+from gridsieve.scenario.table import Table, TooManyRows
 
 T = TypeVar("T")
 

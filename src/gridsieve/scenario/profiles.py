@@ -1,7 +1,6 @@
 """Profiles: tables of loads or limits over time, sped up and turned into series."""
 
 import fnmatch
-import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,10 +13,12 @@ from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
 from gridsieve.scenario import draw, generation, limits, steps, times
+from gridsieve.scenario.cells import KW_IN, find, listed, plain, speller
 from gridsieve.scenario.generate import nominal_kw
 from gridsieve.scenario.model import Island, Profile, Series, Settings
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import KW_IN, Table, find, listed, plain, speller, tidy
+from gridsieve.scenario.quantities import Quantities
+from gridsieve.scenario.table import Table
 
 Numbers = NDArray[np.float64]
 _Tables = dict[tuple[str, str | None], Table]  # those read so far, by file and decimal mark
@@ -26,7 +27,6 @@ _DRIVES = ("load", "generation", "load_factor", "max_kw", "min_kw")
 _EVERY_BUS = "all"
 _THREADS = 8
 _NEARLY = 1 - 1e-9  # a fit that only a perfect one beats
-_STATED_UNIT = re.compile(r"%|(?<![^\W_])([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)")  # in a heading
 _FEWEST_ROUNDS = 10  # a table that is squeezed into fewer does not count seconds
 _DAY_S = 86400
 _PICK = (
@@ -35,9 +35,6 @@ _PICK = (
     "Above numbered buses, begin a title with #, or name the columns"
 )
 _PICK_ROWS = 'To pick rows by their name in bus_column, give the profile columns = { BUS = "NAME" }'
-# What loggers write for a reading that they missed.
-_GAP_MARKS = (-99, -99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -999999, -32768)
-_GAP_MARKS_ABOVE = (999, 999.9, 9999, 9999.9, 99999, 999999, 32767, 65535)
 
 
 class _Column(NamedTuple):
@@ -271,9 +268,10 @@ class _Reader:
         nodes = self._share_out(sources)
         if not profile.step_s:
             self._times = times.Times(table, self._own, self._reading(), used)
+        values = Quantities(table, profile, self._unit, lambda h: self._spelled(h) in self._by_name)
         with ThreadPoolExecutor(_THREADS) as pool:
             numbers = dict(
-                zip(used, pool.map(lambda at: self._numbers(at, used), used), strict=True)
+                zip(used, pool.map(lambda at: values.numbers(at, used), used), strict=True)
             )
         if gaps := [shown(table.headings[at]) for at in used if np.isnan(numbers[at]).any()]:
             table.note(f"the value before holds through the gaps in {listed(gaps)}")
@@ -354,60 +352,6 @@ class _Reader:
         """A glob is for the buses' own names, or for their full names if it has a ``/``."""
         names = (name for name in self._by_name if ("/" in name) == ("/" in glob))
         return [node for name in fnmatch.filter(names, glob) for node in self._by_name[name]]
-
-    def _check_unit(self, column: int) -> None:
-        """Do not take for the usual unit what the heading, or a row under it, gives in another."""
-        table, profile, heading = self._table, self._profile, self._table.headings[column]
-        own = "" if self._spelled(heading) in self._by_name else tidy(heading)
-        stated = _STATED_UNIT.search(table.units.get(column, own))
-        if not stated or stated[0] == self._unit or self._converts(stated[0]):
-            return
-        cause = f"the column {shown(heading)} is in {stated[0]}"
-        if stated[0] == "%" and self._unit == "scale":
-            if not any("%" in cell for cell in table.texts(column)):
-                raise table.place.error(f"{cause}; give multiply = 0.01, or 1 if 1 is the whole")
-        elif profile.unit is not None:
-            table.note(f"{cause}, but is read as unit = {shown(profile.unit)} says")
-        else:
-            give = f'unit = "{stated[0]}"' if stated[0] in KW_IN else "a unit, and multiply,"
-            other = f', or unit = "{self._unit}" if multiply converts it' * bool(profile.multiply)
-            raise table.place.error(f"{cause}; give the profile {give} to read it so{other}")
-
-    def _converts(self, stated: str) -> bool:
-        """Whether `multiply` can be what turns this unit into the profile's. One that is nearer
-        to 1 than to the step between them, as 1.2 for W, is meant for something else."""
-        if (multiply := self._profile.multiply) is None:
-            return False
-        if stated in ("%", "a"):
-            return True
-        if self._unit == "scale":
-            return self._profile.unit is not None
-        step = KW_IN[stated.rstrip("whva") + "w"] / KW_IN[self._unit]
-        return step == 1 or (multiply > step**0.5) == (step > 1)
-
-    def _numbers(self, column: int, quantities: tuple[int, ...]) -> Numbers:
-        table, missing = self._table, self._profile.missing
-        self._check_unit(column)
-        values = table.numbers(column, "%" if self._unit == "scale" else self._unit, quantities)
-        if missing:
-            values = np.where(_is_among(values, missing), np.nan, values)
-        for worst in (np.fmin.reduce(values), np.fmax.reduce(values)):
-            if abs(worst) > limits.MAGNITUDE:
-                cause = f"expected a number within {limits.MAGNITUDE:g} of 0, got {worst:g}"
-            elif (
-                missing is None
-                and _is_among(worst, (*_GAP_MARKS, *_GAP_MARKS_ABOVE))
-                and abs(worst) > 3 * np.fmax.reduce(np.abs(values[values != worst]), initial=0)
-                and (worst < 0 or (values != worst).any())
-            ):
-                cause = (
-                    f"{worst:g} may mark a missing value; if it does, give the profile "
-                    f"missing = [{worst:g}], and if not, missing = []"
-                )
-            else:
-                continue
-            raise table.at(int((values == worst).argmax()), column).error(cause)
-        return values
 
     def _series(self, columns: list[_Column]) -> Iterator[Series]:
         profile, settings = self._profile, self._settings
@@ -514,12 +458,6 @@ class _Reader:
             if max(scaled.max(), -scaled.min()) > limits.MAGNITUDE:
                 raise (self._table.place / column.heading).error("too large once it is converted")
             yield Series(drives=drives, nodes=nodes, rounds=when, values=scaled.tobytes())
-
-
-def _is_among(values: Numbers, marks: Sequence[float]) -> NDArray[np.bool_]:
-    """A table may hold the marks in single precision."""
-    with np.errstate(over="ignore"):
-        return np.isin(values, [*marks, *np.array(marks, np.float32)])
 
 
 def _several(given: str | list[str] | None) -> list[str]:

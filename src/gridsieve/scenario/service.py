@@ -1,6 +1,6 @@
 """The words in which a table or a graph says whether something is in service."""
 
-from gridsieve.scenario.table import tidy
+from gridsieve.scenario.cells import tidy
 
 KEYS = {  # with the other headings that they go by
     "in_service": ("status", "state", "active", "closed", "enabled", "br_status"),

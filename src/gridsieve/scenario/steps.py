@@ -6,8 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from gridsieve.scenario.cells import listed, tidy
 from gridsieve.scenario.place import shown
-from gridsieve.scenario.table import Hole, Table, listed, tidy
+from gridsieve.scenario.table import Hole, Table
 
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
 _FEWEST_SUMMED = 3  # rows

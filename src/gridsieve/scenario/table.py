@@ -10,11 +10,8 @@ import csv
 import io
 import math
 import re
-import unicodedata
 from bisect import bisect
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from functools import cache
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
@@ -27,31 +24,33 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
+from gridsieve.scenario.cells import (
+    BLANK,
+    EITHER_WAY,
+    UNKNOWN,
+    decimal_marks,
+    find,
+    is_number,
+    is_values,
+    listed,
+    telling_marks,
+    tidy,
+    without_index_name,
+)
 from gridsieve.scenario.place import Place, decoded, read_bytes, shown
 
 if TYPE_CHECKING:
     from _csv import Reader
-
-KW_IN = {"w": 0.001, "kw": 1.0, "mw": 1000.0}
-BLANK = ("", "-", "none")  # there is no such thing
-UNKNOWN = ("n/a", "#n/a", "na", "nan", "null", "?")  # there is, but nobody knows its size
 
 _SEPARATORS = ",;\t|"
 _HEADER_WITHIN = 100  # rows
 _HEAD_CHARACTERS = 2**22  # hold those rows
 _BULK_BYTES = 2**18  # from here on, Arrow's reader is worth a try
 _SAMPLE_CELLS = 20_000  # looked at to learn the decimal mark
-_EITHER_WAY = re.compile(r"[+-]?[1-9]\d{0,2}([.,])\d{3}")  # 1.234, or 1234
-_NUMBERS = {
-    ".": re.compile(r"[+-]?(?:(?:[1-9]\d{0,2}(?:[, ']\d{3})+|\d+)(?:\.\d*)?|\.\d+)(?:e[+-]?\d+)?"),
-    ",": re.compile(r"[+-]?(?:(?:[1-9]\d{0,2}(?:[. ']\d{3})+|\d+)(?:,\d*)?|,\d+)(?:e[+-]?\d+)?"),
-}
 _SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
-_UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
 _UNIT_OF_ROW = re.compile(r"[km]?w|%|p\.?u\.?|m?ohms?(/km)?")
 _UNITS_OF_TIME = ("ms", "s", "min", "h", "hh:mm", "hh:mm:ss")
 _PER_SECOND = {"s": 1e0, "ms": 1e3, "us": 1e6, "ns": 1e9}
-_TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
 
 
 HoleKind = Literal["empty line", "empty cells", "comment"]
@@ -152,7 +151,7 @@ class Table:
         )
         if dashes and counted:
             raise self.at(0).error("write NaN if this row is a gap, and delete it if it is no step")
-        if dashes or (stated and not any(map(_is_number, words))):
+        if dashes or (stated and not any(map(is_number, words))):
             self.note(f"took {self.at(0).key} for the columns' units")
             self.units = {at: word for at, word in enumerate(words) if word not in BLANK}
             self._columns, self._lines = [cells[1:] for cells in self._columns], self._lines[1:]
@@ -204,11 +203,11 @@ class Table:
             return None if text in BLANK else math.nan
         percent = unit == "%" and text.endswith(unit)
         text = text.removesuffix(unit).rstrip()
-        marks = [mark for mark in _marks(text) if self._decimal in (None, mark)]
+        marks = [mark for mark in decimal_marks(text) if self._decimal in (None, mark)]
         if not marks:
             raise self.at(row, column).error(f"expected a number, got {shown(cell)}")
         mark = marks[0]
-        if marks[1:] and (either := _EITHER_WAY.fullmatch(text)):
+        if marks[1:] and (either := EITHER_WAY.fullmatch(text)):
             mark = either[1]
             if self._known_marks(quantities or (column,)) != {mark}:
                 whole, decimal = text.replace(mark, ""), text.replace(mark, ".") + "0"
@@ -246,7 +245,7 @@ class Table:
         return np.array([known[cell] for cell in cells], np.float64)
 
     def has_numbers(self, column: int) -> bool:
-        return any(map(_is_number, self.texts(column)))
+        return any(map(is_number, self.texts(column)))
 
     def _known_marks(self, columns: tuple[int, ...]) -> set[str]:
         """The decimal marks that these columns are known to use."""
@@ -255,9 +254,9 @@ class Table:
         if columns not in self._learned:
             own = [self._columns[at] for at in columns]
             rows = max(3, _SAMPLE_CELLS // len(own))
-            found = _telling_marks(cells[:rows] for cells in own)
+            found = telling_marks(cells[:rows] for cells in own)
             if not found:  # among commas, a decimal comma would have shown
-                found = {"."} if self._separator == "," else _telling_marks(map(pc.unique, own))
+                found = {"."} if self._separator == "," else telling_marks(map(pc.unique, own))
             self._learned[columns] = found
         return self._learned[columns]
 
@@ -272,7 +271,7 @@ class Table:
             table = file.read()
         except (pa.ArrowException, OSError) as error:
             raise self.place.error(f"not a Parquet table: {error}") from None
-        headings = _without_index_name(table.column_names)
+        headings = without_index_name(table.column_names)
         order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
         self.headings, columns = [headings[at] for at in order], table.select(order).columns
         for at, values in enumerate(columns):
@@ -289,7 +288,7 @@ class Table:
     def _read_csv(self, content: bytes, fit: Callable[[list[str]], float], footer: bool) -> None:
         head = decoded(content, self.place)[:_HEAD_CHARACTERS]
         self._separator, above, header_line, written = self._header(head, fit)
-        self.headings = _without_index_name(written)
+        self.headings = without_index_name(written)
         large = len(content) >= _BULK_BYTES and self._most_rows is None
         if not large or not self._read_in_bulk(content, header_line):
             self._read_rows(islice(_records(content, self._separator), above, None), footer)
@@ -313,8 +312,8 @@ class Table:
                 # A comma before a space may be a title's, so it does not count toward that.
                 span = max(1, width - lines[reader.line_num - 1].count(", ") * (separator == ","))
                 under = span <= widest[separator] and not (self._headed and fit(cells) >= 1)
-                if not (_is_values(cells) and (fitted or under)):
-                    score = (fit(_without_index_name(cells)), not comment, width)
+                if not (is_values(cells) and (fitted or under)):
+                    score = (fit(without_index_name(cells)), not comment, width)
                     if score > best:
                         best, found = score, (separator, count, reader.line_num, cells)
                 widest[separator] = max(widest[separator], 0 if comment else span)
@@ -349,7 +348,7 @@ class Table:
 
     def _read_rows(self, records: Iterable[tuple[int, str, list[str]]], footer: bool) -> None:
         width = _width(self.headings)
-        repeated = None if _is_values(self.headings) else self.headings
+        repeated = None if is_values(self.headings) else self.headings
         kept: dict[int, list[str]] = {}  # by line
         comments: dict[int, list[str]] = {}
         empty: dict[int, bool] = {}  # whether it lacks even separators
@@ -374,7 +373,7 @@ class Table:
                 self.holes.append(Hole(row, line, "comment", cells))
         self.holes.sort(key=lambda hole: hole.line)
         end = len(rows)
-        while footer and end and not any(map(_is_number, rows[end - 1])):
+        while footer and end and not any(map(is_number, rows[end - 1])):
             end -= 1
         if end and (starts := breaks.intersection(range(end, len(rows)))):
             self.note(f"skipped the footer, from line {lines[min(starts)]} on")
@@ -416,40 +415,6 @@ class Table:
         return first[1:2] in " #" or not any(cells[1:]) or not text.lstrip().startswith('"')
 
 
-@cache
-def plain(heading: str) -> str:
-    """A heading without its styling: ``Rating (kW)`` and ``rating_kw`` are both ``ratingkw``."""
-    return re.sub(r"[\W_]+", "", tidy(heading))
-
-
-def find(heading: str, headings: Sequence[str]) -> list[int]:
-    """The columns that have exactly this heading, or else this heading in another style."""
-    (heading,) = _without_index_name([heading])
-    exact = [at for at, other in enumerate(headings) if other == heading]
-    return exact or [at for at, other in enumerate(headings) if plain(other) == plain(heading)]
-
-
-def speller(known: Collection[str]) -> Callable[[str], str]:
-    """Gives the one known name that a name is, whatever its letter case; or else the name."""
-    counts = Counter(map(_folded, known))
-    by_fold = {_folded(name): name for name in known if counts[_folded(name)] == 1}
-    return lambda name: name if name in known else by_fold.get(_folded(name), name)
-
-
-def _folded(name: str) -> str:
-    """Programs differ in how they encode an accent, and a pasted space may be a no-break one."""
-    return unicodedata.normalize("NFKC", name).casefold()
-
-
-def listed(words: Sequence[str]) -> str:
-    return ", ".join(words[:8]) + (f" and {len(words) - 8} more" if words[8:] else "")
-
-
-def tidy(cell: str) -> str:
-    text = cell.strip().translate(_TYPOGRAPHY).casefold()
-    return text.replace("\N{GREEK SMALL LETTER OMEGA}", "ohm")
-
-
 def _reader(lines: Iterable[str], separator: str, strict: bool = False) -> Reader:
     return csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=strict)
 
@@ -469,45 +434,16 @@ def _records(content: bytes, separator: str) -> Iterator[tuple[int, str, list[st
         written.clear()
 
 
-def _without_index_name(headings: list[str]) -> list[str]:
-    return ["" if _UNNAMED.fullmatch(heading) else heading for heading in headings]
-
-
 def _width(cells: list[str]) -> int:
     return max((number for number, text in enumerate(cells, start=1) if text), default=0)
-
-
-def _is_values(cells: list[str]) -> bool:
-    """Whether a row has numbers, and nothing else but gaps."""
-    filled = [cell for cell in cells if tidy(cell) not in (*BLANK, *UNKNOWN)]
-    return bool(filled) and all(map(_is_number, filled))
 
 
 def _is_like(comment: list[str], row: list[str], width: int) -> bool:
     """Whether a comment could be a row like this: it has a number, and words only as that has."""
 
     def wordy(cell: str) -> bool:
-        return any(map(str.isalpha, cell)) and not _is_number(cell) and tidy(cell) not in UNKNOWN
+        return any(map(str.isalpha, cell)) and not is_number(cell) and tidy(cell) not in UNKNOWN
 
     pairs = zip(comment, row, strict=False)
     alike = all(wordy(theirs) for own, theirs in pairs if theirs and wordy(own))
-    return len(comment) >= width and any(map(_is_number, comment)) and alike
-
-
-def _is_number(cell: str) -> bool:
-    return bool(_marks(_bare(cell)))
-
-
-def _bare(cell: str) -> str:
-    return tidy(cell).rstrip("%kmw ")
-
-
-def _telling_marks(columns: Iterable[Any]) -> set[str]:
-    """The decimal marks of the cells that can be read in only one way."""
-    cells = {cell or "" for cells in columns for cell in cells.to_pylist()}
-    return {marks[0] for cell in cells if len(marks := _marks(_bare(cell))) == 1}
-
-
-def _marks(text: str) -> list[str]:
-    """The decimal marks under which `text` is a number."""
-    return [mark for mark, pattern in _NUMBERS.items() if pattern.fullmatch(text)]
+    return len(comment) >= width and any(map(is_number, comment)) and alike

@@ -12,8 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
+from gridsieve.scenario.cells import plain, tidy
 from gridsieve.scenario.place import Place, shown
-from gridsieve.scenario.table import Table, plain, tidy
+from gridsieve.scenario.table import Table
 
 SECONDS_IN = {"ms": 0.001, "s": 1, "min": 60, "h": 3600, "days": 86400}
 _UNIT_WORDS = {
