@@ -172,7 +172,8 @@ def _grouped(found: list[_Found]) -> Iterator[_Group]:
 def _own_modules(plug_in: type, named: set[str]) -> dict[str, ModuleType]:
     """The local ones among the modules that a class names, and those that they import. The module
     that defines it is the user's own even if it is installed."""
-    homes = {base.__module__: sys.modules.get(base.__module__) for base in plug_in.__mro__}
+    bases = filter(pickling.is_plug_in, plug_in.__mro__)
+    homes = {base.__module__: sys.modules.get(base.__module__) for base in bases}
     local = imports.local_modules() | {
         name: module
         for name, module in homes.items()

@@ -20,8 +20,6 @@ import msgspec
 import numpy as np
 
 from gridsieve import imports
-from gridsieve.attacks import Attack
-from gridsieve.control.policy import Policy
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
 CACHED = type(functools.cache(print))
@@ -140,13 +138,19 @@ class _Canonical(_Copier):
         return None
 
 
+def is_plug_in(kind: type) -> bool:
+    """Whether it is somebody else's subclass of a class of gridsieve."""
+    ours = [str(base.__module__).startswith(f"{__package__}.") for base in kind.__mro__]
+    return any(ours) and not ours[0]
+
+
 def _library_objects(name: str) -> dict[int, str]:
     """The names of a module's globals by their ids, unless it is the user's own."""
     held = (
         {} if name in ("builtins", "__main__") else getattr(sys.modules.get(name), "__dict__", {})
     )
     own = imports.is_local(name, held.get("__file__")) or any(
-        isinstance(one, type) and one.__module__ == name and issubclass(one, (Policy, Attack))
+        isinstance(one, type) and one.__module__ == name and is_plug_in(one)
         for one in held.values()
     )
     return {} if own else {id(one): key for key, one in held.items() if not key.startswith("__")}
