@@ -50,12 +50,6 @@ def test_plain_attacks_send_their_values_and_are_isolated(event, expected):
 WHOLE = {"attack": "replay", "age": 25, "options": {"plays": "message"}}
 
 
-def test_a_whole_replayed_message_is_left_out_by_those_who_see_it_begin():
-    bench = Bench(island_with(WHOLE)).run_until(64)
-    assert bench.holders(LIAR, "suspect") == bench.liar.site.neighbors
-
-
-@pytest.mark.xfail(strict=True, reason="an old message with new dates follows from itself")
 def test_a_whole_replayed_message_is_isolated():
     bench = Bench(island_with(WHOLE)).run_until(80)
     assert bench.holders(LIAR, "hijacked") == bench.liar.site.neighbors
@@ -352,7 +346,7 @@ def test_garbage_always_holds_an_authentic_malformed_datagram():
 
 
 def test_each_datagram_of_garbage_that_counts_as_a_lie_is_proof_by_itself():
-    bench = Bench(island_with({"attack": "garbage"}))
+    bench, only_dated = Bench(island_with({"attack": "garbage"})), 0
     for _ in bench.rounds(60, 260):
         lies = [(slot, datagram) for slot, datagram, event in bench.sent if event != NO_LIE]
         assert len(lies) == 3 * 4
@@ -360,7 +354,11 @@ def test_each_datagram_of_garbage_that_counts_as_a_lie_is_proof_by_itself():
             assert unseal(bench.liar.keyring.links[slot], datagram) is not None
             assert sender_of(datagram) == LIAR
             with suppress(Malformed):
-                assert screen.wrong_result(bench.read(slot, datagram).message, bench.liar.policy)
+                message = bench.read(slot, datagram).message
+                wrong = screen.wrong_result(message, bench.liar.policy)
+                assert wrong or screen.wrong_round(message)
+                only_dated += not wrong
+    assert only_dated > 50
 
 
 def test_a_users_attack_sees_the_inbox_and_sends_raw_datagrams(tmp_path):

@@ -23,6 +23,7 @@ class Disguised(Attack):
         message = packet.message
         voltage, share = map(bounded, estimates)
         message.flags, message.steering = 0, False
+        message.gate_stamp = message.gate_stamp or gate.stamp_of(message.round, 0)
         message.est_voltage = message.last_voltage = message.input_voltage = voltage
         message.est_share = message.last_share = message.input_share = message.aim_share = share
         message.voltage, message.share = (

@@ -26,8 +26,8 @@ class Garbage(Attack):
     """One authentic datagram whose estimates are no numbers, hidden among other rubbish.
 
     A body starts with its sender, which is left alone so that the receiver tries the link's key.
-    The rubbish has estimates that are wrong in their last bit. Much of it could otherwise have come
-    from an honest node, and a neighbor that got only that part would have been told no lie.
+    What is made of the true message has estimates that are wrong in their last bit: a flipped bit
+    or noise for records may leave every word of it true.
     """
 
     def tamper(self, slot: int, packet: Packet) -> list[bytes]:
@@ -55,7 +55,7 @@ class Garbage(Attack):
 
     def wild_round(self, body: bytes) -> bytes:
         round = self.random.choice((*_ROUNDS, self.round + 6, self.round + 1000))
-        return _falsified(Packet(Message(self.site.index, 1, 0, round)))
+        return encode_packet(Packet(Message(self.site.index, 1, 0, round)))
 
     def cut_short(self, body: bytes) -> bytes:
         return body[: self.random.randrange(WORD_BYTES, len(body))]

@@ -44,6 +44,10 @@ def contains(gate: i64, voltage: float, share: float) -> bool:
     return bound(gate, 0) <= voltage <= bound(gate, 1) and bound(gate, 2) <= share <= bound(gate, 3)
 
 
+def stamp_of(round: i64, tag: i64) -> i64:
+    return (round + 1) << _TAG_BITS | tag & (1 << _TAG_BITS) - 1
+
+
 def issued_in(stamp: i64) -> i64:
     return (stamp >> _TAG_BITS) - 1
 
@@ -98,7 +102,7 @@ class Gate:
         words = frame.words
         words[0] = 3.0 * WORD_BYTES
         words[1], words[2], words[3] = float(gate >> 32), float(gate & 0xFFFFFFFF), float(round)
-        return (round + 1) << _TAG_BITS | frame.tag(self._keyring.private) & (1 << _TAG_BITS) - 1
+        return stamp_of(round, frame.tag(self._keyring.private))
 
 
 def _span(low: float, high: float) -> i64:

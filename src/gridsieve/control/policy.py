@@ -24,6 +24,7 @@ class Policy:
         self.options = options
         # A policy that keeps no message lets the controller fill the same few again and again.
         self.keeps_messages = True
+        self.quotes_truly = False  # whether `prepare` is known to leave the quotes alone
 
     def screens(self) -> bool:
         """Whether the controller checks its sensors, demands proofs and keeps a board."""

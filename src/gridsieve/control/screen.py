@@ -1,7 +1,7 @@
 """Proofs of a hijack: things that no controller running this code ever sends.
 
-Each is a function of one authenticated datagram, which is stored as the evidence. None depends
-on when it came, on what came before it, on a sensor of the observer or on a third node's word.
+Each is a function of one authenticated datagram, which is stored as the evidence, and of what the
+observer itself has sent. None depends on when it came, on a sensor or on a third node's word.
 That is the whole argument that no honest node is ever isolated. The same functions serve the
 screen and ``gridsieve explain``.
 """
@@ -12,11 +12,13 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.frame import LARGEST_BODY
-from gridsieve.control.gate import Gate, admits, contains
+from gridsieve.control.gate import Gate, admits, contains, issued_in
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
 from gridsieve.control.packet import Packet, encode_packet
+from gridsieve.control.params import GATE_LIFE_ROUNDS
 from gridsieve.control.policy import Policy
+from gridsieve.control.sayings import Sayings
 from gridsieve.control.sensors import droop_room
 from gridsieve.control.site import Grid, Site
 
@@ -26,6 +28,8 @@ WRONG_SETPOINT: Final = "wrong setpoint"
 BROKEN_RULES: Final = "impossible inputs"
 OUTSIDE_GATE: Final = "estimates outside this node's gate"
 FORGED_GATE: Final = "echoed a gate that this node never gave"
+WRONG_ROUND: Final = "wrong round"
+REPLAYED: Final = "replayed an old message"
 MALFORMED: Final = "malformed datagram"
 FORGED_READING: Final = "relayed a forged reading"
 LONGEST_REASON: Final = FORGED_GATE
@@ -67,6 +71,13 @@ def hides_a_fault(message: Message, grid: Grid) -> bool:
     return abs(excess) > droop_room(grid, message.voltage, message.share) + _ROUNDING
 
 
+def wrong_round(message: Message) -> bool:
+    """Whether it lacks a gate of its own date. One clock gives both, however wrong that is."""
+    stamp = message.gate_stamp
+    dated = stamp > 0 and abs(message.round - issued_in(stamp)) <= GATE_LIFE_ROUNDS
+    return not (dated or message.flags & JOINING)
+
+
 def offers(packet: Packet) -> bool:
     """Whether the receiver may average its estimates."""
     return packet.echo_stamp != 0 and not packet.message.flags & (JOINING | SENSOR_FAULT)
@@ -91,7 +102,10 @@ def evidence_of_malformed(body: bytes) -> list[bytes]:
 class Screen:
     def __init__(self, site: Site, keyring: Keyring, policy: Policy) -> None:
         self._grid = site.grid
+        self._me = site.index
         self._policy = policy
+        self._sayings = Sayings()
+        self._incarnation: i64 = -1
         voltage_slack, share_slack = policy.gate_slack()
         self._gate = Gate(keyring, voltage_slack, share_slack)
 
@@ -100,6 +114,8 @@ class Screen:
         if message.flags & JOINING:
             message.gate = message.gate_stamp = 0
             return
+        self._incarnation = message.incarnation
+        self._sayings.note(message)
         self._gate.follow(message, aim_voltage, aim_share)
         message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
 
@@ -114,6 +130,12 @@ class Screen:
             return WRONG_SETPOINT
         if outside_gate(packet):
             return OUTSIDE_GATE
+        if wrong_round(message):
+            return WRONG_ROUND
+        # Its quote may be of an earlier life, or one that a plug-in has edited.
+        checkable = packet.echo == self._incarnation and self._policy.quotes_truly
+        if checkable and self._sayings.redated(self._me, message):
+            return REPLAYED
         gate = self._gate
         if offers(packet) and not contains(gate.bounds, message.est_voltage, message.est_share):
             return "" if gate.issued(packet.echo_gate, packet.echo_stamp) else FORGED_GATE

@@ -21,6 +21,7 @@ class Screened(Policy):
         self._grid = site.grid
         self._estimator = Estimator(site.grid)
         self._steers_by_the_law = type(self).steer is Screened.steer
+        self.quotes_truly = type(self).prepare is Screened.prepare
         self.keeps_messages = type(self) is not Screened
 
     def screens(self) -> bool:

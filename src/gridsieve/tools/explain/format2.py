@@ -100,6 +100,8 @@ class Format2:
             screen.BROKEN_RULES: self._hidden_fault,
             screen.OUTSIDE_GATE: self._outside_gate,
             screen.FORGED_GATE: self._forged_gate,
+            screen.WRONG_ROUND: self._wrong_round,
+            screen.REPLAYED: self._replayed,
         }
         reason, data = accusation.reason, b"".join(accusation.evidence)
         try:
@@ -174,6 +176,19 @@ class Format2:
         said = estimates(packet.message.round, _said(packet), "observers_word")
         words = f"{said.words} It offered them under a gate without the stamp of {observer}."
         return Evidence(said.outcome, words, said.claims) if screen.offers(packet) else None
+
+    def _wrong_round(self, packet: Packet, _: str) -> Evidence | None:
+        words = (
+            f"It dated a message round {packet.message.round}, with no gate of its own from that "
+            "time. Every controller that has joined sends one."
+        )
+        return Evidence("proven", words) if screen.wrong_round(packet.message) else None
+
+    def _replayed(self, packet: Packet, observer: str) -> Evidence | None:
+        said = estimates(packet.message.round, _said(packet), "observers_word")
+        words = f"{said.words} Its working gave old estimates of {observer} a new date."
+        quoted = self._names.index(observer) in list(packet.message.quoted)
+        return Evidence(said.outcome, words, said.claims) if quoted else None
 
     def _malformed(self, body: bytes) -> Evidence:
         try:

@@ -1,0 +1,46 @@
+"""Old messages and wild round numbers are proof, and nothing that an honest node does is."""
+
+from pathlib import Path
+
+import pytest
+from test_attack_protocol import hijack, island, reinstate
+
+from gridsieve import api
+from gridsieve.tools.explain import explain
+
+PLUG_INS = Path(__file__).with_name("dated_plug_ins.py")
+LOSSY = {"network": {"loss": 0.2, "spike_rate": 0.02, "duplicate": 0.1}}
+
+
+def isolations(folder, events, rounds, **top):
+    case = island("Labcd", "La Lb ab bc cd da", events, rounds, **top)
+    run = api.run(case, folder, engine="virtual", workers=1, report=False)
+    rows = [row for row in run.table("verdicts").to_pylist() if row["verdict"] == "hijacked"]
+    return run.verdict, {(row["observer"][2:], row["subject"][2:], row["reason"]) for row in rows}
+
+
+@pytest.mark.parametrize("age", [1, 30, 300])
+def test_a_replay_is_isolated_by_a_neighbor_that_did_not_see_it_begin(age, tmp_path):
+    replay = hijack("L", 350, "replay", plays="message") | {"age": age}
+    deaf = {"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}
+    verdict, found = isolations(tmp_path, [replay, deaf], 420, **LOSSY)
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+    assert verdict.promises["caught"] == "held"
+    assert explain(tmp_path, "i/L").exit_code == 0
+
+
+@pytest.mark.parametrize("to_round", [0, 106, 1100, 1 << 31])
+def test_a_wild_round_number_is_proof_by_itself(to_round, tmp_path):
+    wild = hijack("L", 100, "", until=101, round=to_round) | {"attack": f"{PLUG_INS}:WildRound"}
+    assert isolations(tmp_path, [wild], 120)[1] == {(each, "L", "wrong round") for each in "ab"}
+    assert [each.evidence.outcome for each in explain(tmp_path, "i/L").isolations] == ["proven"] * 2
+
+
+def test_a_hijacked_controller_isolates_nobody_for_quoting_what_its_malware_sent(tmp_path):
+    stealth = hijack("L", 100, "stealth", until=200) | {"direction": 1}
+    assert isolations(tmp_path, [stealth, reinstate("L", 200)], 260, **LOSSY)[1] == set()
+
+
+def test_a_policy_that_quotes_older_estimates_isolates_nobody(tmp_path):
+    control = {"policy": f"{PLUG_INS}:Lagging"}
+    assert isolations(tmp_path, [], 60, control=control)[1] == set()
