@@ -116,13 +116,11 @@ def test_a_lie_of_one_round_is_caught_although_its_observer_is_reinstated_as_it_
     )
 
 
-@miss("they look like a load step, and one far end cannot outvote the node")
 def test_two_faults_that_cancel_at_a_bus_with_one_line_are_noticed():
     events = [bias("w", "voltage", 0.021), bias("w", "current", -0.42)]
     unbroken(island("wabcd", "wa wb ab bc cd", events, 360))
 
 
-@miss("both far ends could be liars, as no node has both for neighbors")
 def test_two_faults_that_cancel_between_nodes_that_are_far_apart_are_noticed():
     events = [bias("w", "voltage", 0.021), bias("w", "current", -0.42)]
     unbroken(island("awbcde", "ac cw wd de eb", events, 360))

@@ -199,19 +199,14 @@ def test_spare_evidence_does_not_keep_readings_from_a_long_island():
     assert (trial.failures, trial.outside) == ([], [])
 
 
-# Known misses. docs/promises.md says why no rule mends them.
-
-
-UNTOLD = miss("a node cannot tell that its piece is a majority before it has a reading of each")
-
-
 @pytest.mark.parametrize(
     "absence",
     [
         {"do": "cut"},
-        pytest.param({"do": "sensor", "sensor": "current", "fault": "dead"}, marks=UNTOLD),
+        {"do": "sensor", "sensor": "current", "fault": "dead"},
+        {"do": "crash"},
     ],
-    ids=["cut", "sensor"],
+    ids=["cut", "sensor", "crash"],
 )
 def test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range(absence):
     events = [

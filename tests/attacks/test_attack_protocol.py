@@ -266,7 +266,6 @@ def test_a_liar_stays_caught_at_a_neighbor_whose_new_key_makes_it_forget_all_mes
     assert attempt(island("abcde", "ab ac ad bc cd de", events, 250)).failures == []
 
 
-@miss("a doubt that is signed at the end of its 130 rounds counts for 130 more behind a cut")
 def test_a_mended_node_is_trusted_in_time_although_its_doubters_are_cut_off():
     bias = {"sensor": "voltage", "fault": "bias", "size": 0.03}
     events = [

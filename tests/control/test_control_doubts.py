@@ -343,8 +343,40 @@ def test_the_doubts_of_a_node_that_is_cut_out_count_no_more():
 
 
 def test_a_self_doubt_that_outlives_its_signer_does_not_make_it_faulty_again():
-    rig = Rig(6, None, RING, [fault("voltage", "dead", at=62, until=63)]).settle()
+    rig = Rig(6, None, RING, [fault("voltage", "dead", at=62, until=180)]).settle()
     rig.run(125)["a"].running = False  # its last reading still doubts it
     rig.run(20).start("a")
     rig.changes.clear()
     assert "a" in named(rig) and rig.run(10).story("b", "a") == "trusted"
+
+
+STEPPED = {"sensors": {"resolution_a": 0.15}}  # 1.4 times the noise
+
+
+def idle(sensors, share, line, rounds):
+    draw, step = random.Random(1), 0.15 * 380 / 40_000
+
+    def read(noise):
+        return step * round(noise * draw.gauss() / step)
+
+    for at in range(rounds):
+        sensors.sense(
+            Sample(at, 1 + 0.001 * draw.uniform(-1, 1), read(share), 1.0, 1.0, [read(line)])
+        )
+        yield sensors.faulty
+
+
+@pytest.mark.parametrize(
+    ("share", "line", "faulty"),
+    [(0.001, 0.001, False), (0.0, 0.001, True), (0.0, 0.0, False)],
+    ids=["healthy", "dead", "all quieter than their data sheet"],
+)
+def test_a_stepped_ammeter_that_stays_at_zero_is_dead_if_the_lines_show_noise(share, line, faulty):
+    marks = list(idle(Sensors(Rig(**STEPPED)["a"].site), share, line, 3000))
+    assert set(marks[41:]) == {faulty}
+
+
+def test_a_mended_node_is_counted_again_after_a_turn_though_it_is_still_faulty():
+    rig = Rig(6, None, RING, [fault("current", "dead", until=120)]).settle()
+    assert "a" not in rig.run(80).board("d")
+    assert "a" in rig.run(15).board("d") and rig.story("d", "a").endswith("faulty")

@@ -171,9 +171,6 @@ def test_a_meter_is_at_no_limit_so_its_broken_sensor_is_due(tmp_path):
     assert first_break(run.judge()) == 150
 
 
-@pytest.mark.xfail(
-    strict=True, reason="one far end cannot outvote a meter, which has no droop line"
-)
 def test_a_biased_meter_with_one_line_is_marked_faulty(tmp_path):
     holds(metered(tmp_path, "bias", size=0.1))
 
@@ -199,7 +196,6 @@ def test_a_dead_ammeter_is_due_unless_a_healthy_one_could_read_the_same(
     assert run.judge().promises["caught"] == ("broken" if due else "not_exercised")
 
 
-@pytest.mark.xfail(strict=True, reason="no repeats are counted for a sensor that reads in steps")
 def test_a_dead_ammeter_in_fine_steps_is_marked_faulty_on_an_idle_island(tmp_path):
     isle = island("i", 4)
     for bus in isle["buses"]:

@@ -258,7 +258,6 @@ def test_such_a_spike_ends_the_quiet_only_if_it_splits_a_piece(tmp_path, leaf):
     assert run.judge().promises["agreement"] == ("not_exercised" if leaf else "held")
 
 
-@pytest.mark.xfail(strict=True, reason="a dragged voltage estimate takes up to 30 rounds to return")
 def test_an_estimate_is_back_in_range_soon_after_a_false_majority_is_reinstated(tmp_path):
     lie = {"attack": "byzantine", "options": {"first": {"voltage": -0.02, "share": -1.0}}}
     events = (

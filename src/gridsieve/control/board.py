@@ -112,6 +112,7 @@ class Board:
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
         self.low_share = self.high_share = 0.0
         self.sure_low = self.sure_high = 1.0  # the voltages', even if a healthy node is unheard of
+        self.reinstated: i64 = 0  # how often a node was
         self._grid = site.grid
         self._me = site.index
         self._mine = self.entries[site.index]
@@ -171,6 +172,7 @@ class Board:
         self.void(node)
         entry = self.entries[node]
         entry.date = round
+        self.reinstated += 1
         self._set_awaited(entry, True)
         self._expiry = min(self._expiry, round + READING_LIFE_ROUNDS)
 

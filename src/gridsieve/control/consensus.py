@@ -89,6 +89,7 @@ class Estimator:
         self._low_voltage = self._high_voltage = 1.0
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
+        self._reinstated: i64 = 0
         self._unsure = Hull(LIFE_BLOCKS)  # what the shares' safe interval has left out of late
         self._stood = Hull(FLOOD_BLOCKS)  # the same for the voltages
 
@@ -100,6 +101,8 @@ class Estimator:
             ease = 1.0
             self._unsure.widen(round, -LARGEST, LARGEST)
         self._round = round
+        if board.reinstated != self._reinstated:  # liars may have been a majority until now
+            self._reinstated, self._voltages, self._shares = board.reinstated, Hull(), Hull()
         offset = board.mean_offset + board.leeway
         self._mean_offset += max(ease, OFFSET_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)

@@ -6,6 +6,7 @@ sample is off its droop line. Doubts travel in signed readings. One end of each 
 but a doubt does not say which, so a node is named only if its opponents cannot all be.
 """
 
+from math import inf
 from typing import Final, final
 
 from librt.vecs import vec
@@ -14,19 +15,44 @@ from mypy_extensions import i64
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
 from gridsieve.control.message import JOINING, Message
-from gridsieve.control.params import FLOOD_ROUNDS, NEVER, READING_LIFE_ROUNDS
+from gridsieve.control.params import (
+    DOUBT_ROUNDS,
+    FLOOD_ROUNDS,
+    NEVER,
+    READING_LIFE_ROUNDS,
+    SHORTEST_TURN_ROUNDS,
+)
+from gridsieve.control.reading import DROP_STEP_VOLTAGE, Reading, drop_at, is_measured
 from gridsieve.control.sensors import Sensors
-from gridsieve.control.site import Feeder, Grid, Site
+from gridsieve.control.site import Feeder, Grid, Site, place_of
 
 _NOT_YET: Final = 1 << 60
 
 
 def ohm_room(grid: Grid, resistance: float, current: float, near: float, far: float) -> float:
     """By how much healthy readings at a line's two ends can miss Ohm's law."""
-    accuracy = grid.accuracy
-    blur = accuracy.current_tolerance(current)
-    drop = resistance * (blur + accuracy.line_error * (abs(current) + blur))
+    accuracy, drop = grid.accuracy, _drop_room(grid, resistance, current)
     return accuracy.voltage_tolerance(near) + accuracy.voltage_tolerance(far) + drop
+
+
+def _drop_room(grid: Grid, resistance: float, current: float) -> float:
+    blur = grid.accuracy.current_tolerance(current)
+    return resistance * (blur + grid.accuracy.line_error * (abs(current) + blur))
+
+
+def flows(grid: Grid, current: float) -> bool:
+    """A line without current may be open, and shows nothing."""
+    return abs(current) > grid.accuracy.current_tolerance(current)
+
+
+def _seen_by(grid: Grid, witness: Reading, node: i64) -> tuple[float, float]:
+    """The voltage that a reading's drop gives a far end, and what its line may add to the error."""
+    place = place_of(node, grid.wired[witness.origin])
+    if not is_measured(witness.drops, place):
+        return witness.voltage, inf
+    drop, rounding = drop_at(witness.drops, place), DROP_STEP_VOLTAGE / 2.0
+    ohms = max([line.resistance for line in grid.feeders[witness.origin] if node in line.ends])
+    return witness.voltage - drop, rounding + _drop_room(grid, ohms, (abs(drop) + rounding) / ohms)
 
 
 @final
@@ -79,6 +105,7 @@ class Doubts:
         self.named_by_others = [False] * size  # even without its doubt of itself
         self.disputed = [False] * size  # it has an opponent along a line, who is not named
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
+        self.summoned_at: i64 = NEVER  # a far end's dispute calls for a reading of this date
         self._grid, self._me = site.grid, site.index
         self._sensors, self._keyring, self._isolation = sensors, keyring, isolation
         self._lines_to: list[list[tuple[int, Feeder]]] = [[] for _ in range(size)]  # with places
@@ -88,7 +115,11 @@ class Doubts:
         self._until: dict[int, int] = {}  # this node's doubts of others
         self._mine: tuple[int, ...] = ()
         self._mine_until: i64 = _NOT_YET
-        self._at_odds: set[int] = set()  # far ends whose newest reading breaks Ohm's law
+        self._at_odds: dict[int, int] = {}  # far ends that break Ohm's law, and since which date
+        self._agreed_at = vec[i64]([NEVER] * size)  # the date of a newest reading that keeps it
+        self._witnesses: dict[int, Reading] = {}  # that side with one, from a line beyond it
+        self._unheard: list[Reading] = []  # that may do so, until this node has their date's sample
+        self._quarrels: set[tuple[int, int]] = set()  # in which this node has been one
         self._outvoted = False  # more of them did so at once than can be wrong
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
@@ -109,7 +140,7 @@ class Doubts:
     def watch_message(self, message: Message) -> None:
         """It stands in for a neighbor's first reading, which in a large island waits its turn."""
         if message.flags:
-            self._at_odds.discard(message.sender)
+            self._clear(message.sender)
         else:
             self._watch_lines(message.sender, message.sensed_at, message.voltage)
 
@@ -125,7 +156,12 @@ class Doubts:
         if not doubts or origin not in doubts:
             self._watch_lines(origin, date, voltage)
         else:
-            self._at_odds.discard(origin)
+            self._clear(origin)
+
+    def hear_witness(self, reading: Reading) -> None:
+        """One far end cannot outvote a node. But its other lines measure the same bus."""
+        if self._at_odds and reading.origin != self._me and reading.origin not in reading.doubts:
+            self._unheard.append(reading)
 
     def disregard(self, origin: i64) -> None:
         """Its entry on the board is void, and with it its doubts."""
@@ -138,29 +174,32 @@ class Doubts:
         for other in self._grid.witnessed[self._me] if node == self._me else [int(node)]:
             self._until.pop(other, None)
             self._early.pop(other, None)
-            self._at_odds.discard(other)
+            self._clear(other)
+        if node == self._me:
+            self._witnesses.clear()
+        self._witnesses.pop(node, None)
+        self._unheard.clear()
         self._mine_until = self._signed_until = NEVER
-        far_ends = set(self._until).intersection(self._grid.wired[self._me])
-        self._outvoted &= refuted(self._grid, self._me, far_ends)
+        self._outvoted &= refuted(self._grid, self._me, self._far_ends().union(self._witnesses))
 
     def mine(self, round: i64) -> tuple[int, ...]:
-        """The doubts to sign. A node that doubts itself doubts nobody else."""
+        """The doubts to sign. A node that doubts itself doubts nobody else.
+
+        Once its samples have been sound for a turn it says that it is back, as it may be healthy,
+        and then the others must count it before they trust a majority.
+        """
         if self._early:
             early, self._early = self._early, {}
             for origin, (date, voltage) in early.items():
                 self._watch_lines(origin, date, voltage)
+        sensors = self._sensors
+        while self._unheard and self._unheard[0].date <= sensors.round:
+            self._watch_beyond(self._unheard.pop(0))
         if round >= self._mine_until:
-            self._until = {node: until for node, until in self._until.items() if round < until}
-            self._mine_until = min(self._until.values(), default=_NOT_YET)
-            self._mine = tuple(sorted(self._until))
-            far_ends = set(self._mine).intersection(self._grid.wired[self._me])
-            self._at_odds &= far_ends
-            # A doubt outlasts its cause, so two of them need not mean two faults at one time.
-            self._outvoted = refuted(
-                self._grid, self._me, far_ends if self._outvoted else self._at_odds
-            )
-            self._distrust_lines(far_ends)
-        return self._myself if self.doubts_itself() else self._mine
+            self._take_stock(round)
+        if self._outvoted or sensors.round - sensors.unsound_at < SHORTEST_TURN_ROUNDS:
+            return self._myself
+        return () if sensors.faulty else self._mine
 
     def doubts_itself(self) -> bool:
         """Two faults may cancel on the droop line, but not on the lines as well."""
@@ -187,6 +226,7 @@ class Doubts:
                 if node == origin or not generation or date >= generation + FLOOD_ROUNDS:
                     opponents.setdefault(origin, set()).add(node)
                     opponents.setdefault(node, set()).add(origin)
+        self._heed_quarrels(round)
         if opponents == self.opponents:
             return False
         self.opponents = opponents
@@ -205,6 +245,47 @@ class Doubts:
         names = [self._grid.names[other] for other in sorted(self.opponents[node] - {node})]
         return f"it cannot be healthy, as it is at odds with {', '.join(names)}"
 
+    def _heed_quarrels(self, round: i64) -> None:
+        """When a far end and a node beyond it come to doubt each other, it needs a witness."""
+        signed = {node: doubts for node, (_, doubts) in self._signed.items() if node != self._me}
+        quarrels = {
+            (far, beyond)
+            for far in self._grid.wired[self._me]
+            for beyond in signed.get(far, ())
+            if beyond != far and far in signed.get(beyond, ())
+        }
+        if not quarrels <= self._quarrels:
+            self.summoned_at = round
+        self._quarrels = quarrels
+
+    def _take_stock(self, round: i64) -> None:
+        oldest, passed = round - READING_LIFE_ROUNDS, READING_LIFE_ROUNDS - DOUBT_ROUNDS
+        self._until = {node: until for node, until in self._until.items() if round < until}
+        self._at_odds = {node: at for node, at in self._at_odds.items() if node in self._until}
+        self._witnesses = {n: each for n, each in self._witnesses.items() if each.date > oldest}
+        signed = {
+            node: until if node in self._at_odds else until - passed
+            for node, until in self._until.items()
+        }
+        self._mine = tuple(sorted([node for node, until in signed.items() if round < until]))
+        ends = [*self._until.values(), *[signed[node] for node in self._mine]]
+        ends += [each.date + READING_LIFE_ROUNDS for each in self._witnesses.values()]
+        self._mine_until = min(ends, default=_NOT_YET)
+        # A doubt outlasts its cause, so two of them need not mean two faults at one time.
+        opponents = self._far_ends() if self._outvoted else set(self._at_odds)
+        since = NEVER if self._outvoted else max(self._at_odds.values(), default=_NOT_YET)
+        opponents.update([node for node, each in self._witnesses.items() if each.date >= since])
+        self._outvoted = refuted(self._grid, self._me, opponents)
+        self._distrust_lines(self._far_ends())
+
+    def _far_ends(self) -> set[int]:
+        """Those that this node doubts."""
+        return set(self._until).intersection(self._grid.wired[self._me])
+
+    def _clear(self, far: i64) -> None:
+        if self._at_odds and self._at_odds.pop(far, None) is not None:
+            self._mine_until = NEVER
+
     def _distrust_lines(self, doubted: set[int]) -> None:
         """A doubt along a line may be this node's own sensor, which must not work the filter.
 
@@ -217,27 +298,47 @@ class Doubts:
 
     def _doubt(self, date: i64, node: i64) -> None:
         """It lasts as long as a reading of that date, so a late one cannot revive an old fault."""
-        if node not in self._until:
-            if node not in self._grid.witnessed[self._me]:
-                return
-            self._mine_until = NEVER
+        if node not in self._grid.witnessed[self._me]:
+            return
+        self._mine_until = NEVER
         self._until[node] = max(self._until.get(node, 0), date + READING_LIFE_ROUNDS)
 
     def _watch_lines(self, origin: i64, date: i64, voltage: float) -> None:
-        """Ohm's law. A line without current may be open, and shows nothing."""
-        sensors, at_odds = self._sensors, False
-        for place, line in self._lines_to[origin]:
-            if date > sensors.round:
-                self._early[origin] = date, voltage
-            elif sensors.has_sample(date):
-                near, current = sensors.voltage_at(date), sensors.line_at(date, place)
-                room = ohm_room(self._grid, line.resistance, current, near, voltage)
-                flows = abs(current) > self._grid.accuracy.current_tolerance(current)
-                if flows and abs(near - line.resistance * current - voltage) > room:
-                    self._doubt(date, origin)
-                    at_odds = True
-        if at_odds:
-            self._at_odds.add(origin)
-            self._mine_until = NEVER
-        elif self._at_odds:
-            self._at_odds.discard(origin)
+        if not self._lines_to[origin]:
+            return
+        if date > self._sensors.round:
+            self._early[origin] = date, voltage
+            return
+        miss = self._miss(origin, date, voltage, voltage)
+        self._agreed_at[origin] = date if -inf < miss <= 0.0 else NEVER
+        if miss > 0.0:
+            self._doubt(date, origin)
+            self._at_odds.setdefault(origin, date)
+        else:
+            self._clear(origin)
+
+    def _watch_beyond(self, witness: Reading) -> None:
+        """While another far end bears this node's voltage out, only a line's sensor can be off."""
+        if not self._outvoted:
+            self._witnesses.pop(witness.origin, None)
+        if max(self._agreed_at) > witness.date - READING_LIFE_ROUNDS:
+            return
+        for far in self._grid.wired[witness.origin]:
+            if far in self._at_odds:
+                voltage, room = _seen_by(self._grid, witness, far)
+                if self._miss(far, witness.date, voltage, witness.voltage) > room:
+                    self._witnesses[witness.origin] = witness
+                    self._mine_until = NEVER
+
+    def _miss(self, far: i64, date: i64, voltage: float, read: float) -> float:
+        """How far beyond the room of Ohm's law a far end's voltage is, or -inf if no line shows.
+
+        The voltage rests on a voltmeter that ``read`` so.
+        """
+        sensors, grid, miss = self._sensors, self._grid, -inf
+        for place, line in self._lines_to[far]:
+            if sensors.has_sample(date) and flows(grid, current := sensors.line_at(date, place)):
+                near = sensors.voltage_at(date)
+                room = ohm_room(grid, line.resistance, current, near, read)
+                miss = max(miss, abs(near - line.resistance * current - voltage) - room)
+        return miss

@@ -14,7 +14,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.board import Board
-from gridsieve.control.doubts import Doubts
+from gridsieve.control.doubts import Doubts, flows
 from gridsieve.control.keys import Keyring
 from gridsieve.control.packet import Packet
 from gridsieve.control.params import (
@@ -146,6 +146,7 @@ class Flooding:
         last, doubts = self.standing[me], self._doubts.mine(round)
         if last is not None and not (
             is_outdated(last, grid, date, voltage, share)
+            or last.date < self._doubts.summoned_at
             or (doubts is not last.doubts and doubts != last.doubts)
         ):
             return
@@ -199,8 +200,8 @@ class Flooding:
         drops: i64 = 0
         for at, line in enumerate(grid.feeders[me]):
             for far in line.ends:
-                drop = line.resistance * self._sensors.lines[at]
-                drops = with_drop(drops, place_of(far, grid.wired[me]), drop)
+                current, place = self._sensors.lines[at], place_of(far, grid.wired[me])
+                drops = with_drop(drops, place, line.resistance * current, flows(grid, current))
         return drops
 
     def _start_over(self, slot: i64, incarnation: i64) -> None:
@@ -250,6 +251,7 @@ class Flooding:
         node, date, sensors = origin.index, reading.date, self._sensors
         standing = self.standing[node]
         self._doubts.watch_reading(node, date, reading.voltage, reading.doubts)
+        self._doubts.hear_witness(reading)
         if standing is not None and standing.turn == reading.turn:
             origin.second, origin.holders = reading, _NOBODY
             self._board.void(node)

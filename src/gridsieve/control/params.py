@@ -106,6 +106,8 @@ RESEND_ROUNDS: Final = 3
 """Without a receipt, before readings are sent again: there, back, and one to spare."""
 READING_LIFE_ROUNDS: Final = HEARTBEAT_ROUNDS + FLOOD_ROUNDS
 """A reading counts for this long, and so does a doubt that it caused."""
+DOUBT_ROUNDS: Final = RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS - TIMELY_ROUNDS
+"""A doubt whose cause has passed is signed for this long, so no copy outlasts promise 6."""
 BLOCK_ROUNDS: Final = 2 * MOST_AHEAD_ROUNDS
 """The grain of the memory of safe intervals: one block covers any skew of the clocks."""
 SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS - 1

@@ -35,7 +35,9 @@ READING_WORDS: Final = ORIGIN + 8
 
 # One word holds the voltage drops to the first few of ``grid.wired``, as a signed byte each.
 _MOST_DROPS: Final = 6
-_DROP_STEP_VOLTAGE: Final = 0.002
+DROP_STEP_VOLTAGE: Final = 0.002
+_MOST_STEPS: Final = 127
+_IDLE: Final = 128  # the byte of a line without current, which may be open
 
 
 @final
@@ -99,17 +101,28 @@ class Reading:
         return True
 
 
-def with_drop(drops: i64, place: i64, drop: float) -> i64:
+def with_drop(drops: i64, place: i64, drop: float, flows: bool = True) -> i64:
     if place >= _MOST_DROPS:
         return drops
-    steps = i64(clip(drop / _DROP_STEP_VOLTAGE, -127.0, 127.0) + 256.5) & 255
-    return drops & ~(255 << 8 * place) | steps << 8 * place
+    most = float(_MOST_STEPS)
+    steps = i64(clip(drop / DROP_STEP_VOLTAGE, -most, most) + 256.5) & 255
+    return drops & ~(255 << 8 * place) | (steps if flows else _IDLE) << 8 * place
 
 
 def drop_at(drops: i64, place: i64) -> float:
     """By how much the origin's line current puts that far end below its own bus."""
-    steps = drops >> 8 * place & 255 if place < _MOST_DROPS else 0
-    return _DROP_STEP_VOLTAGE * float(steps - 256 if steps > 127 else steps)
+    steps = _steps_at(drops, place)
+    return 0.0 if steps == -_IDLE else DROP_STEP_VOLTAGE * float(steps)
+
+
+def is_measured(drops: i64, place: i64) -> bool:
+    """Whether that line carries current, and its drop is within half a step."""
+    return abs(_steps_at(drops, place)) < _MOST_STEPS
+
+
+def _steps_at(drops: i64, place: i64) -> i64:
+    byte = drops >> 8 * place & 255 if place < _MOST_DROPS else _IDLE
+    return byte - 256 if byte > _MOST_STEPS else byte
 
 
 def in_turn(reading: Reading, grid: Grid) -> bool:

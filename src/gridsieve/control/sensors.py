@@ -5,7 +5,7 @@ setpoint. The tests use the data sheet's bounds and no load, so healthy sensors 
 limit the equation becomes an inequality, and the node's share is what its droop line asks for.
 """
 
-from math import inf, isnan, nan
+from math import erf, inf, isnan, log, nan, sqrt
 from typing import Final, final
 
 from librt.vecs import vec
@@ -15,6 +15,7 @@ from gridsieve.control.params import (
     BIAS_SIGMAS,
     EASE_PER_ROUND,
     LARGEST,
+    NEEDED_ROUNDS,
     NEVER,
     NEWS_VOLTAGE,
     NOISE_SIGMAS,
@@ -26,7 +27,7 @@ from gridsieve.control.params import (
 )
 from gridsieve.control.residual import MEAN_NOISE, Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
-from gridsieve.control.site import Grid, Site
+from gridsieve.control.site import Accuracy, Grid, Site
 from gridsieve.control.steady import Steady
 
 _KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
@@ -34,6 +35,7 @@ _FULL_SCALE: Final = LARGEST / 2.0
 _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
+_BY_CHANCE: Final = 1e-12
 _SPARE_NOISE: Final = 1.0 - BIAS_SIGMAS * MEAN_NOISE / NOISE_SIGMAS  # the part that a mean leaves
 
 
@@ -42,6 +44,18 @@ def droop_room(grid: Grid, voltage: float, current: float) -> float:
     blur = grid.accuracy.current_tolerance(current)
     slope = grid.droop * (blur + grid.droop_error * (abs(current) + blur))
     return grid.accuracy.voltage_tolerance(voltage) + slope
+
+
+def _most_zeros(accuracy: Accuracy) -> float:
+    """How often in a row a healthy ammeter that reads in steps may read 0.
+
+    With noise of at most half a step, there is no such bound that would name a dead one in time.
+    """
+    noise, rounding = accuracy.current_noise, accuracy.current_rounding
+    if not 0.0 < rounding < noise:
+        return inf
+    chance = erf(rounding / noise / sqrt(2.0))
+    return clip(log(_BY_CHANCE) / log(chance), float(STUCK_SAMPLES), float(NEEDED_ROUNDS))
 
 
 @final
@@ -77,6 +91,8 @@ class Sensors:
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
         self._raw_voltage = self._raw_current = 0.0
         self._repeats: i64 = 0
+        self._zeros, self._most_zeros = 0.0, _most_zeros(grid.accuracy)
+        self._lines_moved = False  # during those zeros
         self._residual = Residual(grid)
         accuracy = grid.accuracy
         self._voltmeter = Steady(accuracy.voltage_noise, accuracy.voltage_rounding, WANDER_VOLTAGE)
@@ -161,6 +177,8 @@ class Sensors:
         )
         self._repeats = self._repeats + 1 if repeated else i64(0)
         self._raw_voltage, self._raw_current = voltage, current
+        if self._ammeter_is_dead(sample):
+            return False
         most_current = CURRENT_LIMIT + accuracy.current_tolerance(CURRENT_LIMIT)
         if not (abs(voltage) <= _FULL_SCALE and abs(current) <= most_current):
             return False
@@ -175,6 +193,16 @@ class Sensors:
         if sample.at_floor or sample.at_ceiling or -under - over > _UNSETTLED_VOLTAGE:
             return True  # it says too little for a mean
         return self._residual.passes(sample.round, voltage, current, over, -under)
+
+    def _ammeter_is_dead(self, sample: Sample) -> bool:
+        """A data sheet may overstate the noise, so the lines' ammeters must show some."""
+        if sample.share != 0.0 or self._most_zeros == inf:
+            self._zeros, self._lines_moved = 0.0, False
+            return False
+        if not (sample.at_floor or sample.at_ceiling):
+            self._lines_moved |= self._zeros > 0.0 and sample.lines != list(self.lines)
+            self._zeros += 1.0
+        return self._lines_moved and self._zeros > self._most_zeros
 
     def _may_be_dark(self, sample: Sample) -> bool:
         """Whether a healthy voltmeter could read exactly 0: in steps, where nothing flows."""
