@@ -226,7 +226,7 @@ class Wrapped(Mine):
     def judge(self, own, neighbor):
         global MODEL
         MODEL = 1
-        factor = object.__new__(Wrapped).factor
+        factor = Wrapped.__new__(Wrapped).factor
         own.record("limit", factor() if callable(factor) else factor)
 """
 
