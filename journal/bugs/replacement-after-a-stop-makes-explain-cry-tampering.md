@@ -9,3 +9,5 @@ Leaving those out too would be half a fix, as they may lie in the run folder its
 Such a start on an empty or old disk is now a `restart` fault without an end. The judge already read that as a lost disk, and `explain` now does, also for a start just after the last round.
 
 The tests are `test_a_replacement_after_a_stop_does_not_pass_for_the_disk_that_was_lost` and `test_explain_allows_for_a_host_that_was_lost_or_replaced`.
+
+Two later finds had these causes, and their scripts pass too: a `stop` while a replacement was starting, which voided the verdict, and a run that ended while a replacement's nodes still started in turn.

@@ -142,6 +142,13 @@ def test_a_guest_that_has_left_takes_a_new_out_for_the_next_run(part, write, dat
     assert new.manifest["run"] != first.manifest["run"] and not new.faults("restart")
 
 
+def test_a_guest_that_never_started_leaves_no_part(part, write):
+    write(OPEN_ENDED)
+    alone = part(1, 2, "--wait", 1)
+    alone.ends(3)
+    assert not (alone.out / "host-1").exists()
+
+
 def test_a_guest_with_data_takes_orders_for_its_out(part, write, tmp_path):
     write(OPEN_ENDED)
     first, second = (part(index, 2, *SPREAD, "--data", "parts") for index in range(2))

@@ -227,6 +227,7 @@ def test_gather_takes_no_folder_that_is_not_a_run(shell):
     before = shell.files()
     for words in (["nowhere"], ["."], ["o", "nowhere"], ["new", "o"], ["small.toml"]):
         assert "not a run folder" in shell("gather", *words, expect=2).stderr
+    assert "o has no logs" in shell("gather", "new", "o", expect=2).stderr
     assert shell.files() == before
 
 

@@ -127,6 +127,9 @@ def _check_unnamed(folder: Path, found: Sources) -> None:
     begun = any(folder.glob(f"{FOLDER}/{log.NAMES}"))
     is_run = "scenario.toml" in held and (begun or saved_info(folder) or names.MANIFEST in held)
     if not found.entries:
+        if not is_run and found.folders[1:]:
+            cause = f"{found.folders[1]} has no logs to make one of. A finished run can be copied"
+            raise InputError(f"{folder}: not a run folder, and {cause}")
         if not is_run:
             raise _no_run(folder, f"it holds neither a run's run.json nor a log in {FOLDER}/")
     elif "scenario.toml" in held:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from gridsieve.engine.cluster import saved as parts
@@ -142,4 +142,8 @@ def _guest_folder(part: Part, out: Path) -> Iterator[None]:
     if foreign:
         raise folders.taken(folder)
     with folders.running(folder):
-        yield
+        try:
+            yield
+        finally:
+            with suppress(OSError):  # it goes only if a refused start has left it empty
+                folder.rmdir()
