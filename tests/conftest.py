@@ -11,7 +11,7 @@ import machine_share
 import pytest
 from hypothesis import settings
 
-from gridsieve import cgroups
+from gridsieve import workers
 
 # A loaded machine must not fail a property, and a run must not depend on the ones before it.
 settings.register_profile("gridsieve", deadline=None, derandomize=True, database=None)
@@ -96,7 +96,7 @@ def pytest_runtest_makereport(item):
 
 
 def pytest_xdist_auto_num_workers(config):
-    cores = cgroups.cores()
+    cores = workers.cores()
     return machine_share.room(cores) if config.option.markexpr == "serial" else max(1, int(cores))
 
 

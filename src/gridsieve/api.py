@@ -46,11 +46,20 @@ class Run:
 
     folder: Path
     verdict: Verdict = field(repr=False)
+    _absolute: Path = field(init=False, repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "_absolute", self.folder.absolute())
+
+    @property
+    def _here(self) -> Path:
+        """The folder, as seen from what is the working directory now."""
+        return self.folder if self.folder.absolute() == self._absolute else self._absolute
 
     @property
     def scenario(self) -> Scenario:
         """The scenario as it was run."""
-        return scenarios.read_resolved(self.folder / "scenario.toml")
+        return scenarios.read_resolved(self._here / "scenario.toml")
 
     def table(
         self, name: str, *, island: str | None = None, columns: Sequence[str] | None = None
@@ -62,17 +71,17 @@ class Run:
         from gridsieve.runfolder.manifest import table_files
         from gridsieve.runfolder.tables import batch
 
-        stored = {path.stem for path in self.folder.glob("*.parquet")}
+        stored = {path.stem for path in self._here.glob("*.parquet")}
         tables = sorted(stored | {"left_out"})  # which has no file while it has no rows
         if name not in tables:
             raise InputError(f"there is no table {name!r}; choose from {', '.join(tables)}")
         rows = None
         if island is not None:
             if island not in [known.name for known in self.verdict.islands]:
-                raise InputError(f"{self.folder}: there is no island {island!r} in this run")
+                raise InputError(f"{self._here}: there is no island {island!r} in this run")
             node = _NODE_COLUMNS.get(name, "node")
             rows = pc.starts_with(pc.field(node), pattern=f"{island}/")
-        path = self.folder.absolute() / f"{name}.parquet"
+        path = self._absolute / f"{name}.parquet"
         dataset = ds.dataset(
             list(map(str, table_files(path))) if name in stored else batch(name, [])
         )
@@ -102,7 +111,7 @@ class Run:
 
         target = None if figures is None else Path(figures).expanduser()
         return report.write(
-            self.folder, self.verdict, target, format, island=island, workers=workers
+            self._here, self.verdict, target, format, island=island, workers=workers
         )
 
     def figure(
@@ -111,13 +120,13 @@ class Run:
         """One of the report's figures, to show in a notebook or to save."""
         from gridsieve.tools import report
 
-        return report.figure(self.folder, self.verdict, name, island, units)
+        return report.figure(self._here, self.verdict, name, island, units)
 
     def save(self) -> None:
         """Keep the verdict in ``summary.json``, with the outside faults that it allowed for."""
         from gridsieve import judge
 
-        judge.save(self.verdict, self.folder)
+        judge.save(self.verdict, self._here)
 
 
 def load(source: str | Path, **options: Unpack[Options]) -> Scenario:

@@ -11,7 +11,6 @@ from gridsieve.errors import InputError
 from gridsieve.precheck import precheck
 from gridsieve.scenario import split
 from gridsieve.scenario.conditions import conditions
-from gridsieve.tools.check import rehearsal
 
 ROUNDS = 60
 JUDGED = {"load", "neighbors", "minority", "size", "span"}
@@ -129,6 +128,7 @@ def test_links_are_offered_but_no_f_for_hijacks_that_are_half_of_the_island():
     path = [["0", "1"], ["1", "2"], ["2", "3"]]
     found, text = analysed(site(*THREE, {"rating_kw": 9}, island={"links": path}))
     assert [mend.target for mend in found.mends] == [2, 3] and "f = 2" not in text
+    assert [mend.needs_f for mend in found.mends] == [None, None]
 
 
 @pytest.mark.parametrize(
@@ -194,6 +194,8 @@ def late_steps():
 
 
 def test_a_promise_that_breaks_late_in_a_large_fleet_is_named(tmp_path):
+    from gridsieve.tools.check import rehearsal
+
     tables = late_steps()
     run = gridsieve.run(tables, tmp_path / "run", engine="virtual", report=False)
     assert run.verdict.promises["safe"] == "broken"
@@ -205,7 +207,7 @@ def test_a_promise_that_breaks_late_in_a_large_fleet_is_named(tmp_path):
 
 def test_a_scenario_that_is_too_long_to_try_gets_no_all_clear(monkeypatch):
     assert "In trouble" in analysed(late_steps())[1]
-    monkeypatch.setattr(rehearsal, "_BUDGET", 0)
+    monkeypatch.setattr("gridsieve.tools.check.rehearsal._BUDGET", 0)
     text = analysed(late_steps())[1]
     assert "Only the first 400 of 650 rounds were tried" in text
     assert "stable" not in text and "inside" not in text

@@ -86,6 +86,13 @@ def test_check_takes_a_scenario_in_any_form():
     assert len(check.analyse(FLEET).islands) == 11
 
 
+def test_a_run_finds_its_folder_from_another_working_directory(run, tmp_path, monkeypatch):
+    monkeypatch.chdir(run.folder.parent)
+    near = gridsieve.open_run(run.folder.name)
+    monkeypatch.chdir(tmp_path)
+    assert near.table("links") == run.table("links") and near.scenario == run.scenario
+
+
 def test_a_run_that_left_nobody_out_has_that_table_too(run):
     assert not (run.folder / "left_out.parquet").exists()
     table = run.table("left_out")

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from rig_bench import FOUND, WRITE, refusing, slowly, units
 
 import gridsieve
-from gridsieve.firmware import loan
 from gridsieve.firmware.modbus import Device, Lost
 from gridsieve.scenario.model import Rig, WordAddress
 
@@ -168,6 +167,8 @@ def test_the_launcher_stands_in_for_a_keeper_that_was_killed(shell, bench):
 
 
 def test_a_run_is_refused_a_rig_of_which_another_has_one_converter(shell, bench):
+    from gridsieve.firmware import loan
+
     scenario = gridsieve.load(shell.folder / "rig.toml", overrides={"rig.port": bench.port})
 
     def of(buses):

@@ -17,8 +17,8 @@ from hypothesis import strategies as st
 from librt.vecs import vec
 from live_rigs import NAMES, scenario
 
-from gridsieve import cgroups, workers
 from gridsieve import scenario as scenarios
+from gridsieve import workers
 from gridsieve._native import memory, udp
 from gridsieve.control import seal
 from gridsieve.control.frame import Frame
@@ -125,8 +125,8 @@ def test_a_config_holds_no_other_workers_keys(tmp_path):
     ],
 )
 def test_a_cpu_quota_counts(monkeypatch, files, cores):
-    monkeypatch.setattr(cgroups, "settings", lambda _, name: iter(files.get(name, [])))
-    assert cgroups.cores() == cores
+    monkeypatch.setattr("gridsieve.cgroups.settings", lambda _, name: iter(files.get(name, [])))
+    assert limits.cgroups.cores() == cores
     assert workers.cores() == math.ceil(cores)
 
 
@@ -139,7 +139,7 @@ def test_a_cpu_quota_counts(monkeypatch, files, cores):
     ],
 )
 def test_a_machine_that_is_too_small_is_told_the_fix(monkeypatch, tmp_path, files, disk, fix):
-    monkeypatch.setattr(cgroups, "settings", lambda _, name: iter(files.get(name, [])))
+    monkeypatch.setattr("gridsieve.cgroups.settings", lambda _, name: iter(files.get(name, [])))
     with pytest.raises(InputError, match=fix):
         limits.check(16, 16, tmp_path, disk)
 

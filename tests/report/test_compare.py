@@ -8,7 +8,6 @@ from report_rigs import HIJACK, LIAR, copy, island, run
 
 import gridsieve
 from gridsieve.engine.progress import Silent
-from gridsieve.runfolder.mark import plug_in_digests
 from gridsieve.tools.charts import pages
 
 LIE = HIJACK | {"at": 210, "attack": "offset", "share": 0.3}
@@ -199,6 +198,8 @@ def test_a_twin_has_no_gate_to_fail(tmp_path):
 
 
 def test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark(tmp_path, monkeypatch):
+    from gridsieve.runfolder.mark import plug_in_digests
+
     monkeypatch.syspath_prepend(tmp_path)
     (tmp_path / "mine.py").write_text("import mine_tuning")
     marks = []

@@ -1,4 +1,5 @@
 import csv
+import errno
 import shutil
 from pathlib import Path
 
@@ -223,6 +224,15 @@ def test_an_export_that_is_cut_short_leaves_nothing(attacked, tmp_path, monkeypa
     with pytest.raises(failure):
         export(attacked.folder, tmp_path / "out")
     assert not (tmp_path / "out").exists()
+
+
+def test_a_full_disk_names_the_folder(attacked, tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(workers, "each", fail)
+    with pytest.raises(OSError, match=f"It was writing in {tmp_path}/out"):
+        export(attacked.folder, tmp_path / "out")
 
 
 def test_a_plug_in_that_only_drives_does_not_lie(tmp_path):

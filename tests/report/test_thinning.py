@@ -2,7 +2,8 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gridsieve.tools.report.thinning import Band, Columns, Spans, needed
+from gridsieve.tools.report import thinning
+from gridsieve.tools.report.thinning import Band, Columns, needed
 
 LINES = st.lists(st.floats(-10, 10) | st.just(np.nan), min_size=1, max_size=60)
 
@@ -42,7 +43,7 @@ def test_a_spike_outlives_any_budget():
 @given(st.lists(st.lists(st.integers(0, 2), min_size=2, max_size=2), min_size=1, max_size=30))
 def test_spans_give_the_codes_back(rows):
     codes, painted = np.array(rows, np.int8), np.zeros((len(rows), 2), np.int8)
-    spans = Spans(100)
+    spans = thinning.Spans(100)
     for start in range(0, len(rows), 7):
         spans.add(start, codes[start : start + 7])
     for series, code, start, until in spans:
@@ -53,7 +54,7 @@ def test_spans_give_the_codes_back(rows):
 def test_a_crowd_of_spans_moves_no_other_spans_ends():
     codes = np.zeros((10_000, 1), np.int8)
     codes[::3], codes[7001:9002] = 1, 2
-    spans = Spans(20)
+    spans = thinning.Spans(20)
     for start in range(0, len(codes), 999):
         spans.add(start, codes[start : start + 999])
     assert len(list(spans)) <= 20 and list(spans)[-1] == (0, 2, 7001, 9002)

@@ -19,7 +19,9 @@ def whole_or_none(
     with folders.claim(mark, text, beside):
         try:
             yield
-        except BaseException:
+        except BaseException as error:
+            if isinstance(error, OSError) and not error.filename:  # as of a write to a full disk
+                error.add_note(f"It was writing in {mark.parent}.")
             for path in [path for glob in results for path in mark.parent.glob(glob)]:
                 if path.is_dir():
                     shutil.rmtree(path)
