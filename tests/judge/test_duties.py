@@ -326,3 +326,16 @@ def test_gaps_only_stop_the_clock_of_the_news_that_over_f_have_isolated_a_liar(t
     holds(run)
     run.drop("left_out", pair("i/4", "i/0"))
     assert broken(run.judge()) == {("caught", "rounds until the island leaves it out")}
+
+
+@pytest.mark.parametrize(
+    "keys", [{"attack": "constant", "share": 0.0}, {"attack": "replay", "age": 5}]
+)
+def test_a_hijack_whose_value_is_the_truth_tests_nothing(tmp_path, keys):
+    isle = island("i", 4)
+    isle["buses"] = [bus | {"load_kw": 0} for bus in isle["buses"]]
+    exact = dict.fromkeys(["voltage_noise", "current_noise", "voltage_error", "current_error"], 0)
+    hijack = event(100, "hijack", "i/0", **keys)
+    verdict = calm(tmp_path / "run", hijack, rounds=130, isle=isle, sensors=exact).judge()
+    assert (verdict.exit_code, verdict.promises["caught"]) == (0, "not_exercised")
+    assert "never came to tell a lie" in verdict.notes[0]

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gridsieve.judge import windows
 from gridsieve.judge.case import CaseHit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
@@ -75,6 +76,7 @@ class Liars:
                 due &= (rounds - hit.event.at) % hit.event.every == 0
                 # Another hijack of the node may have told the very same lie first.
                 due &= ~np.isin(rounds, chunk.claims["round"][_others(chunk.claims, hijack)])
+                due &= _could_differ(hijack, chunk)[chunk.new]
                 hijack.chances += int((due & np.isin(status, (OK, DEGRADED))).sum())
 
     def problems(self) -> list[str]:
@@ -247,6 +249,19 @@ class Liars:
             return False
         due = int(timeline.at(reached + hijack.limit))
         return bool(timeline.honest[due, observer] and timeline.running[due:, observer].any())
+
+
+def _could_differ(hijack: Hijack, chunk: Chunk) -> Array:
+    """A `constant` can be the very truth, and so can a `replay` of estimates that stand still."""
+    event = hijack.hit.event
+    true = np.column_stack([chunk.est_voltage[:, hijack.node], chunk.est_share[:, hijack.node]])
+    if event.attack == "constant":
+        told = np.array([event.voltage, event.share], float)
+    elif event.attack == "replay":
+        told = windows.previous(true, np.nan)
+    else:
+        return np.ones(len(true), bool)
+    return np.asarray((np.abs(true - told) > 0).any(axis=1))
 
 
 def _others(claims: Rows, hijack: Hijack) -> Array:
