@@ -9,7 +9,7 @@ from gridsieve.tools import fuzz
 from gridsieve.tools.fuzz.trial import attempt
 
 CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
-FROZEN = ("safe:", "agreement: mean voltage off", "agreement: true shares apart")
+FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
@@ -22,14 +22,13 @@ KNOWN_MISSES = {
 
 
 def holds_without_excuse(case):
-    """Estimates need no excuse, unless long spikes split the island or it cannot be kept safe."""
+    """Estimates need no excuse, unless the island cannot be kept safe. Long spikes may split it."""
     trial = attempt(case)
     assert (trial.failures, trial.false_alarms) == ([], 0)
     long_spikes = case.network.spike_rate and case.network.spike_ms > 10 * case.round_ms
-    if not (long_spikes and trial.outside == ["minority"]):
-        assert trial.outside == []
-        allowed = (*FROZEN, STUCK) if trial.caused else FROZEN
-        assert [kind for kind in trial.excused if not kind.startswith(allowed)] == []
+    assert trial.outside in ([], ["minority"] * bool(long_spikes))
+    allowed = (*FROZEN, STUCK) if trial.caused else FROZEN
+    assert [kind for kind in trial.excused if not kind.startswith(allowed)] == []
 
 
 @pytest.mark.parametrize("seed", range(10))
