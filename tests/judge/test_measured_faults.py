@@ -269,3 +269,13 @@ def test_its_lapses_are_read_as_silence(old):
     assert verdict.lapses == [f"{first}: without its plant (no_plant) from round 20 until 90"]
     assert "(silence) from round 20 until 90" in verdict.measured_faults[-1]
     assert verdict.exit_code == 0
+
+
+def test_a_wait_for_a_core_is_a_fault_and_still_counts_as_missed(run):
+    run.drop("rounds", "node >= 'isle' and 1030 <= round < 1170")
+    missed = run.judge().missed_round_fraction
+    run.measure("skipped", 1030, 1170, *ISLE, detail="no core")
+    holds(run)
+    verdict = run.judge()
+    assert verdict.missed_round_fraction == missed > 0.05
+    assert verdict.measured_faults[0].startswith("isle/0 and 7 more: kept from its core")

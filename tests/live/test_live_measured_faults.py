@@ -300,7 +300,38 @@ def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
     assert spans(found, "slow_sync") == [(900, None)] * (until == ROUNDS)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells other programs' load from slow code")
-def test_at_a_fixed_pace_one_long_wait_for_a_core_costs_no_verdict():
-    found = derive(life(1, waited(100, 111, 11)), rows={B: [(100, 111)]})
-    assert spans(found, "skipped") == [(100, 111)]
+def used(share, start=0, until=ROUNDS):
+    """The host's controllers used this share of a core."""
+    looks = " ".join(f"{at + 2}:{2 * share}" for at in range(start, until, 2))
+    return Observation("used", start, until, detail=looks)
+
+
+@pytest.mark.parametrize(
+    ("seen", "excused"),
+    [
+        ([used(0.4), waited(100, 111, 11)], True),
+        ([used(0.4), waited(100, 111, 11, core=3)], True),
+        ([used(0.5), waited(100, 111, 11)], False),  # the run's own load
+        ([used(0.0), waited(100, 111, 5)], False),  # it mostly slept
+        ([waited(100, 111, 11)], False),  # an older log, which does not say
+        ([used(0.0, until=104), waited(100, 111, 11)], False),
+    ],
+)
+def test_at_a_fixed_pace_one_long_wait_for_a_core_costs_no_verdict(seen, excused):
+    found = derive(life(1, *seen), rows={B: [(100, 111)]})
+    assert [(one.round, one.until, one.detail) for one in found.faults] == [
+        (100, 111, "no core")
+    ] * excused
+
+
+def test_but_not_while_the_code_of_another_controller_there_may_still_be_running():
+    rows = {B: [(100, 111)], "isle-0/3": [(90, 200)]}
+    assert not derive(life(1, used(0.0), waited(100, 111, 11)), rows=rows).faults
+
+
+@pytest.mark.parametrize(("share", "covered"), [(0.1, True), (1.0, False)])
+@pytest.mark.parametrize("what", ["plant_waited", "monitor_gap"])
+def test_nor_does_such_a_wait_of_a_plant_or_a_monitor(what, share, covered):
+    seen = used(share), Observation(what, 100, 120, detail="20.0")
+    found = derive(life(0, *seen), samples={B: [(110, 121)]})
+    assert (bool(spans(found, "no_plant")), bool(found.failures)) == (covered, not covered)

@@ -159,6 +159,17 @@ def test_slow_code_is_no_fault(start, write, tmp_path, hit, delay):
     assert "isle-0/1" in run.text
 
 
+def test_slow_code_cannot_pass_for_other_programs_by_being_spread_thin(start, write, tmp_path):
+    """Each of 32 controllers takes under a round, and together they take over 20."""
+    delay = "until = time.thread_time() + 0.016\n            while time.thread_time() < until: pass"
+    (tmp_path / "mine.py").write_text(SLOW_AT_THE_LIE.format(hit="True", delay=delay))
+    write(scenario(130, islands=8))
+    one_core = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
+    run = start("out", "--policy", "mine.py:Mine", "--slowdown", 1, preexec_fn=one_core)
+    run.ends(3)
+    assert not set(range(62, 72)) & run.covered("skipped", detail="no core")
+
+
 def test_a_controller_that_ends_in_any_other_way_is_the_simulators_failure(start, write):
     write(scenario(ENDLESS))
     run = start("out")

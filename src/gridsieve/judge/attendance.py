@@ -25,6 +25,7 @@ class Turnout:
     present: int = 0
     overrun: int = 0  # run, but not done when the next round was due
     stalled: int = 0  # not due, as measured faults kept the whole island from running
+    queued: int = 0  # due, and missed in a measured wait for a core
     link_rounds: int = 0
     latest_ms: float = 0.0
     bins: Counter[int] = field(default_factory=Counter)
@@ -37,7 +38,8 @@ class Turnout:
 
     @property
     def skipped_fraction(self) -> float:
-        return (self.due - self.present) / max(self.due, 1)
+        """With no fault to account for them."""
+        return (self.due - self.present - self.queued) / max(self.due, 1)
 
     @property
     def missed_fraction(self) -> float:
@@ -71,10 +73,12 @@ class Attendance:
         turnout, new, timeline = self.turnout, chunk.new, self._setting.timeline
         due = chunk.running | chunk.present
         present, stopped = chunk.present[new], timeline.stopped[chunk.stretch[new]]
-        turnout.due += int(np.count_nonzero(due[new]))
+        queued = timeline.queued[chunk.stretch[new]] & ~present
+        turnout.queued += int(np.count_nonzero(queued))
+        turnout.due += int(np.count_nonzero(due[new] | queued))
         turnout.present += int(np.count_nonzero(present))
         still = timeline.away[chunk.stretch[new]].all(axis=1, keepdims=True)
-        turnout.stalled += int(np.count_nonzero(still & ~present))
+        turnout.stalled += int(np.count_nonzero(still & ~present & ~queued))
         watching = (present & chunk.honest[new]).sum(axis=0)
         turnout.link_rounds += int(watching @ self._setting.graph.degree)
         self._stopped += np.array([stopped.sum(axis=0), (stopped & present).sum(axis=0)])

@@ -9,7 +9,7 @@ import numpy as np
 
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
-from gridsieve.judge.measured import LATE_ORDER, FaultSpan
+from gridsieve.judge.measured import LATE_ORDER, NO_CORE, FaultSpan
 from gridsieve.judge.terms import (
     LINGERING,
     MENDING,
@@ -51,6 +51,7 @@ class Faults:
       slanders                    hijacked by an attack that may accuse an honest node
       mending, lingering          a sensor is broken, or was so lately
       away, plantless             measured: it did not run or had no samples; the latter alone
+      queued                      measured: it was away, waiting for a core
       unrecorded                  measured: it was dead, or its records are gone
       disk                        ``amount`` is a sync's rounds
       sync                        the same at most, with what a real one takes unmeasured
@@ -185,6 +186,8 @@ class Faults:
                     self._add(what, start, min(ends, default=NEVER), node)
             case "skipped":
                 self._add("away", start, until, node)
+                if fault.detail == NO_CORE:
+                    self._add("queued", start, until, node)
             case "no_plant":
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)

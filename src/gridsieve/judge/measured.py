@@ -12,6 +12,8 @@ from gridsieve.scenario.model import Scenario
 
 _COLUMNS = ("kind", "round", "until", "node", "peer", "detail")
 LATE_ORDER = "late order"  # a silence with no peer
+NO_CORE = "no core"  # the detail of a gap that other programs caused
+_KEPT_OUT = "kept from its core"
 _WORDS = {
     "restart": "restarted with its host",
     "lost": "killed, or its records are gone",
@@ -64,10 +66,10 @@ def links(scenario: Scenario, wanted: Callable[[str, str], bool]) -> Iterator[tu
 
 def words(faults: list[FaultSpan], *kinds: str) -> list[str]:
     """A line for each span of rounds in which faults of one kind overlap."""
-    spans: dict[str, list[tuple[int, int, set[str]]]] = defaultdict(list)
+    spans: dict[tuple[str, str], list[tuple[int, int, set[str]]]] = defaultdict(list)
     wanted = (fault for fault in faults if fault.kind in (kinds or _WORDS))
     for fault in sorted(wanted, key=lambda fault: fault.start):
-        own = spans[fault.kind]
+        own = spans[fault.kind, _KEPT_OUT if fault.detail == NO_CORE else _WORDS[fault.kind]]
         overlaps = own and fault.start <= own[-1][1]
         start, until, nodes = own.pop() if overlaps else (fault.start, fault.until, set())
         nodes.add(fault.node)
@@ -78,9 +80,9 @@ def words(faults: list[FaultSpan], *kinds: str) -> list[str]:
         for start, until, nodes in own
     ]
     return [
-        f"{who}: {_WORDS[kind]} ({kind}) from round {start} "
+        f"{who}: {what} ({kind}) from round {start} "
         + ("to the end" if until >= NEVER else f"until {until}")
-        for start, who, kind, until in sorted(lines)
+        for start, who, (kind, what), until in sorted(lines)
     ]
 
 

@@ -52,6 +52,7 @@ class Timeline:
         self.stopped = self._any("stopped", graph.size)
         self.away = self._any("away", graph.size)
         self.running = ~self.stopped & ~self.away
+        self.queued = self._any("queued", graph.size)
         self.unrecorded = self._any("unrecorded", graph.size)
         self.plantless = self._any("plantless", graph.size)
         self.disk = self._total("disk", graph.size, np.maximum, 0.0)

@@ -8,6 +8,7 @@ docs/verify.md lists the kinds. Spans of rounds are masks here, with an entry fo
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import chain
 from operator import lt
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from gridsieve.runfolder.hits import Deliveries, Signals
 from gridsieve.runfolder.segment import WRITES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
+from gridsieve.runfolder.usage import Usage
 from gridsieve.scenario.model import Scenario
 
 Mask = NDArray[np.bool_]
@@ -83,7 +85,11 @@ class _Host:
         self.listening = self.logged & ~_mask(overflows, rounds)  # a socket keeps a few rounds
         self._stalls = [one for one in self._read_stalls() if 2 * one.rounds >= TIMELY_ROUNDS]
         others = [stop for name in self._stops.keys() - set(nodes) for stop in self._stops[name]]
-        stalls = ((stall.start, stall.until) for stall in (*self._stalls, *others))
+        stalls = [(stall.start, stall.until) for stall in (*self._stalls, *others)]
+        self._usage = Usage(self.seen["used"])
+        for seen in (*absences, *self.seen["plant_waited"]):
+            if 2 * self._usage.kept_out(*_span(seen), float(seen.detail)) >= TIMELY_ROUNDS:
+                stalls.append(_span(seen))
         self.stalled = _mask(stalls, rounds)  # its plants or its monitor
 
     def _read(self, life: Incarnation) -> None:
@@ -124,14 +130,23 @@ class _Host:
             back = min((first for first in self.firsts if first > seen.round), default=None)
             start = self._after_last_row(node, seen.round, back)
             killed[node].append(Fault(start, self._within(back), node, None, "lost", "killed"))
+        skipped: list[Fault] = []
         for node in self.nodes:
             outages = [*self._outages(node), *killed[node]]
             yield from outages
             if self._gaps.rows.get(node):
                 down = [*ordered[node], *((one.round, one.until) for one in outages)]
                 due = ~_mask(((start, until or rounds) for start, until in down), rounds)
-                skipped = _mask(self._skipped(node, due), rounds) & due
-                yield from _faults(skipped, node, None, "skipped")
+                for start, until, detail in self._skipped(node, due):
+                    spans = [(start + a, start + b) for a, b in _spans(due[start:until])]
+                    skipped += _from_spans(spans, rounds, node, None, "skipped", detail)
+        # Code that is still running has not told its time yet, but it leaves a gap of its own.
+        doubtful = _mask(chain(*self.unexplained.values()), rounds)
+        for fault in skipped:
+            if fault.detail and doubtful[fault.round : fault.until].any():
+                self.unexplained[fault.node].append((fault.round, fault.until or rounds))
+            else:
+                yield fault
         syncs: dict[tuple[str, int], int] = {}
         for seen in self.seen["slow_sync"]:
             syncs[seen.node or "", seen.round] = _span(seen)[1]
@@ -139,8 +154,8 @@ class _Host:
             if start < rounds:
                 yield Fault(start, self._within(until), node, None, "slow_sync")
 
-    def _skipped(self, node: str, due: Mask) -> Iterator[Span]:
-        """The gaps that one stall accounts for: for most of each, and for all but 10 rounds.
+    def _skipped(self, node: str, due: Mask) -> Iterator[tuple[int, int, str]]:
+        """The gaps that one stall accounts for, or else the time that others had the node's core.
 
         After a stall, everybody catches up at once. Until the node runs steadily again, its waits
         for a core count with the stall, but for no more rounds than that had.
@@ -160,12 +175,15 @@ class _Host:
                 during = int(due[first : min(until, stall.until)].sum())
                 most = int(due[first : min(until, stall.until + stall.rounds)].sum())
                 seen = min(min(during, stall.rounds) + min(waited, stall.rounds), most)
-                if 2 * seen > missing and missing - seen <= TIMELY_ROUNDS:
+                if _accounts_for(seen, missing):
                     thawing[stall] = max(until, stall.until)
-                    yield start, until
+                    yield start, until, ""
                     break
             else:
-                self.unexplained[node].append((start, until))
+                if _accounts_for(self._usage.kept_out(start, until, waited), missing):
+                    yield start, until, "no core"
+                else:
+                    self.unexplained[node].append((start, until))
 
     def _waited(self, node: str, start: int, until: int) -> tuple[int, str | None]:
         """In a gap: its rounds of waiting for a core, and where it was. Empty: asleep, anywhere."""
@@ -356,6 +374,11 @@ def _disk(before: Incarnation | None, seen: list[Observation]) -> list[str]:
     if before is not None and _missed_some_of(before, seen):
         return ["disk=old"]
     return [f"disk={one.detail}" for one in seen if one.what == "disk"]
+
+
+def _accounts_for(seen: float, missing: int) -> bool:
+    """For most of a gap, and for all but 10 rounds."""
+    return 2 * seen > missing and missing - seen <= TIMELY_ROUNDS
 
 
 def _missed_some_of(before: Incarnation, seen: list[Observation]) -> bool:

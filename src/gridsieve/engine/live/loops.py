@@ -11,7 +11,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable
-from time import thread_time
+from time import process_time
 from typing import Final, final
 
 from librt.strings import read_f64_le
@@ -28,12 +28,13 @@ from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.observer import CoreWaits, Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
-from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, PAUSED, StatusPages
+from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, PAUSED, USED, StatusPages
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.raw import plant_row
+from gridsieve.runfolder.segment import Observation
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _BACKLOG: Final = 128  # the most datagrams worth reading after a pause
@@ -121,7 +122,9 @@ class ControllerLoop:
         count: i64 = 0
         obeyed: i64 = 0
         late = 0.0
-        cpu_s, spent_s = thread_time(), 0.0  # slow code makes its own waits for a core
+        cpu_s, spent_s = process_time(), 0.0  # slow code makes its own waits for a core
+        used_s = self._page.get(0, USED)
+        unmarked_s = 0.0  # at most, of its waits since the last mark
         unthreaded = threading.active_count() <= 2  # but for the writer
         while round < end:
             clock.alone = unthreaded and node.is_idle()
@@ -133,8 +136,9 @@ class ControllerLoop:
             inbox: list[bytes] | None = None
             if skipped or not node.is_plain():
                 inbox = self._take_all()  # first, so that none is from after the round
-            if skipped or round & 63 == 0:
+            if skipped or unmarked_s > clock.period:
                 self._waits.mark()
+                unmarked_s = 0.0
             if inbox is not None:
                 skipped = max(0, i64(clock.position() - phase) - round)
             self._lag.note(skipped)
@@ -154,6 +158,7 @@ class ControllerLoop:
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
                 continue
+            asked_at = clock.now() if node.has_program() else 0.0
             if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
             else:
@@ -166,7 +171,9 @@ class ControllerLoop:
             _copy(self._shared_command, self._command_view)
             period = clock.period
             due = clock.epoch + (float(round) + phase) * period
-            late = max(0.0, clock.now() - due)
+            now = clock.now()
+            late = max(0.0, now - due)
+            unmarked_s += late
             node.finish(round, late * 1000.0)
             lateness = float(skipped) + late / period
             self._affinity.note(lateness, round < clock.roaming, round < clock.overloaded)
@@ -174,8 +181,10 @@ class ControllerLoop:
                 timer.see(round, writer.disk_call)
             while node.is_isolating() and node.confirm(round, max(0.0, due + period - clock.now())):
                 pass  # an isolation may have waited behind that write
-            spent_s = thread_time() - cpu_s
+            spent_s = process_time() - cpu_s
             cpu_s += spent_s
+            used_s += spent_s + (now - asked_at if asked_at else 0.0)  # a program's time is its own
+            self._page.set(0, USED, used_s)
             round += 1
             count += 1
             if count % _SURVEY_ROUNDS == self._survey_at:
@@ -254,6 +263,7 @@ class PlantLoop:
     ) -> None:
         self._clock = clock
         self._lag = Lag(pages, worker)
+        self._waits = CoreWaits()
         self._pages = pages
         self._worker = worker
         self._port = port
@@ -285,12 +295,19 @@ class PlantLoop:
             self._follow(round)
             rig = self.rig
             if rig is None:  # waiting for a rig is no load, and must not slow the run
-                self._lag.note(i64(clock.reached - due))
+                self._note(round, i64(clock.reached - due))
                 self._simulate(round, due, logs)
             else:
                 self._read(round, rig(round, clock.position), logs[0])
             pages.set(self._worker, DONE, float(round + 1))
         return end - first
+
+    def _note(self, round: i64, behind: i64) -> None:
+        self._lag.note(behind)
+        self._waits.mark()
+        if behind and (waited := self._waits.rounds(self._clock.period)) >= 1.0:
+            until = math.ceil(self._clock.position())
+            self._observer.tell(Observation("plant_waited", round, until, detail=f"{waited:.1f}"))
 
     def _simulate(self, round: i64, due: float, logs: list[Ring]) -> None:
         for plant in self._plants:

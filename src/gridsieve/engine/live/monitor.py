@@ -21,7 +21,7 @@ from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.observer import CoreWaits, Observer
 from gridsieve.engine.live.pacing import LOOK_ROUNDS, Pacer, braked
-from gridsieve.engine.live.scheduler import StealWatch
+from gridsieve.engine.live.scheduler import StealWatch, UsageWatch
 from gridsieve.engine.live.status import (
     BACKUP,
     BACKUP_INCARNATION,
@@ -30,6 +30,7 @@ from gridsieve.engine.live.status import (
     EXPECTED,
     FRAMES,
     PAGE,
+    USED,
     StatusPages,
 )
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
@@ -81,21 +82,25 @@ class Monitor:
         self._waits = CoreWaits()
         self._steal = StealWatch(observer.tell)
         self._steal_due: i64 = 0
+        self._usage_due: i64 = 0
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
-        self.pacing = False
+        self._usage: UsageWatch | None = None
         self._pacer: Pacer | None = None
         self._slowdown = self._round_s = 0.0
         self._controllers = 0
 
-    def govern(self, pacer: Pacer, round_s: float, controllers: int) -> None:
+    def watch(self, usage: UsageWatch, controllers: int) -> None:
+        """Look after the cores of the first so many workers."""
+        self._usage, self._controllers = usage, controllers
+
+    def govern(self, pacer: Pacer, round_s: float) -> None:
         """Have the pace follow the load. ``round_s`` is a round at slowdown 1."""
-        self._pacer, self._slowdown = pacer, pacer.slowdown
-        self._round_s, self._controllers = round_s, controllers
+        self._pacer, self._slowdown, self._round_s = pacer, pacer.slowdown, round_s
 
     def run(self, first: i64, end: i64) -> int:
         """Serve the rounds from ``first`` up to ``end``. Returns how many were not skipped."""
-        clock, beats = self._clock, self.heartbeats
+        clock, beats, usage = self._clock, self.heartbeats, self._usage
         clock.read()
         round = first
         count: i64 = 0
@@ -109,15 +114,20 @@ class Monitor:
                 self._send(round, outgoing)
             if beats is not None:
                 self._review(beats, round)
-            if self.pacing and round % LOOK_ROUNDS == 0:
+            if usage is not None and round % LOOK_ROUNDS == 0:
                 self._pace(round, self._pages.take(BEHIND))
             if self._pacer is not None:
                 self._adjust(self._pacer, round)
             count += 1
             round = self._next(round + 1)
-            if self.pacing and (round >= self._steal_due or round >= clock.end):
+            last = round >= clock.end
+            if usage is not None and (round >= self._steal_due or last):
                 self._steal_due = self._steal.look(round, clock.period)
-            if beats is not None and round >= clock.end:
+            if usage is not None and (round >= self._usage_due or last):
+                used_s = self._pages.column(USED)[: self._controllers]
+                usage.look(round, used_s, clock.period, last)
+                self._usage_due = round + LOOK_ROUNDS
+            if beats is not None and last:
                 beats.review(clock.end - 1, True)
             self._pages.set(self._worker, DONE, float(round))
         return count

@@ -20,6 +20,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 from nacl.secret import SecretBox
 
+from gridsieve import cgroups
 from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
@@ -33,6 +34,7 @@ from gridsieve.engine.live.monitor import LinkEnd, Monitor
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.orders import Order, OrderReader
 from gridsieve.engine.live.pacing import Pacer, rounded_up
+from gridsieve.engine.live.scheduler import UsageWatch
 from gridsieve.engine.live.spool import Area, Ring, SpooledRoundLog
 from gridsieve.engine.live.status import (
     CALM_COST,
@@ -340,7 +342,7 @@ class MonitorConfig(NamedTuple):
         _wait(birth.gate)
         now = math.floor(clock.position())  # the clocks are to agree before the first round
         real = monitor(observer, clock.first)
-        real.pacing = True
+        real.watch(UsageWatch(observer.tell, self.cores, cgroups.cores()), self.controllers)
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
             real.heartbeats = Heartbeats(
@@ -350,7 +352,7 @@ class MonitorConfig(NamedTuple):
         if self.round_s is not None:
             first = rounded_up(clock.period / self.round_s)
             pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
-            real.govern(pacer, self.round_s, self.controllers)
+            real.govern(pacer, self.round_s)
         real.run(min(now, clock.first), clock.end)
 
 

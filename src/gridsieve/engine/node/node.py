@@ -122,6 +122,9 @@ class Node:
         """Whether nothing goes on between its rounds: no write, and no code of a user's."""
         return not self._writing and self._program is None and self.is_plain()
 
+    def has_program(self) -> bool:
+        return self._program is not None
+
     def is_plain(self) -> bool:
         """Whether nothing keeps its samples or datagrams, so that they may be written over."""
         return self._malware is None and not self._keeps_samples
