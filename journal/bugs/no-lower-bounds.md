@@ -7,3 +7,4 @@ Found by a model that tested the connectors. NumPy 1.26 lacks `trapezoid`, and P
 **Fix.** Each has one. They are versions that were tried, not the oldest that could work.
 
 **Test.** `.ci/run` installs the bounds that `.ci/oldest` prints, and runs the tests on them.
+`tests/cli/test_api.py::test_each_dependency_has_a_lower_bound` keeps a new one from going without.

@@ -213,7 +213,7 @@ def _is_defined_at(place: Names, value: Any) -> bool:
     if not isinstance(value, (type, FunctionType, staticmethod, pickling.CACHED)):
         return False
     name = _dotted(tuple(step for step in place[1:] if step != "__wrapped__"))
-    return (value.__module__, getattr(value, "__qualname__", "")) == (place[0], name)
+    return [getattr(value, key, "") for key in ("__module__", "__qualname__")] == [place[0], name]
 
 
 def _parts(owner: object) -> dict[Any, Any]:

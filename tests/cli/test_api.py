@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from importlib import metadata
 
 import pytest
 
@@ -91,6 +92,10 @@ def test_a_run_finds_its_folder_from_another_working_directory(run, tmp_path, mo
     near = gridsieve.open_run(run.folder.name)
     monkeypatch.chdir(tmp_path)
     assert near.table("links") == run.table("links") and near.scenario == run.scenario
+
+
+def test_each_dependency_has_a_lower_bound():
+    assert [one for one in metadata.requires("gridsieve") if ">=" not in one] == []
 
 
 def test_a_run_that_left_nobody_out_has_that_table_too(run):

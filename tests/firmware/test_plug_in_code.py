@@ -253,6 +253,51 @@ def test_a_librarys_generator_stays_the_librarys(script, tmp_path, imported, dra
     assert script(ELSEWHERE, body) == "True"
 
 
+ORDINARY = """
+import collections, contextlib, dataclasses, enum, logging, queue, sqlite3, typing
+import numpy
+
+class Point(typing.NamedTuple):
+    x: int = 1
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Config:
+    x: int = 1
+    seen: list = dataclasses.field(default_factory=list)
+
+class Kind(enum.Flag):
+    A = 1
+    B = 2
+
+@contextlib.contextmanager
+def limited():
+    yield LIMIT
+
+log, WAITING, BASE = logging.getLogger(__name__), queue.Queue(), sqlite3.connect(":memory:")
+POINT, CONFIG, LIMITS = Point(), Config(), collections.defaultdict(lambda: LIMIT)
+ALL = numpy.zeros(4)
+FIRST = ALL[:2]
+"""
+
+
+@pytest.mark.parametrize(
+    "change, value",
+    [
+        ("POINT = d.Point(7)", "POINT.x"),
+        ("CONFIG = d.Config(7)", "(CONFIG.x + len(Config().seen))"),
+        ("LIMIT = 7; d.Kind.A | d.Kind.B", "min(LIMITS[0], limited().__enter__())"),
+        pytest.param(
+            "ALL[3] = 1",
+            "int(ALL.fill(7) or FIRST[0])",
+            marks=pytest.mark.xfail(strict=True, reason="a view is pickled without its base"),
+        ),
+    ],
+)
+def test_an_ordinary_module_arrives_as_it_is(script, tmp_path, change, value):
+    (tmp_path / "detector.py").write_text(ORDINARY + DETECTOR.replace("* LIMIT", f"* {value}"))
+    assert script(ELSEWHERE, f"import detector as d; d.{change}; print(elsewhere(d.Mine))") == "7"
+
+
 def test_large_data_is_sent_only_if_the_run_can_use_it(script, tmp_path):
     data = "TRAINING = bytes(10**7); MODEL = b''\ndef train(): return TRAINING[: 2 * 10**6]\n"
     (tmp_path / "detector.py").write_text(data + DETECTOR.replace("* LIMIT", "* len(MODEL)"))
