@@ -62,8 +62,8 @@ def test_steps_widen_what_is_asked_of_the_grid_but_not_of_the_estimates():
     limits = {one.clause: one.limit for one in result.verdict.findings["agreement"].margins}
     assert limits["share estimates apart"] == pytest.approx(0.005)
     assert limits["voltage estimates apart"] == pytest.approx(0.005)
-    assert limits["true shares apart"] == pytest.approx(0.02 + share_step)
-    assert limits["mean voltage off"] == pytest.approx(0.01 + voltage_step / 2)
+    assert limits["true shares apart"] == pytest.approx(0.01 + share_step)  # the errors, and a step
+    assert limits["mean voltage off"] == pytest.approx(max(0.01, 0.001 + voltage_step / 2))
 
 
 def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
