@@ -49,7 +49,7 @@ class Commits:
         self._queue.append(record)
 
     def retire(self, record: Record) -> None:
-        """Let the store drop a record when it needs the room. What voids it must be on disk."""
+        """Let the store move a record out when it needs room. What voids it must be on disk."""
         self._retired.append(record.signed)
 
     def hasten(self, round: i64) -> None:

@@ -15,7 +15,7 @@ class Commit(NamedTuple):
 
     setpoint: float
     records: list[bytes]  # isolations with their evidence, and the operator's orders
-    retired: list[bytes]  # records that an order has voided: the store may drop them when full
+    retired: list[bytes]  # records that an order has voided: a full store moves them out
 
 
 class VerdictChange(NamedTuple):
