@@ -4,6 +4,7 @@ import errno
 import functools
 import os
 import re
+import resource
 import stat
 import sys
 import traceback
@@ -22,6 +23,7 @@ from gridsieve.errors import InputError, SimulatorError
 
 BAD_INPUT = 2
 INCONCLUSIVE = 3
+_LEAST_ADDRESS_BYTES = 1900 << 20
 
 
 class _PlainPath(click.Path):
@@ -55,6 +57,7 @@ def command(body: Callable[..., Answer]) -> click.Command:
     @functools.wraps(body)
     def answer(json: bool, **options: Any) -> None:
         try:
+            _check_address_space()
             with terminal.output_aside() if json else nullcontext():
                 data, words, status = body(**options)
         except BaseException as error:  # a plug-in's sys.exit() is a failure like any other
@@ -81,6 +84,15 @@ def command(body: Callable[..., Answer]) -> click.Command:
     return made
 
 
+def _check_address_space() -> None:
+    """With less, the libraries crash or spin for good, and no error reaches this code."""
+    if 0 <= (limit := resource.getrlimit(resource.RLIMIT_AS)[0]) < _LEAST_ADDRESS_BYTES:
+        raise InputError(
+            f"gridsieve needs {_LEAST_ADDRESS_BYTES >> 20} MiB of address space, though it uses "
+            f"far less memory, and the limit is {limit >> 20}. Give `ulimit -v unlimited`"
+        )
+
+
 def diagnose(error: BaseException) -> tuple[str, int]:
     """What to tell the user of a failure, and the exit status that it means."""
     notes = getattr(error, "__notes__", [])
@@ -92,6 +104,8 @@ def diagnose(error: BaseException) -> tuple[str, int]:
         return "\n".join([str(error), *notes]), INCONCLUSIVE
     if isinstance(error, KeyboardInterrupt):
         return "\n".join(["interrupted", *notes]), INCONCLUSIVE
+    if isinstance(error, RuntimeError) and error.args == ("can't start new thread",):
+        return f"{error}. Raise `ulimit -u`, or `ulimit -v`", INCONCLUSIVE
     trace = "".join(traceback.format_exception(error)).rstrip()
     return f"the simulator itself failed.\n{trace}", INCONCLUSIVE
 

@@ -32,7 +32,9 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None
         )
     threads = 2 * workers + 16
     if os.geteuid() != 0:
-        _raise_limit(resource.RLIMIT_NPROC, threads, "processes and threads", "-u")
+        _raise_limit(
+            resource.RLIMIT_NPROC, threads + _threads_elsewhere(), "processes and threads", "-u"
+        )
     room = cgroups.room("pids", "pids.max", "pids.current")
     if room < threads:
         raise InputError(
@@ -71,6 +73,13 @@ def busy_s() -> float:
     """
     cores, every = os.sched_getaffinity(0), enumerate(psutil.cpu_times(percpu=True))
     return sum(time.monotonic() - t.idle - t.iowait for core, t in every if core in cores)
+
+
+def _threads_elsewhere() -> int:
+    """The limit is on all that a user runs."""
+    found = (one.info for one in psutil.process_iter(["pid", "uids", "num_threads"]))
+    own = (one for one in found if one["uids"] and one["uids"].real == os.getuid())
+    return sum(one["num_threads"] or 0 for one in own if one["pid"] != os.getpid())
 
 
 def _raise_limit(which: int, needed: int, what: str, flag: str) -> None:
