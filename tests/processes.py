@@ -4,6 +4,8 @@ from contextlib import suppress
 
 import psutil
 
+from gridsieve.runfolder import log
+
 
 def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
     found = []
@@ -12,3 +14,8 @@ def alive(processes: list[psutil.Process]) -> list[psutil.Process]:
             if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
                 found.append(process)
     return found
+
+
+def logged_rounds(folder) -> int:
+    """How far a run that is going on has come."""
+    return max((entry.outline().rounds for entry in log.index([folder]).values()), default=0)

@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 
 import pytest
 from firmware_rigs import eventually
+from processes import logged_rounds
 
 RUN = "run", "small.toml", "--out", "out", "--no-report", "--junit", "ci/junit.xml"
 VIRTUAL = *RUN, "--engine", "virtual"
@@ -106,8 +107,7 @@ def test_a_run_that_is_stopped_before_its_event_passes_no_gate(shell):
     expecting(shell, 'held = ["range"]')
     late = "--rounds", 100_000, "--set", "event.0.at=90000", "--open-ended"
     with shell.start(*RUN, *late) as process:
-        eventually(lambda: any(shell.folder.glob("out/records/*.log")))
-        time.sleep(1)
+        eventually(lambda: logged_rounds(shell.folder / "out") >= 100)
         process.terminate()
         process.communicate()
     assert process.returncode == 4

@@ -13,6 +13,7 @@ import psutil
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from processes import logged_rounds
 
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log
@@ -86,10 +87,6 @@ def start_long(shell, engine, *words):
         assert process.poll() is None and time.monotonic() < deadline, process.communicate()
         time.sleep(0.05)
     return process
-
-
-def logged_rounds(folder):
-    return max((entry.outline().rounds for entry in log.index([folder]).values()), default=0)
 
 
 def assert_judged_as_far_as_it_went(folder, verdict):

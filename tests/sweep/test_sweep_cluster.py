@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import psutil
 import pyarrow.parquet as pq
@@ -156,8 +157,9 @@ def test_no_wait_is_endless(shell, cluster, monkeypatch):
         sweep.run(source, out, seeds=2, scheduler=cluster.address, **options)
 
     monkeypatch.setattr(pools, "CONNECT_SECONDS", 3)
-    with monkeypatch.context() as patch:
-        patch.setattr(pools, "WORKERLESS_SECONDS", 0.5)
+    with monkeypatch.context() as patch:  # a shorter limit would hurry the scheduler's answers too
+        haste = pools.WORKERLESS_SECONDS / 0.5
+        patch.setattr(pools, "time", SimpleNamespace(monotonic=lambda: haste * time.monotonic()))
         with pytest.raises(gridsieve.SimulatorError, match="no workers"):
             attempt()
     with pytest.raises(gridsieve.SimulatorError, match="scheduler"):

@@ -1,9 +1,9 @@
 """The live page in a browser, when its run, its connection or its user does the unusual."""
 
 import signal
-from urllib.parse import urlsplit
 
 import pytest
+from machine_share import free_port
 from playwright.sync_api import expect
 from test_watch_live import watched
 
@@ -79,7 +79,8 @@ def test_a_line_of_the_feed_outlasts_the_news(shell, tabs):
 
 
 def test_a_slow_tab_gets_the_verdict_and_then_the_next_run(shell, tabs):
-    with watched(shell) as (process, address):
+    port = "--watch-port", free_port()
+    with watched(shell, "r", *port) as (process, address):
         quick, slow = opened(tabs, address), opened(tabs, address)
         slow.evaluate(
             """() => {
@@ -94,6 +95,6 @@ def test_a_slow_tab_gets_the_verdict_and_then_the_next_run(shell, tabs):
             expect(page.locator("#report")).to_be_visible()
             expect(page.locator(".tile").first).to_be_disabled()
         process.wait(60)
-    with watched(shell, "next", "--watch-port", urlsplit(address).port) as (_, address):
+    with watched(shell, "next", *port) as (_, address):
         slow.goto(address)
         expect(slow.locator("h1")).to_have_text("Live")
