@@ -68,8 +68,9 @@ def test_a_message_counts_once_and_only_as_it_was_sent(connect, mishap):
 
 
 @pytest.fixture
-def hosts(tmp_path):
-    """Each of three hosts' caller and log. All serve their logs."""
+def hosts(tmp_path, monkeypatch):
+    """Each of three hosts' caller and log. All serve their logs, and none is taken for slow."""
+    monkeypatch.setattr("gridsieve.engine.cluster.backup._PATIENCE_S", 60.0)
     port, made = free_port(), []
     with ExitStack() as exits:
         for index in range(3):
