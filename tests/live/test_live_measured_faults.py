@@ -205,15 +205,15 @@ def test_an_injected_event_hits_when_its_host_obeyed(obeyed, rounds):
 
 
 @pytest.mark.parametrize(
-    ("start", "writes", "disk"),
+    ("start", "dates", "disk"),
     [(300, "7 9", "keep"), (300, "8 9", "keep"), (300, "8 8", "old"), (0, "7 9", "old")],
 )
-def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, writes, disk):
+def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, dates, disk):
     seen = (
         Observation("disk", 0, detail="keep"),
-        Observation("resumed", start, detail=writes),
+        Observation("resumed", start, detail=dates),
     )
-    earlier = life(1, rounds=250), life(1, first=300, rounds=550, writes=struct.pack("<2I", 7, 9))
+    earlier = life(1, rounds=250), life(1, first=300, rounds=550, written=struct.pack("<2Q", 7, 9))
     found = derive(*earlier, life(1, *seen, first=600))
     assert [one.detail for one in found.faults if one.until == 600] == [f"disk={disk}"] * 2
 

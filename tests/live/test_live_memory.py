@@ -21,7 +21,7 @@ held = HostLog(pathlib.Path(sys.argv[1]), 0)
 recorder = Recorder(held, "run", SegmentKey(0, 0, 0), None)
 for first in (25, 2000):
     for rounds in [first, *[25] * (TRIM_SEGMENTS - 1)]:
-        recorder.take(types.SimpleNamespace(spool=Spool(rounds), writes=list))
+        recorder.take(types.SimpleNamespace(spool=Spool(rounds), written=list))
         recorder.cut(0)
         held.sync()
     print(psutil.Process().memory_info().rss >> 20)

@@ -33,7 +33,7 @@ class Incarnation:
     rounds: int = 0  # how far its log goes
     end: End | None = None
     segments: int = 0  # up to the last that was found
-    writes: bytes = b""  # that its stores had synced by then
+    written: bytes = b""  # the dates of its stores by then
     holes: list[Span] = field(default_factory=list)  # the rounds of those that were not
     observations: list[Observation] = field(default_factory=list)
     cpu_seconds: float = 0.0
@@ -108,7 +108,7 @@ class History:
             own.holes.append((own.rounds, reached))
         own.segments, own.rounds = segment.key.number + 1, reached
         self._rounds = max(self._rounds, min(segment.rounds, reached))
-        own.end, own.writes = segment.end or own.end, segment.writes or own.writes
+        own.end, own.written = segment.end or own.end, segment.written or own.written
         own.observations += [seen for seen in segment.observations if seen.round < cut]
         own.cpu_seconds = max(own.cpu_seconds, segment.cpu_seconds)
         if segment.start is not None:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from gridsieve.runfolder.history import History, Incarnation
 from gridsieve.runfolder.hits import Deliveries, Signals
-from gridsieve.runfolder.segment import WRITES, Fault, FaultKind, Observation
+from gridsieve.runfolder.segment import DATES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
 from gridsieve.runfolder.usage import Usage
@@ -383,7 +383,7 @@ def _accounts_for(seen: float, missing: int) -> bool:
 
 def _missed_some_of(before: Incarnation, seen: list[Observation]) -> bool:
     """Whether a host came back on a disk that missed its last life, or a write that was synced."""
-    synced = np.frombuffer(before.writes, WRITES).tolist()
+    synced = np.frombuffer(before.written, DATES).tolist()
     return any(
         one.round < before.first_round or any(map(lt, map(int, one.detail.split()), synced))
         for one in seen

@@ -16,7 +16,7 @@ FaultKind = Literal["restart", "lost", "skipped", "silence", "no_plant", "slow_s
 End = Literal["finished", "interrupted", "asked"]
 
 PLANT: Final = -1
-WRITES: Final = "<u4"
+DATES: Final = "<u8"
 # An incarnation from this on is no start of its host. It holds only copies of the host's stores.
 AFTER_THE_END: Final = 1 << 31
 
@@ -104,7 +104,7 @@ class Segment(Struct, omit_defaults=True):
     rows: list[Rows] = []
     notes: list[tuple[int, bytes]] = []  # island, and whole lines of one writer's ``Notes``
     stores: list[tuple[int, int, bytes]] = []  # island, controller's index and image
-    writes: bytes = b""  # how many each of the host's stores had synced, as ``WRITES``
+    written: bytes = b""  # the date of each store's last synced write, as ``DATES``
     observations: list[Observation] = []
     start: Start | None = None
     injected: list[Injected] = []

@@ -18,7 +18,7 @@ from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool, memory_file
-from gridsieve.engine.live.status import DONE, STAGE, WRITES, StatusPages
+from gridsieve.engine.live.status import DONE, STAGE, WRITTEN, StatusPages
 from gridsieve.engine.live.worker import WARM_UP_ROUNDS, ControllerConfig, Shared
 from gridsieve.workers import cores
 
@@ -103,9 +103,9 @@ class ProcessGroup:
         for own in sockets:
             own.close()
 
-    def writes(self) -> list[float]:
-        """How many each controller's store has synced."""
-        return self.pages.column(WRITES)[: self._controllers]
+    def written(self) -> list[float]:
+        """The date of each controller's last synced write."""
+        return self.pages.column(WRITTEN)[: self._controllers]
 
     def missing(self, stage: float) -> list[str]:
         """The workers that have not come this far."""

@@ -16,7 +16,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import log
 from gridsieve.runfolder.info import Pace
 from gridsieve.runfolder.segment import (
-    WRITES,
+    DATES,
     End,
     Injected,
     Observation,
@@ -62,10 +62,10 @@ class Recorder:
         self._next.paces.append(pace)
 
     def take(self, group: ProcessGroup) -> None:
-        """The writes come last, so that they cover every commit that a row tells of."""
+        """The dates come last, so that they cover every commit that a row tells of."""
         self._next.rows += group.spool.take_rows()
         self._next.notes += group.spool.take_notes()
-        self._next.writes = np.array(group.writes(), WRITES).tobytes()
+        self._next.written = np.array(group.written(), DATES).tobytes()
 
     def cut(self, rounds: int) -> None:
         with self._lock:
@@ -105,17 +105,17 @@ def survey(folder: Path, nodes: list[str], last_start: int | None) -> list[Obser
     together can tell whether the disk is an old one.
     """
     seen = [Observation("disk", 0, detail="empty" if last_start is None else "keep")]
-    writes = dict.fromkeys(nodes, 0)
+    dates = dict.fromkeys(nodes, 0)
     for node in nodes:
         image = RealFile(folder / "state" / node / store.FILE_NAME, folder).read()
         try:
             found = store.parse(image)
         except InputError:
             continue
-        writes[node] = store.writes(store.last_write(image)[1])
+        dates[node] = store.date(*store.last_write(image))
         if found.setpoint is not None or found.notices:
             detail = f"setpoint={found.setpoint!r} notices={len(found.notices)}"
             seen.append(Observation("found", 0, node=node, detail=detail))
     if last_start is not None:
-        seen.append(Observation("resumed", last_start, detail=" ".join(map(str, writes.values()))))
+        seen.append(Observation("resumed", last_start, detail=" ".join(map(str, dates.values()))))
     return seen

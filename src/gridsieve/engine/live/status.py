@@ -21,7 +21,7 @@ BACKUP: Final = 6  # of the monitor: the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 7
 USED: Final = 8  # of a controller: the seconds that its code has taken so far, in all of its lives
 LEAST_SLOWDOWN: Final = MEAN_COST  # after the warm-up, the launcher's word to the monitor
-WRITES: Final = CALM_COST  # after the warm-up, how many a controller's store has synced
+WRITTEN: Final = CALM_COST  # after the warm-up, when a controller's disk last changed
 # A controller's fork server writes these.
 PAUSED: Final = BACKUP  # 1 while an event has it paused
 EXPECTED: Final = BACKUP_INCARNATION  # the round from which it is to run; infinity while it cannot

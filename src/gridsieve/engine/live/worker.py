@@ -44,10 +44,11 @@ from gridsieve.engine.live.status import (
     MEAN_COST,
     STAGE,
     WARM,
-    WRITES,
+    WRITTEN,
     StatusPages,
 )
 from gridsieve.engine.live.wires import PlantLink, frame_size
+from gridsieve.engine.node import store
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.kit import Kit
 from gridsieve.engine.node.node import Node
@@ -129,7 +130,7 @@ class ControllerConfig(NamedTuple):
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
         stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
         drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
-        drive.on_sync = lambda writes: page.set(0, WRITES, float(writes))
+        drive.on_sync = lambda date: page.set(0, WRITTEN, float(date))
 
         def tell_restart(stage: str) -> int:
             """Returns the round."""
@@ -142,6 +143,8 @@ class ControllerConfig(NamedTuple):
 
         tell_restart("opening")
         for disk, seed in birth.restart.disks if birth.restart else []:
+            if birth.restart and disk not in ("keep", "unsynced"):  # no earlier copy is current
+                drive.on_sync(store.date(birth.restart.round - 1, 0))
             drive.crash(disk, seed)
         writer = ThreadWriter(kit, drive, lambda: clock.period)  # first, to let it use any core
         tell_restart("opened")

@@ -17,7 +17,7 @@ from gridsieve.engine.node.files import File, MemoryFile, RealFile
 class Drive:
     def __init__(self, file: File, synced: File, early: File, label: int = 0) -> None:
         self.file = file
-        self.on_sync: Callable[[int], object] = int  # hears how many writes the disk has
+        self.on_sync: Callable[[int], object] = int  # hears the date of each synced write
         self._label = label
         self._synced = synced
         self._early = early
@@ -50,6 +50,7 @@ class Drive:
     def sync(self, opened: store.Store) -> None:
         """Sync the store, and remember that it was synced."""
         opened.sync()
+        self.on_sync(store.date(opened.round, opened.sequence))
         self._mark(opened)
         if not self._has_early:
             self._early.write(0, opened.image())
@@ -72,7 +73,6 @@ class Drive:
             file.close()
 
     def _mark(self, opened: store.Store) -> None:
-        self.on_sync(store.writes(opened.sequence))
         self._synced.write(0, opened.sequence.to_bytes(8, "little"))
 
 

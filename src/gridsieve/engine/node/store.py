@@ -46,6 +46,7 @@ _GROWTH: Final = 6  # pages are zeroed ahead of need, so that most syncs have no
 _SPARE: Final = 256  # pages kept ready for a write, by moving retired notices ahead of need
 _BLANK: Final = bytes(PAGE)
 _COUNTER_BITS: Final = 32  # of a sequence number
+_DATE_BITS: Final = 24  # of those, to order the writes of one round
 
 
 class StoredPage(NamedTuple):
@@ -116,9 +117,9 @@ def labels(image: bytes) -> set[int]:
     return {record.sequence >> _COUNTER_BITS for record in records(image)}
 
 
-def writes(sequence: int) -> int:
-    """How many a store has taken, by its sequence number."""
-    return sequence % (1 << _COUNTER_BITS)
+def date(round: int, sequence: int) -> int:
+    """A write's place in time, as a number that a double holds. A wiped store counts anew."""
+    return (round + 1) << _DATE_BITS | sequence % (1 << _DATE_BITS)
 
 
 def trim(image: bytes) -> bytes:
@@ -188,6 +189,7 @@ class Store:
         survey = _Survey(image)
         self.found = survey.contents._replace(notices=list(survey.held))
         self.sequence = survey.sequence or label << _COUNTER_BITS  # of the last write
+        self.round = -1  # of the last write since it was opened
         self._file = file
         self._setpoint = math.nan if self.found.setpoint is None else self.found.setpoint
         self._held = survey.held  # the pages of each synced notice
@@ -225,7 +227,7 @@ class Store:
 
         A ``retired`` notice no longer counts. It moves when its room is needed.
         """
-        self.sequence += 1
+        self.sequence, self.round = self.sequence + 1, round
         if math.isnan(setpoint):
             setpoint = self._setpoint
         fresh: dict[bytes, range] = {}
