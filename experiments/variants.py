@@ -15,12 +15,18 @@ from gridsieve.control.screened import Screened
 from gridsieve.control.secondary import filtered, setpoint_bounds, share_error, wanted_move
 
 
+def lasting_share(own, m):
+    """The board's median, as far as the gap to it has lasted."""
+    gap, reach = own.board.median_gap, params.REACH_SHARE
+    return m.share + clip(m.aim_share - m.share, min(gap, 0) - reach, max(gap, 0) + reach)
+
+
 class ByPlainEstimate(Screened):
     """The share is steered to the estimate, however new the gap. A heavy step sags the buses."""
 
     def steer(self, own, m):
-        grid, error = self.site.grid, clip(m.est_share - m.share, m.room_down, m.room_up)
-        return filtered(grid, m, wanted_move(grid, m, error))
+        grid = self.site.grid
+        return filtered(grid, m, wanted_move(grid, m, m.est_share - m.share))
 
 
 class ByBoard(Screened):
@@ -28,7 +34,7 @@ class ByBoard(Screened):
 
     def steer(self, own, m):
         grid = self.site.grid
-        errors = m.target_share - m.share, pull(m.last_share, m.quoted_shares, m.aim_share)
+        errors = lasting_share(own, m) - m.share, pull(m.last_share, m.quoted_shares, m.aim_share)
         move = wanted_move(grid, m, sum(clip(error, m.room_down, m.room_up) for error in errors))
         creep = inf if own.board.majority else grid.droop / params.RANGE_WINDOW_ROUNDS
         return filtered(grid, m, clip(move, -creep, creep))
@@ -54,7 +60,7 @@ class NoNeighbors(Screened):
 class NoLastingGap(Screened):
     def prepare(self, own, m):
         super().prepare(own, m)
-        m.input_share = m.target_share = m.aim_share
+        m.input_share = m.aim_share
 
 
 class NoRoom(Screened):
@@ -66,7 +72,7 @@ class NoRoom(Screened):
 class NoStuck(Screened):
     def prepare(self, own, m):
         super().prepare(own, m)
-        m.input_share = m.target_share
+        m.input_share = lasting_share(own, m)
 
 
 class NoMemory(Screened):

@@ -20,7 +20,7 @@ FLOATS = [
         for part in ("", "est_", "last_", "input_", "low_", "high_")
         for quantity in ("voltage", "share")
     ),
-    *("aim_share", "target_share", "reference", "setpoint_before", "setpoint_after"),
+    *("aim_share", "discount", "reference", "setpoint_before", "setpoint_after"),
     *("lowest_voltage", "highest_voltage", "room_down", "room_up"),
 ]
 

@@ -43,3 +43,10 @@ def test_a_lie_is_proved_beside_the_value_that_was_right_then(reason, field):
 def test_a_folder_of_that_release_names_no_version():
     archive = Archive(FORMATS / "run-2")
     assert archive.dossier(archive.scenario.islands[0].name).version == ""
+
+
+def test_a_flag_that_the_release_did_not_know_still_proves_a_malformed_datagram():
+    packet = decode_packet(BODIES[0], Format2(SCENARIO, SCENARIO.islands[0], [], b"")._site.grid)
+    packet.message.overdraws = True
+    assert examined(FirstFormat2, encode_packet(packet), screen.MALFORMED).outcome == "proven"
+    assert examined(Format2, encode_packet(packet), screen.MALFORMED).outcome == "refuted"

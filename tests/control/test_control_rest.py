@@ -84,10 +84,49 @@ def test_noisy_ammeters_with_no_gain_error():
     comes_to_rest(generated(rounds=1500, controllers=16, count=2, tables=sensors))
 
 
-@pytest.mark.xfail(strict=True, reason="the gain that this noise allows is too low for 200 rounds")
 def test_very_noisy_ammeters_at_a_small_droop():
     sensors = {"sensors": {"current_noise": 0.02}}
     comes_to_rest(generated(controllers=16, droop=0.01, rounds=300, tables=sensors))
+
+
+@pytest.mark.xfail(strict=True, reason="200 samples leave too much of this noise")
+def test_very_noisy_ammeters_with_no_gain_error():
+    sensors = {"sensors": {"current_noise": 0.02, "current_error": 0}}
+    comes_to_rest(generated(controllers=32, rounds=400, tables=sensors))
+
+
+@pytest.mark.parametrize(("droop", "noise"), [(0.01, 0.01), (0.05, 0.02)])
+def test_noisy_ammeters_on_a_feeder(droop, noise):
+    names = "abcdefghijkl"
+    loads = {name: 32 if name < "g" else 18 for name in names}
+    tables = written(loads, chain(names, 0.02), droop=droop, rounds=400)
+    comes_to_rest(tables | {"sensors": {"current_noise": noise}})
+
+
+@pytest.mark.parametrize(("droop", "lag_ms", "noise"), [(0.05, 100, 0.002), (0.01, 200, 0.0005)])
+def test_converters_at_a_limit_set_the_median(tmp_path, droop, lag_ms, noise):
+    night = event(0, "limit", range(5, 24), min_kw=0, max_kw=0)
+    sheet = lag(lag_ms) | {"sensors": {"voltage_noise": noise}}
+    tables = generated(night, controllers=24, droop=droop, load=0.03, rounds=600, tables=sheet)
+    run = simulate(tmp_path / "run", tables)
+    assert run.verdict.status == "held"
+    assert np.ptp(by_round(run, "plant", "voltage")[400:].mean(axis=1)) < 0.004
+
+
+@pytest.mark.parametrize("scale", [0.85, 1.15])
+def test_the_mean_yields_to_suit_a_converter_on_a_full_disk(scale):
+    events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=scale)
+    tables = written(dict.fromkeys("abcde", 28), chain("abcdea", 0.03), *events, rounds=800)
+    comes_to_rest(tables)
+
+
+def test_liars_on_full_disks_keep_the_mean_within_its_tolerance():
+    drive = event(200, "hijack", "0", attack="drive", options={"setpoint": 1.0})
+    stealth = event(200, "hijack", "59", attack="stealth", direction=-1)
+    full = event(200, "disk", "059", fault="full")
+    comes_to_rest(
+        generated(drive, stealth, full, controllers=16, rounds=900, tables={"control": {"f": 2}})
+    )
 
 
 def test_stepped_voltmeters_beside_converters_at_a_limit():
@@ -108,6 +147,41 @@ def test_two_halves_without_a_majority_stay_where_they_were(tmp_path):
     tables = generated(event(300, "cut", "01"), controllers=4, rounds=4000)
     run = simulate(tmp_path / "run", tables | {"sensors": {"current_noise": 0.003}})
     assert np.ptp(by_round(run, "plant", "voltage")[300:].mean(axis=1)) < 0.005
+
+
+def test_a_far_load_is_helped_although_the_mean_must_rise_by_over_its_tolerance():
+    assert attempt(gridsieve.build(far_load_that_nobody_else_can_help())).promises["safe"] == "held"
+
+
+def far_load_that_nobody_else_can_help(*events, at="far"):
+    """The other converters take no current in, so the far bus rises only with the mean."""
+    lines = [("a", "far", 0.45), *chain("abcd", 0.03)]
+    tables = written(dict.fromkeys("abcd", 2), lines, *events, plain=[("far", 0)])
+    for bus in tables["island"][0]["buses"]:
+        bus |= {"load_a": 54} if bus["name"] == at else {}
+        bus |= {"min_kw": 0} if bus["name"] in "bcd" else {}
+    return tables | {"sensors": {"current_error": 0, "line_error": 0}}
+
+
+def test_a_broken_line_sensor_shows_just_what_a_far_load_does(tmp_path):
+    """So no rule keeps both `safe` in the one world and the mean voltage in the other."""
+    bias = event(0, "sensor", "a", sensor="line", fault="bias", size=54 * 0.38 / 50)
+    true = simulate(tmp_path / "true", far_load_that_nobody_else_can_help())
+    false = simulate(tmp_path / "false", far_load_that_nobody_else_can_help(bias, at="a"))
+    for table, column in (("plant", "sensed_voltage"), ("rounds", "setpoint")):
+        assert np.allclose(by_round(true, table, column), by_round(false, table, column), atol=1e-6)
+    assert (
+        true.verdict.harm.voltage_min
+        < 0.955
+        < 1.01
+        < by_round(false, "plant", "voltage")[-1].mean()
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a far load, and `safe` comes first")
+def test_a_broken_line_sensor_moves_no_mean_that_the_others_cannot_restore():
+    bias = event(0, "sensor", "a", sensor="line", fault="bias", size=54 * 0.38 / 50)
+    assert attempt(gridsieve.build(far_load_that_nobody_else_can_help(bias, at="a"))).failures == []
 
 
 def test_a_broken_sensor_on_the_line_to_a_plain_bus_leaves_the_grid_safe(tmp_path):
@@ -132,10 +206,25 @@ def test_inside_wide_limits_no_converter_overloads_itself_for_those_that_hold():
     assert trial.promises["safe"] == "held"
 
 
-@pytest.mark.xfail(strict=True, reason="inside the limits, no node knows that all would rise too")
 def test_a_start_up_sag_inside_wide_limits():
     tables = written(dict.fromkeys("abcd", 45), chain("abcda", 0.05), droop=0.1)
     comes_to_rest(tables | {"limits": {"voltage": [0.8, 1.2]}})
+
+
+def test_a_sag_ends_although_converters_at_a_limit_leave_the_rest_all_its_current():
+    tables = written(dict.fromkeys("abcdef", 37), chain("abcdefa", 0.03), droop=0.1)
+    for bus in tables["island"][0]["buses"][:3]:
+        bus["max_kw"] = 28
+    assert attempt(gridsieve.build(tables)).promises["safe"] == "held"
+
+
+@pytest.mark.parametrize(("droop", "load"), [(0.01, 1.02), (0.05, 1.06)])
+def test_an_overload_of_resistors_is_still_met_with_a_lower_voltage(droop, load):
+    tables = written(dict.fromkeys("abcd", 0), chain("abcda", 0.05), droop=droop)
+    for bus in tables["island"][0]["buses"]:
+        bus["load_ohm"] = 380**2 / (50_000 * load)
+    trial = attempt(gridsieve.build(tables | {"limits": {"voltage": [0.9, 1.1]}}))
+    assert trial.promises["safe"] == "held"
 
 
 def test_a_blackout_marks_no_stepped_voltmeter():

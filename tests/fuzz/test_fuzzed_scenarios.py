@@ -12,10 +12,7 @@ CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
-    "a-full-disk-keeps-a-share-apart": "the others may not move the mean on one node's word",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
-    "slow-converters-on-a-feeder-share-late": "the damping slows what the lines already slow",
-    "smoothed-voltmeters-make-the-mean-swing": "the running mean lags inside the voltage loop",
     "three-driven-converters-and-a-load-step": "a bus recovers slowly near an overload",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
 }

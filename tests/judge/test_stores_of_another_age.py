@@ -194,9 +194,7 @@ def test_a_write_may_be_out_for_longer_than_a_chunk_remembers(long_write):
     own = long_write.read("rounds").query("node == 'i/2'")
     stored = store.read(long_write.store("i/2").parent).setpoint
     assert own.query(f"setpoint == {stored!r}")["round"].max() < 1024 - 256
-    assert broken(long_write.judge()) <= {("agreement", "true shares apart")}  # see the next test
 
 
-@pytest.mark.xfail(strict=True, reason="it freezes before the mean is restored, a share apart")
 def test_such_a_write_breaks_no_promise(long_write):
     assert broken(long_write.judge()) == set()

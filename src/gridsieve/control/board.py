@@ -5,7 +5,7 @@ A *safe interval* has a healthy node's value at or below its low end, and one at
 end, whichever minority of the island lies. It may be empty, with its ends the wrong way round.
 """
 
-from math import inf, isnan, nan
+from math import inf, isnan, nan, sqrt
 from typing import Final, final
 
 from librt.vecs import append, vec
@@ -13,14 +13,17 @@ from mypy_extensions import i64
 
 from gridsieve.control.doubts import Supposition
 from gridsieve.control.params import (
+    FLOOD_ROUNDS,
     LARGEST,
     MARGIN,
+    NEWS_SHARE,
     READING_LIFE_ROUNDS,
+    SHIFT_VOLTAGE,
     UNVOUCHED_SHARE,
     between,
     clip,
 )
-from gridsieve.control.reading import drop_at
+from gridsieve.control.reading import FROZEN, drop_at
 from gridsieve.control.site import Site, place_of
 
 _NOT_YET: Final = 1 << 60
@@ -92,6 +95,7 @@ class Entry:
         self.hijacked = False  # by this node's own proof, or the records of more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
+        self.overdue = False  # its reading has just run out, so the next may only be late
         self.awaited = True  # its node started or got a new key at that date, and is not yet heard
 
     def is_heard(self) -> bool:
@@ -104,13 +108,15 @@ class Board:
         size = site.grid.size
         self.entries = [Entry() for _ in range(size)]  # by index
         self.majority = False  # over half of the island is counted
+        self.uneven = False  # it is, and their shares differ by more than news
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
-        self.leeway = 0.0  # by which the mean should be under nominal, for a bus near a limit
+        self.leeway = 0.0  # by which the mean should be under nominal
         self.median_gap = 0.0  # of the shares, likewise
         self.median_share = 0.0
         self.common_voltage = 1.0  # which connected nodes can all report
         self.low_voltage = self.high_voltage = 1.0  # the safe intervals
         self.low_share = self.high_share = 0.0
+        self.patient_low = self.patient_high = 1.0  # the voltages', if all overdue nodes are there
         self.sure_low = self.sure_high = 1.0  # the voltages', even if a healthy node is unheard of
         self.reinstated: i64 = 0  # how often a node was
         self._grid = site.grid
@@ -156,7 +162,7 @@ class Board:
         entry.date, entry.voltage, entry.share, entry.drops = date, voltage, share, drops
         entry.my_voltage, entry.my_share = my_voltage, my_share
         self._regrouped |= not entry.live
-        entry.live = True
+        entry.live, entry.overdue = True, False
         self._set_awaited(entry, False)
         self._expiry = min(self._expiry, date + READING_LIFE_ROUNDS)
         self._count(entry)
@@ -171,7 +177,7 @@ class Board:
         """Void the entry of a node that is healthy now, and whose next reading is on its way."""
         self.void(node)
         entry = self.entries[node]
-        entry.date = round
+        entry.date, entry.overdue = round, False
         self.reinstated += 1
         self._set_awaited(entry, True)
         self._expiry = min(self._expiry, round + READING_LIFE_ROUNDS)
@@ -195,22 +201,15 @@ class Board:
             self._find_stand_ins()
         self._changed = self._regrouped = False
         minority = (size - 1) >> 1
-        # If over half of the island is healthy, and heard or awaited, only the rest of the board
-        # can be false, and the point of that interval that is nearest to nominal is safe too.
-        rest = max(0, voltages.count + self._awaited - (size >> 1) - 1)
-        self.low_voltage, self.high_voltage = voltages.low(minority), voltages.high(minority)
-        self.sure_low, self.sure_high = self.low_voltage, self.high_voltage
-        self.common_voltage = self._mine.voltage
-        if 2 * rest < voltages.count:
-            common = self.common_voltage = clip(1.0, voltages.low(rest), voltages.high(rest))
-            # Only toward nominal: it may rest on this node's own reading of a fault that is over.
-            self.low_voltage = min(self.low_voltage, max(common, 1.0))
-            self.high_voltage = max(self.high_voltage, min(common, 1.0))
+        self.sure_low, self.sure_high = voltages.low(minority), voltages.high(minority)
+        self.patient_low, self.patient_high, _ = self._widened(self._awaited + self._overdue())
+        self.low_voltage, self.high_voltage, self.common_voltage = self._widened(self._awaited)
         self.low_share, self.high_share = shares.low(minority), shares.high(minority)
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         if self._grid.converters < size:
             self.median_share = self._converters_median(self.median_share)
         self.majority = 2 * voltages.count > size
+        self.uneven = self.majority and shares.high(0) - shares.low(0) > NEWS_SHARE
         self.mean_offset = self._mean_offset()
         self.leeway = self._leeway() if self.majority else 0.0
         self._vouched_low = self._vouched_high = nan
@@ -250,6 +249,26 @@ class Board:
             shares[node] = inf
         return sign * LARGEST
 
+    def _widened(self, expected: i64) -> tuple[float, float, float]:
+        """The voltages' safe interval and the common voltage, with so many nodes yet to be heard.
+
+        If over half of the island is healthy, and heard or expected, only the rest of the board
+        can be false, and the point of that interval that is nearest to nominal is safe too.
+        """
+        voltages = self._voltages
+        rest = max(0, voltages.count + expected - (self._grid.size >> 1) - 1)
+        if 2 * rest >= voltages.count:
+            return self.sure_low, self.sure_high, self._mine.voltage
+        common = clip(1.0, voltages.low(rest), voltages.high(rest))
+        # Only toward nominal: it may rest on this node's own reading of a fault that is over.
+        return min(self.sure_low, max(common, 1.0)), max(self.sure_high, min(common, 1.0)), common
+
+    def _overdue(self) -> i64:
+        count: i64 = 0
+        for entry in self.entries:
+            count += i64(entry.overdue)
+        return count
+
     def _set_awaited(self, entry: Entry, awaited: bool) -> None:
         if awaited != entry.awaited:
             self._awaited += 1 if awaited else -1
@@ -285,11 +304,15 @@ class Board:
         self._expiry = _NOT_YET
         for node in range(self._grid.size):
             entry = self.entries[node]
-            if round - entry.date > READING_LIFE_ROUNDS:
+            end = entry.date + READING_LIFE_ROUNDS
+            if round > end:
+                overdue = (entry.live or entry.overdue) and round <= end + FLOOD_ROUNDS
                 self.void(node)
                 self._set_awaited(entry, False)
-            elif entry.live or entry.awaited:
-                self._expiry = min(self._expiry, entry.date + READING_LIFE_ROUNDS)
+                self._changed |= overdue != entry.overdue
+                entry.overdue, end = overdue, end + FLOOD_ROUNDS
+            if entry.live or entry.awaited or entry.overdue:
+                self._expiry = min(self._expiry, end)
 
     def _find_stand_ins(self) -> None:
         """A voltage needs none if it is undisputed, or an undisputed one bears it out.
@@ -349,14 +372,34 @@ class Board:
         """A filter that holds a bus inside the limits parts the shares, so the mean yields first.
 
         Only a voltage that a far end bears out can ask for that, and for half of its tolerance.
+        It overrules the shift.
         """
         grid, low, high = self._grid, 0.0, 0.0
         for node in range(grid.size):
             if self._witnessed[node]:
                 above_mean = self._offset(node, 0.0) - self.mean_offset
                 low, high = min(low, above_mean), max(high, above_mean)
-        down = clip(1.0 + high - (grid.high_voltage - MARGIN), 0.0, MARGIN / 2.0)
-        return down - clip(grid.low_voltage + MARGIN - (1.0 + low), 0.0, MARGIN / 2.0)
+        shift = self._shift()
+        over = 1.0 + shift + high - (grid.high_voltage - MARGIN)
+        under = grid.low_voltage + MARGIN - (1.0 + shift + low)
+        down = clip(over, 0.0, MARGIN / 2.0 + max(shift, 0.0))
+        up = clip(under, 0.0, MARGIN / 2.0 - min(shift, 0.0))
+        return down - up - shift
+
+    def _shift(self) -> float:
+        """How far above nominal the mean would suit the converters that cannot move.
+
+        Each reading is held against the mean of its own date, so an old one winds nothing up.
+        """
+        grid, low, high = self._grid, LARGEST, -LARGEST
+        for node in range(grid.converters):
+            entry = self.entries[node]
+            if entry.drops & FROZEN and entry.is_heard() and not entry.disputed:
+                gap = grid.gains.spans[node] * (entry.share - self.median_share)
+                mean = entry.my_voltage + self.mean_offset + gap
+                low, high = min(low, mean - 1.0), max(high, mean - 1.0)
+        most = max(SHIFT_VOLTAGE - grid.accuracy.voltage_error / sqrt(grid.converters), 0.0)
+        return clip((low + high) / 2.0, -most, most)
 
     def _offset(self, node: i64, drop: float) -> float:
         voltage, my_voltage = self._plain[2 * node], self._plain[2 * node + 1]

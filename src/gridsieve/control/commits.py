@@ -110,7 +110,7 @@ class Commits:
             self._queue = records + self._queue
             self._retired = commit.retired + self._retired
             self._outdated = True
-            self._due_at = self._out_at + RETRY_ROUNDS
+            self._due_at = self._out_at + (1 if self._queue else RETRY_ROUNDS)
             return []
         # A write of the same setpoint gains no time for the moves that were made while it was out.
         self.confirmed_at = self._out_at if commit.setpoint == self.committed else round

@@ -13,6 +13,7 @@ from mypy_extensions import i64
 
 from gridsieve.control.board import Board
 from gridsieve.control.message import SENSOR_FAULT, Message
+from gridsieve.control.overload import Overload
 from gridsieve.control.params import (
     BLOCK_ROUNDS,
     EASE_PER_ROUND,
@@ -31,6 +32,7 @@ from gridsieve.control.params import (
 from gridsieve.control.site import Grid
 
 _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
+_LASTING_PER_ROUND: Final = EASE_PER_ROUND / 2.0  # it leaves an eighth of the noise
 
 
 def pull(last: float, quoted: vec[float], aim: float) -> float:
@@ -87,6 +89,8 @@ class Estimator:
         # The board's figures, eased.
         self._mean_offset = self._lasting_gap = self._lift = 0.0
         self._low_voltage = self._high_voltage = 1.0
+        self._overload = Overload(grid)
+        self._error = 0.0  # of its share: a running mean
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
         self._reinstated: i64 = 0
@@ -114,12 +118,14 @@ class Estimator:
         self._low_voltage += ease * (min(lowest, common) - self._low_voltage)
         self._high_voltage += ease * (max(highest, common) - self._high_voltage)
 
+        message.overdraws = self._overload.should_rise(board) and restores
+
         # The wires show a load step at once and the board later, so only a gap that has lasted
         # is followed in full.
         least = message.input_share + min(self._lasting_gap, 0.0) - REACH_SHARE
         most = message.input_share + max(self._lasting_gap, 0.0) + REACH_SHARE
         message.aim_share = board.median_share
-        message.target_share = clip(board.median_share, least, most)
+        lasting = clip(board.median_share, least, most) - share
         message.input_voltage += self._mean_offset
         if restores:
             self._temper_far_ends(message)
@@ -129,10 +135,12 @@ class Estimator:
             or message.lowest_voltage <= self._grid.low_voltage + MARGIN
             or message.highest_voltage >= self._grid.high_voltage - MARGIN
         )
-        if message.at_floor or message.at_ceiling:  # its share flips with a step of its voltmeter
-            step = 2.0 * self._grid.accuracy.voltage_rounding / self._grid.droop
-            least, most = least - step, most + step
-        message.input_share = message.aim_share if stuck else clip(message.aim_share, least, most)
+        # In a drift the median trails by as much again, and estimates part if some are clipped.
+        slack, accuracy = REACH_SHARE, self._grid.accuracy
+        if message.at_floor or message.at_ceiling:  # its share has its voltmeter's steps and noise
+            slack += (2.0 * accuracy.voltage_rounding + accuracy.voltage_noise) / self._grid.droop
+        near = clip(message.aim_share, least - slack, most + slack)
+        message.input_share = message.aim_share if stuck else near
 
         message.lift = self._lift
         # With many nodes missing, counting alone vouches for too little, and the links must.
@@ -148,6 +156,15 @@ class Estimator:
             # The links vouch for nothing at a hijacked node, whose converter is on the grid too.
             message.room_down -= max(share - board.low_share, clip(share - low, 0.0, REACH_SHARE))
             message.room_up += max(board.high_share - share, clip(high - share, 0.0, REACH_SHARE))
+        # The wires show a load step at once and the estimate later, so at first every converter
+        # would shed, and the voltage sag. Only a gap that has lasted, or that neighbors pull
+        # toward, counts.
+        theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
+        message.room_down = max(message.room_down, min(lasting, -REACH_SHARE) + min(theirs, 0.0))
+        message.room_up = min(message.room_up, max(lasting, REACH_SHARE) + max(theirs, 0.0))
+        # With no lift to anchor the voltage, noise must not move the setpoints at all.
+        self._error += _LASTING_PER_ROUND * (message.aim_share - share - self._error)
+        message.discount = max(gains.noise_discount(message.sender, self._error), 1.0 - self._lift)
 
         # A reading outlasts its fault, so a mended node and a new liar can pass for two liars at
         # once. The links therefore vouch for an estimate only if they have for a reading's life.
@@ -155,6 +172,7 @@ class Estimator:
         unsure.widen(round, max(high, share), min(low, share))
         low, high = min(board.low_share, unsure.high), max(board.high_share, unsure.low)
         shares.widen(round, min(low, share), max(high, share))
+        lowest, highest = max(lowest, board.patient_low), min(highest, board.patient_high)
         voltages.widen(round, min(lowest, voltage), max(highest, voltage))
         message.low_voltage, message.high_voltage = voltages.low, voltages.high
         message.low_share, message.high_share = shares.low, shares.high
@@ -177,12 +195,14 @@ class Estimator:
     def _temper_far_ends(self, message: Message) -> None:
         """A far end's voltage rests on one line sensor, which may be broken where none can tell.
 
-        So it works the filter only while the mean stays near nominal, and the others have room.
+        So it works the filter only while the mean stays off the limits, and the others have room.
         """
         grid, voltage, error = self._grid, message.voltage, 1.0 - message.input_voltage
         full, aim = grid.share_limit - 10.0 * MARGIN, message.aim_share
-        rise = max(error, min(_MEAN_ROOM + error, grid.droop * (full + aim)))
-        fall = max(-error, min(_MEAN_ROOM - error, grid.droop * (full - aim)))
+        above = max(grid.high_voltage - 1.0 - 2.0 * MARGIN, _MEAN_ROOM)
+        below = max(1.0 - grid.low_voltage - 2.0 * MARGIN, _MEAN_ROOM)
+        rise = max(error, min(above + error, grid.droop * (full + aim)))
+        fall = max(-error, min(below - error, grid.droop * (full - aim)))
         lowest, highest = grid.low_voltage + MARGIN / 2.0, grid.high_voltage - MARGIN / 2.0
         message.lowest_voltage = max(message.lowest_voltage, min(lowest - rise, voltage))
         message.highest_voltage = min(message.highest_voltage, max(highest + fall, voltage))

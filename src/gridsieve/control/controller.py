@@ -15,7 +15,7 @@ from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring, Keys
 from gridsieve.control.links import Links
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
-from gridsieve.control.modes import HOLD, RETURNING, STEER, Mode, mode_of
+from gridsieve.control.modes import FALL_BACK, HOLD, OVERDUE, RETURNING, STEER, Mode, mode_of
 from gridsieve.control.modes import JOINING as CATCHING_UP
 from gridsieve.control.output import STATUSES, Output
 from gridsieve.control.own import Own
@@ -121,6 +121,7 @@ class Controller:
         message = self.message
         self._describe(message)
         if self._screens and self.sensors.round >= 0:
+            links.flooding.frozen = self.mode is FALL_BACK or self.mode is OVERDUE
             links.flooding.check_some(round)
             links.flooding.publish(round, message.voltage, self.sensors.steady_share)
         links.review(round)
@@ -184,7 +185,7 @@ class Controller:
         message.lowest_voltage, message.highest_voltage = sensors.low_voltage, sensors.high_voltage
         message.input_voltage = message.low_voltage = message.high_voltage = message.voltage
         message.input_share = message.low_share = message.high_share = message.share
-        message.aim_share = message.target_share = message.share
+        message.aim_share = message.share
         own.steady_voltage, own.steady_share = sensors.steady_voltage, sensors.steady_share
 
     def _choose_mode(self) -> Mode:
@@ -284,7 +285,7 @@ def _make_lawful(message: Message) -> None:
     message.input_share = _sendable(message.input_share)
     message.aim_share = _sendable(message.aim_share)
     message.lift = _sendable(message.lift)
-    message.target_share = _sendable(message.target_share)
+    message.discount = _sendable(message.discount)
     message.room_down, message.room_up = _sendable(message.room_down), _sendable(message.room_up)
     message.low_voltage = min(_sendable(message.low_voltage), message.voltage)
     message.high_voltage = max(_sendable(message.high_voltage), message.voltage)

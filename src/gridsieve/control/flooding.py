@@ -19,12 +19,13 @@ from gridsieve.control.keys import Keyring
 from gridsieve.control.packet import Packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
+    FLOOD_ROUNDS,
     NEVER,
     READING_LIFE_ROUNDS,
     RESEND_ROUNDS,
     TURNS_AHEAD,
 )
-from gridsieve.control.reading import Reading, in_turn, is_outdated, sign_reading, with_drop
+from gridsieve.control.reading import FROZEN, Reading, in_turn, is_outdated, sign_reading, with_drop
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Site, place_of
 
@@ -71,6 +72,7 @@ class Flooding:
         self.standing: list[Reading | None] = [None] * site.grid.size  # checked, by origin
         self.parsed: list[Reading | None] = [None] * site.grid.size  # the last, checked or not
         self.forgeries: list[tuple[int, Reading]] = []  # with each relay's slot; to be taken away
+        self.frozen = False  # its disk forbids this node to move
         self._site = site
         self._incarnation = incarnation
         self._keyring = keyring
@@ -84,6 +86,7 @@ class Flooding:
         self._log: list[Origin] = []  # by rising number
         self._last_number: i64 = 0
         self._spent_turn: i64 = NEVER
+        self._even_at: i64 = 0
         # At the island's start all have news at once, and time to spare. They sign in the order
         # of their turns, and once more when the voltage is restored, before any borrows a turn.
         spread = min(site.grid.patience_rounds, site.grid.turn_rounds)
@@ -141,12 +144,20 @@ class Flooding:
                 checks += 1
 
     def publish(self, round: i64, voltage: float, share: float) -> None:
-        """Sign this node's newest sample, if it is news or the last is old, and a turn is open."""
+        """Sign this node's newest sample, if it is news or the last is old, and a turn is open.
+
+        Beside a converter that does not follow, the others can leave the aim only by what their
+        readings move it. So while shares stay uneven, no turn goes unused.
+        """
         grid, me, date = self._site.grid, self._site.index, self._sensors.round
         last, doubts = self.standing[me], self._doubts.mine(round)
+        if not self._board.uneven:
+            self._even_at = round
         if last is not None and not (
             is_outdated(last, grid, date, voltage, share)
             or last.date < self._doubts.summoned_at
+            or (round - self._even_at > FLOOD_ROUNDS and grid.turn(me, date) > self._spent_turn)
+            or self.frozen != (last.drops & FROZEN != 0)
             or (doubts is not last.doubts and doubts != last.doubts)
         ):
             return
@@ -197,7 +208,7 @@ class Flooding:
     def drops(self) -> i64:
         """What its lines say of their far ends, in case those nodes' own readings are lost."""
         grid, me = self._site.grid, self._site.index
-        drops: i64 = 0
+        drops: i64 = FROZEN if self.frozen else 0
         for at, line in enumerate(grid.feeders[me]):
             for far in line.ends:
                 current, place = self._sensors.lines[at], place_of(far, grid.wired[me])

@@ -10,64 +10,91 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.params import (
+    EASE_PER_ROUND,
     FOLLOW_PER_ROUND,
     LIFT_PER_ROUND,
     MARGIN,
     NOISE_SIGMAS,
     PULL_PER_ROUND,
+    RANGE_WINDOW_ROUNDS,
+    STRIDE_SHARE,
     WANDER_SHARE,
+    clip,
 )
 
 _LEAST: Final = 1e-9  # of what is divided by
+_MOST_BOOST: Final = 10.0  # the ammeter's noise is in the setpoint that a node may have to hold
+_CROSSING: Final = 0.1 / RANGE_WINDOW_ROUNDS  # a stride that crosses the usual limits in time
+
+
+def _damping(speed: float, boost: float) -> float:
+    """An integrator that drives a lag rings. This much feedback gives a damping ratio of 1/2."""
+    return max(sqrt(PULL_PER_ROUND * boost * speed) - speed, 0.0)
 
 
 @final
 @mypyc_attr(serializable=True)
 class Gains:
-    """The lists are by node."""
+    """The lists are by node. ``lag_is_bound`` if the converters may be quicker than ``lag``."""
 
     def __init__(
         self,
         droop: float,
         lag: float,
+        lag_is_bound: bool,
         current_noise: float,
         current_error: float,
         impedances: list[float],
         ratings: list[float],
         converters: i64,
     ) -> None:
-        # The share loop's gain: the droop, unless long lines would leave it under half its speed.
-        # A converter that is large against the rest gains nothing, as its step is theirs too.
-        shares = [
-            max(droop, impedance / 2.0 * (1.0 - rating / fsum(ratings[:converters])))
+        # The step of a setpoint that opens a gap of 1 between its share and the others'.
+        spans = [
+            impedance * (1.0 - rating / fsum(ratings[:converters]))
             for impedance, rating in zip(impedances, ratings, strict=True)
         ]
+        self.spans = vec[float](spans)
+        # The voltage loop has the estimate's lag in it too, so that must be well the faster. The
+        # share loop keeps in step: toward an old aim, it would otherwise hold the voltage off.
+        self.follow = max(FOLLOW_PER_ROUND, 2.0 * droop)
+        self.slope = min(droop, FOLLOW_PER_ROUND)
+        self.lift = LIFT_PER_ROUND * self.slope
+        # The share loop's gain: that slope, unless long lines would leave it under half its speed.
+        shares = [max(self.slope, span / 2.0) for span in spans]
         self.shares = vec[float](shares)
 
-        # An integrator that drives a lag rings. Taking back this part of what the converter has
-        # yet to follow keeps the damping ratio at 1/2 or more, also if it is quicker than stated.
+        # A slow converter's setpoint leads, so that its reference moves as a quick one's does, and
+        # the lag drops out of every loop. A converter that is quicker than stated would ring.
         speed = max(1.0 - lag, _LEAST)
-        self.damping = max(sqrt(PULL_PER_ROUND * speed) - speed, 0.0)
-        self.pace = speed / (self.damping + speed)  # the part of a steady move that is left
+        self.boost = clip(PULL_PER_ROUND / speed, 1.0, 1.0 if lag_is_bound else _MOST_BOOST)
+        self.damping = _damping(speed, self.boost)
+        self.pace = self.boost * speed / (self.damping + speed)  # what is left of a steady move
+        # A node may stop at any time, so the boost shortens its stride, as far as there is time.
+        strides = [PULL_PER_ROUND * gain * STRIDE_SHARE for gain in shares]
+        self.strides = vec[float]([clip(_CROSSING, s / sqrt(self.boost), s) for s in strides])
+        # At a limit, the lag is that of the running mean which is its share.
+        self.limited_damping = _damping(EASE_PER_ROUND, self.pace)
 
-        # The voltage loop has the estimate's lag in it too, so that must be well the faster.
-        # The lift makes up half of what the damping takes: more would part the shares.
-        self.follow = max(FOLLOW_PER_ROUND, 2.0 * droop)
-        self.lift = LIFT_PER_ROUND * min(droop, FOLLOW_PER_ROUND) * (1.0 + 1.0 / self.pace) / 2.0
-
-        # An integrator of gain g turns noise of variance n into a wander of n g / 2. So of an error
-        # that may be the ammeter's noise, only so much counts as keeps that wander small.
+        # An integrator of gain g turns noise of variance n into a wander of variance n g / 2.
         noise = max(current_noise, _LEAST)
         self.share_noise = (NOISE_SIGMAS - 1.0) * noise
+        self._full_wanders = vec[float](
+            [
+                noise * sqrt(PULL_PER_ROUND * self.pace * gain / impedance / 2.0)
+                for impedance, gain in zip(impedances, shares, strict=True)
+            ]
+        )
         # With no gain error in the data sheet, the shares' tolerance has none to spare either.
-        wander = min(WANDER_SHARE, (MARGIN + current_error) / 9.0)
-        most = 2.0 * (wander / noise) * (wander / noise)
-        discounts = [
-            max(1.0 - most * impedance / (PULL_PER_ROUND * self.pace * gain), 0.0)
-            for impedance, gain in zip(impedances, shares, strict=True)
-        ]
-        self.noise_discounts = vec[float](discounts)
+        self._wander = min(WANDER_SHARE, (MARGIN + current_error) / 9.0)
+
+    def noise_discount(self, node: i64, lasting_error: float) -> float:
+        """The part of an error that the law ignores, as far as that may be the ammeter's noise.
+
+        Noise may move the share by a small wander, or by a third of an error that has lasted.
+        """
+        part = max(self._wander, abs(lasting_error) / 3.0) / self._full_wanders[node]
+        return max(1.0 - part * part, 0.0)
 
     def noise_room(self, node: i64) -> float:
-        """What the law takes off a share's error that is beyond the noise."""
-        return self.noise_discounts[node] * self.share_noise
+        """The most that the law takes off a share's error."""
+        return self.noise_discount(node, 0.0) * self.share_noise

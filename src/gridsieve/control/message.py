@@ -65,8 +65,9 @@ class Message:
         self.setpoint_before = 0.0
         self.setpoint_after = 0.0
         self.steering = False  # whether the policy chose the move
+        self.overdraws = False  # all converters are full, and a higher voltage relieves them
         self.lift = 0.0  # 1 with over half of the island on the sender's board, and else 0; eased
-        self.target_share = 0.0
+        self.discount = 0.0  # the part of an error within the noise that does not count
         self.room_down = 0.0  # the most that a share's error counts for
         self.room_up = 0.0
         # Which estimates the sender will take from its neighbors.

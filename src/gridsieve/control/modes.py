@@ -18,6 +18,7 @@ JOINING: Final = Mode("joining", False)  # offers no estimates, and keeps the co
 RETURNING: Final = Mode("joining", False)  # has caught up; falling back would be a move
 HOLD: Final = Mode("degraded", True)
 FALL_BACK: Final = Mode("ok", True)  # now, as any later hold would jolt the island
+OVERDUE: Final = Mode("ok", False)
 WAIT: Final = Mode("ok", False)
 STEER: Final = Mode("ok", False)
 
@@ -37,6 +38,8 @@ def mode_of(
         return RETURNING if returning else HOLD
     if disk_failed:
         return FALL_BACK
-    if disk_overdue or not sample_fit:
+    if disk_overdue:
+        return OVERDUE
+    if not sample_fit:
         return WAIT
     return STEER

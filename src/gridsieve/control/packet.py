@@ -40,6 +40,7 @@ _FEWEST_RECORD_BYTES: Final = 600
 _AT_FLOOR: Final = 4
 _AT_CEILING: Final = 8
 _STEERING: Final = 16
+_OVERDRAWS: Final = 32
 
 
 @final
@@ -94,7 +95,7 @@ def write_packet(packet: Packet, frame: Frame) -> None:
     _write_values(message, words)
     state = message.flags & (JOINING | SENSOR_FAULT)
     state |= _AT_FLOOR * i64(message.at_floor) | _AT_CEILING * i64(message.at_ceiling)
-    state |= _STEERING * i64(message.steering)
+    state |= _STEERING * i64(message.steering) | _OVERDRAWS * i64(message.overdraws)
     quotes: i64 = len(message.quoted)
     fields: i64 = len(message.fields)
     readings: i64 = len(packet.readings)
@@ -150,13 +151,13 @@ def read_packet(frame: Frame, grid: Grid, known: list[Reading | None], packet: P
     end = _HEAD + _QUOTE_WORDS * quotes + fields + READING_WORDS * readings + _in_words(records)
     if size != WORD_BYTES * (end - 1) or quotes > MOST_NEIGHBORS or fields > MOST_FIELDS:
         raise Malformed("the datagram's length does not fit its counts")
-    if state >= 2 * _STEERING:
+    if state >= 2 * _OVERDRAWS:
         raise Malformed("the message has unknown flags")
     message.sender = whole(words[_SENDER], grid.size - 1)
     _read_values(message, words)
     message.flags = state & (JOINING | SENSOR_FAULT)
     message.at_floor, message.at_ceiling = state & _AT_FLOOR != 0, state & _AT_CEILING != 0
-    message.steering = state & _STEERING != 0
+    message.steering, message.overdraws = state & _STEERING != 0, state & _OVERDRAWS != 0
     message.incarnation = whole(words[24], LARGEST_WHOLE)
     message.round = whole(words[26], MOST_ROUNDS)
     message.serial = whole(words[25], message.round)
@@ -213,7 +214,7 @@ def _write_values(message: Message, words: vec[float]) -> None:
     words[17] = message.high_share
     words[18] = message.setpoint_before
     words[19] = message.setpoint_after
-    words[20] = message.target_share
+    words[20] = message.discount
     words[21] = message.room_down
     words[22] = message.room_up
 
@@ -239,7 +240,7 @@ def _read_values(message: Message, words: vec[float]) -> None:
     message.high_share = words[17]
     message.setpoint_before = words[18]
     message.setpoint_after = words[19]
-    message.target_share = words[20]
+    message.discount = words[20]
     message.room_down = words[21]
     message.room_up = words[22]
 

@@ -84,6 +84,8 @@ GATE_SHARE: Final = 0.4 * 0.15
 """The same for the share."""
 UNVOUCHED_SHARE: Final = 0.5 * 0.005
 """How far the aim may lie from the median of all nodes: half of what estimates may differ by."""
+SHIFT_VOLTAGE: Final = MARGIN - 0.004
+"""Of the mean, to suit a frozen converter. Any liar may claim to be one, and several add 0.004."""
 WANDER_SHARE: Final = MARGIN / 6.0
 """The deviation that noise may give a true share: three of them either way span a margin."""
 WANDER_VOLTAGE: Final = NEWS_VOLTAGE / 10.0

@@ -38,6 +38,7 @@ _MOST_DROPS: Final = 6
 DROP_STEP_VOLTAGE: Final = 0.002
 _MOST_STEPS: Final = 127
 _IDLE: Final = 128  # the byte of a line without current, which may be open
+FROZEN: Final = 1 << 8 * _MOST_DROPS  # the bit after them: its disk forbids the origin to move
 
 
 @final
@@ -55,7 +56,7 @@ class Reading:
         self.share = words[_SHARE]
         if not (abs(self.voltage) <= LARGEST and abs(self.share) <= LARGEST):
             raise Malformed("a reading is not a number, or out of all bounds")
-        self.drops = whole(words[_DROPS], (1 << 8 * _MOST_DROPS) - 1)
+        self.drops = whole(words[_DROPS], 2 * FROZEN - 1)
         self.doubts: tuple[int, ...] = ()
         self._signer: bytes | None = None
         if words[_DOUBTS] != 0.0:

@@ -6,7 +6,6 @@ Both are functions of the message alone, so each neighbor can redo them.
 from math import inf
 from typing import Final
 
-from gridsieve.control.consensus import pull
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
     MARGIN,
@@ -15,7 +14,6 @@ from gridsieve.control.params import (
     REACH_SHARE,
     SAG_VOLTAGE,
     SHED_PER_ROUND,
-    STRIDE_SHARE,
     URGE_PER_ROUND,
     between,
     clip,
@@ -26,17 +24,8 @@ _FLOOR_VOLTAGE: Final = 3.0 * MARGIN  # so far outside its limits, a bus comes b
 
 
 def share_error(message: Message) -> float:
-    """The way from the share to its estimate, as far as the board bears that out.
-
-    The wires show a load step at once and the estimate later, so at first every converter would
-    shed, and the voltage sag. Only a gap that has lasted, or that neighbors pull toward, counts.
-    """
-    lasting = message.target_share - message.share
-    theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
-    least = min(lasting, -REACH_SHARE) + min(theirs, 0.0)
-    most = max(lasting, REACH_SHARE) + max(theirs, 0.0)
-    error = clip(message.est_share - message.share, message.room_down, message.room_up)
-    return clip(error, least, most)
+    """The way from the share to its estimate, as far as the node has room for it."""
+    return clip(message.est_share - message.share, message.room_down, message.room_up)
 
 
 def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
@@ -46,9 +35,7 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     limits. Below that, a converter at its rating could shed no more, and would get no help.
     """
     gains = grid.gains
-    # With no lift to anchor the voltage, noise must not move the setpoints at all.
-    discount = max(gains.noise_discounts[message.sender], 1.0 - message.lift)
-    error_share -= discount * clip(error_share, -gains.share_noise, gains.share_noise)
+    error_share -= message.discount * clip(error_share, -gains.share_noise, gains.share_noise)
     # Liars can choose a hijacked node's errors, and its converter must not outrun the others'
     # filters. So a sag counts only as far as its own bus shows one, and the share has a stride.
     error = clip(1.0 - message.est_voltage, -SAG_VOLTAGE, SAG_VOLTAGE)
@@ -59,19 +46,21 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
         beyond = clip(message.est_voltage, low, high) - message.est_voltage
         lift += (1.0 - message.lift) * URGE_PER_ROUND * between(beyond, 0.0, sag)
     if _is_limited(message):
-        # Its share answers at once, and by the droop alone. Were it to outrun the converters that
-        # set the voltage, it would swing the median that they follow.
-        return gains.pace * (PULL_PER_ROUND * grid.droop * error_share + lift)
-    gain = PULL_PER_ROUND * gains.shares[message.sender]
-    stride = gain * STRIDE_SHARE
+        # Its share answers by the droop alone. Were it not to move as the converters that set the
+        # voltage do, it would swing the median that they follow.
+        return gains.pace * (PULL_PER_ROUND * gains.slope * error_share + lift)
+    gain, stride = PULL_PER_ROUND * gains.shares[message.sender], gains.strides[message.sender]
     return clip(gain * error_share + lift, min(lift, 0.0) - stride, max(lift, 0.0) + stride)
 
 
 def filtered(grid: Grid, message: Message, move: float) -> float:
     """The next setpoint: the move as far as it is safe, less some of what is still under way."""
+    gains, under_way = grid.gains, message.setpoint_before - message.reference
     move = safe_move(grid, message, move, _most_output(grid, message))
-    if not _is_limited(message):
-        move -= grid.gains.damping * (message.setpoint_before - message.reference)
+    if _is_limited(message):
+        move -= gains.limited_damping * under_way
+    else:
+        move = gains.boost * move - gains.damping * under_way
     lowest, highest = setpoint_bounds(grid, grid.share_limit)
     return clip(message.setpoint_before + move, lowest, highest)
 
@@ -104,11 +93,14 @@ def _most_output(grid: Grid, message: Message) -> float:
 
     So the share may keep up with the estimate, as far as its own bus's sag explains that: a load
     that is 5% under the limit at nominal voltage, and more once the bus is outside.
-    Converters that hold are not in the estimate, so inside its limits it stays under its own.
+    Converters that hold are not in the estimate, so inside its limits it stays under its own,
+    unless the board has shown that rising helps.
     """
     sag = clip(1.0 - message.voltage, 0.0, 0.5) * min(5.0 * MARGIN / (1.0 - grid.low_voltage), 1.0)
     explained = grid.share_limit * (1.0 - 5.0 * MARGIN) / (1.0 - sag)
     explained += OVERDRAW_SHARE * max(grid.low_voltage - message.voltage, 0.0) / _FLOOR_VOLTAGE
+    if message.overdraws:  # as steeply as the filter follows without ringing
+        explained += max(1.0 - message.voltage, 0.0) / (4.0 * grid.droop)
     return max(most_share(grid), min(message.est_share + REACH_SHARE, explained))
 
 

@@ -12,7 +12,6 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.params import (
-    BIAS_SIGMAS,
     EASE_PER_ROUND,
     LARGEST,
     NEEDED_ROUNDS,
@@ -25,7 +24,7 @@ from gridsieve.control.params import (
     WANDER_VOLTAGE,
     clip,
 )
-from gridsieve.control.residual import MEAN_NOISE, Residual
+from gridsieve.control.residual import Residual
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Accuracy, Grid, Site
 from gridsieve.control.steady import Steady
@@ -36,7 +35,6 @@ _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter ac
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
 _BY_CHANCE: Final = 1e-12
-_SPARE_NOISE: Final = 1.0 - BIAS_SIGMAS * MEAN_NOISE / NOISE_SIGMAS  # the part that a mean leaves
 
 
 def droop_room(grid: Grid, voltage: float, current: float) -> float:
@@ -87,7 +85,7 @@ class Sensors:
         ]
         self._heeded = vec[float](self._parts)
         self._low_reference = self._high_reference = self._slowest_reference = 1.0
-        self._smooth_voltage, self._smooth_drop = 1.0, 0.0
+        self._smooth_drop = 0.0
         self._mismatch_share = 0.0  # between the droop line and the ammeter, when last free
         self._raw_voltage = self._raw_current = 0.0
         self._repeats: i64 = 0
@@ -114,11 +112,12 @@ class Sensors:
 
     def sense(self, sample: Sample) -> None:
         """Take a sample that is newer than the last."""
+        before = self._slowest_reference
         self._follow_setpoint(sample)
         self.round = sample.round
         self.sound = not self._checks or self._passes(sample)
         if self.sound:
-            self._adopt(sample)
+            self._adopt(sample, self._slowest_reference - before)
         else:
             self.unsound_at = sample.round
             self.asked_share = nan
@@ -210,7 +209,7 @@ class Sensors:
         flows = any(abs(current) > idle for current in [sample.share, *sample.lines])
         return not (self._voltage_jitters or flows)
 
-    def _adopt(self, sample: Sample) -> None:
+    def _adopt(self, sample: Sample, move: float) -> None:
         grid = self._grid
         voltage, current = _on_scale(sample.voltage), _on_scale(sample.share)
         self.voltage = voltage
@@ -223,15 +222,13 @@ class Sensors:
             self._low_reference = max(self._low_reference, implied - room)
             self._high_reference = min(self._high_reference, implied + room)
         self.reference = self._slowest_reference
-        # Dividing by the droop would make much of the voltmeter's noise. But a smooth voltage lags,
-        # so its drop must be near those that were read of late, or between them and this one.
+        # Dividing by the droop would make much of the voltmeter's noise. It is the drop that is
+        # smoothed, so that a move which all make together changes no share.
         noise, drop = NOISE_SIGMAS * grid.accuracy.voltage_noise, sample.setpoint - voltage
-        self._smooth_voltage = _smoothed(self._smooth_voltage, voltage, noise)
         self._smooth_drop = _smoothed(self._smooth_drop, drop, noise)
-        least = min(drop, self._smooth_drop - _SPARE_NOISE * noise)
-        most = max(drop, self._smooth_drop + _SPARE_NOISE * noise)
-        asked = clip(sample.setpoint - self._smooth_voltage, least, most) / grid.droop
+        asked = self._smooth_drop / grid.droop
         if self.limited:
+            self.reference = _on_scale(voltage + self._smooth_drop)
             least = -_FULL_SCALE if sample.at_floor else current
             most = _FULL_SCALE if sample.at_ceiling else current
             self.share = self.asked_share = clip(asked - self._mismatch_share, least, most)
@@ -240,7 +237,7 @@ class Sensors:
             most = max(room - self._noise_room, 0.0) / grid.droop
             self._mismatch_share = clip(asked - current, -most, most)
             self.share, self.asked_share = current, nan
-        self.steady_voltage = self._voltmeter.take(sample.round, voltage)
+        self.steady_voltage = self._voltmeter.take(sample.round, voltage, move)
         self.steady_share = self._ammeter.take(sample.round, self.share)
         low = high = voltage
         for line in range(i64(len(self.lines))):

@@ -101,6 +101,7 @@ class Grid:
         droop: float,
         droop_error: float,
         lag: float,
+        lag_is_bound: bool,
         low_voltage: float,
         high_voltage: float,
         share_limit: float,
@@ -140,6 +141,7 @@ class Grid:
         self.gains = Gains(
             droop,
             lag,
+            lag_is_bound,
             accuracy.current_noise,
             accuracy.current_error,
             impedances,

@@ -26,9 +26,11 @@ class Steady:
         self._count: i64 = 0  # of readings in a row
         self._mean = 0.0
 
-    def take(self, round: i64, reading: float) -> float:
+    def take(self, round: i64, reading: float, move: float = 0.0) -> float:
+        """``move`` is the node's own doing. The mean takes it at once, so no loop sees a lag."""
         if self._weight >= 1.0:
             return reading
+        self._mean += move
         if round != self._round + 1 or abs(reading - self._mean) > 1.25 * self._blur:
             self._count = 0
         self._round = round

@@ -2,11 +2,11 @@
 
 from math import inf, nan
 
-from gridsieve.control.consensus import average
+from gridsieve.control.consensus import average, pull
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import between, clip
 from gridsieve.control.screened import Screened
-from gridsieve.control.secondary import most_share, safe_move, setpoint_bounds, share_error
+from gridsieve.control.secondary import most_share, safe_move, setpoint_bounds
 
 
 class FirstLaw(Screened):
@@ -25,7 +25,7 @@ class FirstLaw(Screened):
     def _move(self, message: Message) -> float:
         """Its constants are written out, as they must not change with today's."""
         grid, mean = self.site.grid, message.est_voltage
-        noise, error = max(grid.accuracy.current_noise, 1e-9), share_error(message)
+        noise, error = max(grid.accuracy.current_noise, 1e-9), _share_error(message)
         wander = 0.01 / 6.0 / noise
         discount = max(1.0 - 2.0 * wander * wander / 0.5, 0.0)
         error -= discount * clip(error, -4.0 * noise, 4.0 * noise)
@@ -35,6 +35,14 @@ class FirstLaw(Screened):
         if sag != 0.0 and not message.flags & SENSOR_FAULT:
             beyond = clip(mean, grid.low_voltage + 0.02, grid.high_voltage - 0.02) - mean
             lift += (1.0 - message.lift) * 0.5 * between(beyond, 0.0, sag)
-        gain = 0.5 * grid.gains.shares[message.sender]
+        gain = 0.5 * max(grid.droop, grid.gains.spans[message.sender] / 2.0)
         stride = inf if message.at_floor or message.at_ceiling else gain * 0.1
         return clip(gain * error + lift, min(lift, 0.0) - stride, max(lift, 0.0) + stride)
+
+
+def _share_error(message: Message) -> float:
+    lasting = message.discount - message.share  # that word held the share that had lasted
+    theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
+    least, most = min(lasting, -0.02) + min(theirs, 0.0), max(lasting, 0.02) + max(theirs, 0.0)
+    error = clip(message.est_share - message.share, message.room_down, message.room_up)
+    return clip(error, least, most)

@@ -9,7 +9,7 @@ from gridsieve.control.frame import WORD_BYTES, Malformed
 from gridsieve.control.message import JOINING
 from gridsieve.control.packet import Packet, decode_packet, sender_of
 from gridsieve.control.policy import Policy
-from gridsieve.control.reading import decode_reading, in_turn
+from gridsieve.control.reading import FROZEN, decode_reading, in_turn
 from gridsieve.control.records import Record
 from gridsieve.control.seal import verify_signature
 from gridsieve.control.site import Site
@@ -190,9 +190,12 @@ class Format2:
         quoted = self._names.index(observer) in list(packet.message.quoted)
         return Evidence(said.outcome, words, said.claims) if quoted else None
 
+    def _decode(self, body: bytes) -> Packet:
+        return decode_packet(body, self._site.grid)
+
     def _malformed(self, body: bytes) -> Evidence:
         try:
-            decode_packet(body, self._site.grid)
+            self._decode(body)
         except Malformed as flaw:
             words = f"Under its link's key it sent a datagram that no controller makes: {flaw}."
             return Evidence("proven", words)
@@ -218,6 +221,12 @@ class FirstFormat2(Format2):
     """The same bytes, from a release that had other gains."""
 
     _policies: ClassVar = {**plugins.POLICIES, "screened": FirstLaw}
+
+    def _decode(self, body: bytes) -> Packet:
+        packet = super()._decode(body)
+        if packet.message.overdraws or any(each.drops & FROZEN for each in packet.readings):
+            raise Malformed("the message has unknown flags")
+        return packet
 
 
 def _said(packet: Packet) -> Estimates:

@@ -1,0 +1,42 @@
+"""What a node does when every converter of its island is at the limit of its share.
+
+Shedding then relieves nobody, and only lowers the voltage. That raises every current if the loads
+draw a fixed power, and lowers it if they are resistors. No node is told which, so each watches.
+"""
+
+from math import isnan, nan
+from typing import final
+
+from gridsieve.control.board import Board
+from gridsieve.control.params import MARGIN, REACH_SHARE, SAG_VOLTAGE, STRIDE_SHARE
+from gridsieve.control.secondary import most_share
+from gridsieve.control.site import Grid
+
+
+@final
+class Overload:
+    def __init__(self, grid: Grid) -> None:
+        self._grid = grid
+        self._voltage = self._current = nan  # the island's, when it last looked
+        self._rising_helps = False
+
+    def should_rise(self, board: Board) -> bool:
+        """Whether all are full, and a higher voltage lowers their current, as far as it saw."""
+        grid, voltage, current = self._grid, 0.0, 0.0
+        # The rise itself unloads them, and must not end for that.
+        least = most_share(grid) - (REACH_SHARE if isnan(self._voltage) else STRIDE_SHARE)
+        for node in range(grid.converters):
+            entry = board.entries[node]
+            if not entry.counted or entry.share < least:  # one that is missing may have room
+                self._voltage = nan
+                return False
+            voltage += entry.voltage / float(grid.converters)
+            current += entry.share * grid.ratings[node]
+        if isnan(self._voltage):
+            self._rising_helps = voltage < 1.0 - SAG_VOLTAGE  # there is room to find out
+        elif abs(voltage - self._voltage) >= MARGIN:
+            self._rising_helps = (voltage - self._voltage) * (current - self._current) < 0.0
+        else:
+            return self._rising_helps
+        self._voltage, self._current = voltage, current
+        return self._rising_helps
