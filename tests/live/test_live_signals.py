@@ -109,9 +109,9 @@ def test_rounds_are_stretched_before_a_gap_grows_too_long(start, write, tmp_path
 
 
 def test_slow_code_does_not_pass_for_the_thaw_after_a_freeze(start, write, tmp_path):
-    """Each burns 4 rounds of the one core that all share, and so waits for 12."""
+    """Each burns 6 rounds of the one core that all share, and so waits for 18."""
     write(scenario(200))
-    burn = "end = time.thread_time() + 0.08 * self.due * os.path.exists('slow')"
+    burn = "end = time.thread_time() + 0.12 * self.due * os.path.exists('slow')"
     burn += "\n        self.due &= not os.path.exists('slow')"
     burn += "\n        while time.thread_time() < end: pass"
     run = start("out", *FIXED, *policy(tmp_path, round=burn))
