@@ -4,7 +4,7 @@ Found by a model that tested the plug-ins. Beside 200 MB of training data, a run
 
 **Cause.** The fix for changed globals sent every global, as one literal in a Python file.
 
-**Fix.** A global of over 1 MiB goes only if a function that the run can call names it. Smaller ones always go, since code may work out a name. The pickle is
+**Fix.** A global of over 1 MiB goes only if a function that the run can call names it. Smaller ones always go, and so does everything if that code looks names up, as by `getattr`. The pickle is
 a comment in the file. That case now takes 1.4 s and 330 MB, uncompiled.
 
 **Cost.** Large data that the class uses is still copied at each `build`: only the receiver can tell whether an import gives the same.

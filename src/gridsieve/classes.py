@@ -11,7 +11,7 @@ import pickle
 import re
 import sys
 import warnings
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Container, Hashable, Iterable, Iterator
 from contextlib import suppress
 from ctypes import CDLL
 from math import inf
@@ -31,13 +31,14 @@ _Found = tuple[Names, object, pickling.Copy | None]  # without a copy if it cann
 
 _CLASS: Names = ("", "the class")  # in a module that only `load` has
 _ABSENT = object()
-_UNUSED_BYTES = 2**20  # smaller values go unasked, as code may work out their names
+_UNUSED_BYTES = 2**20  # smaller values go unasked, in case it is wrong that nothing uses them
 _originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
 
 
 class Source(NamedTuple):
     text: bytes
     fingerprint: str  # the same for the same class and globals, in any process
+    bearing: str  # the fingerprint of only what can bear on a run
 
 
 class _Group(NamedTuple):
@@ -56,10 +57,13 @@ def as_source(plug_in: type) -> Source:
         cause = f"it cannot be sent to the controllers: {error}"
         raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
     _originals[own] = plug_in
-    modules, words = _own_modules(plug_in, copy.modules), pickling.words(copy.pickled)
-    reach = Reach(modules, words)
-    groups = list(_grouped([(_CLASS, plug_in, copy), *_state(modules, reach)]))
-    named = sorted(name for name in copy.modules if all(map(_is_name, name.split("."))))
+    homes = _homes(plug_in)
+    state, reach, words = _state(
+        imports.local_modules() | homes, {*copy.modules, *homes}, copy.words
+    )
+    groups = list(_grouped([(_CLASS, plug_in, copy), *state]))
+    modules = copy.modules.union(names[0] for names, *_ in state)
+    named = sorted(name for name in modules if all(map(_is_name, name.split("."))))
     folders = [str(Path(path).resolve()) for path in sys.path]
     lines = [
         "import sys",
@@ -69,8 +73,11 @@ def as_source(plug_in: type) -> Source:
         f"{plug_in.__name__} = load(__file__)\n#",  # a comment is quick to compile, however long
     ]
     text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps((own, words, groups)))
-    fingerprints = sorted((repr(one.places), one.fingerprint) for one in _usable(groups, reach))
-    return Source(text, pickling.fingerprint(fingerprints))
+    return Source(text, _fingerprint(groups), _fingerprint(_usable(groups, reach)))
+
+
+def _fingerprint(groups: list[_Group]) -> str:
+    return pickling.fingerprint(sorted((repr(one.places), one.fingerprint) for one in groups))
 
 
 def load(file: str) -> Any:
@@ -100,8 +107,8 @@ def load(file: str) -> Any:
 
 def unsaved(modules: dict[str, ModuleType], source: str) -> str:
     """A fingerprint of what these modules hold and their files would not give. Empty if nothing."""
-    reach = Reach(modules, re.findall(r"\w+", source))
-    groups = _usable(_grouped(list(_state(modules, reach))), reach)
+    state, reach, _ = _state(modules, set(modules), set(re.findall(r"\w+", source)))
+    groups = _usable(_grouped(state), reach)
 
     def differing() -> list[str]:
         for name in imports.local_modules():
@@ -117,9 +124,9 @@ def unsaved(modules: dict[str, ModuleType], source: str) -> str:
 def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -> set[Hashable]:
     """What cannot come here must be made here, by a function that the run can call. All else
     that such a function sets, as a flag `loaded`, must then stay as the import made it."""
-    setters = Reach(modules, words).setters()
-    left: set[Hashable] = set()
-    for names in lacking:
+    reach = Reach(modules, words)
+    setters, left = reach.setters(), set[Hashable]()
+    for names in (names for names in lacking if reach.may_use(names[1])):
         if not (loaders := [assigned for assigned in setters if assigned & {*names[1:]}]):
             raise InputError(
                 f"{_dotted(names)} has changed since its import, and cannot be sent to the "
@@ -134,7 +141,7 @@ def _usable(groups: Iterable[_Group], reach: Reach) -> list[_Group]:
     return [
         group
         for group in groups
-        if any(names == _CLASS or names[2:] or reach.may_use(names[1]) for names in group.places)
+        if any(names == _CLASS or reach.may_use(names[1]) for names in group.places)
     ]
 
 
@@ -169,43 +176,58 @@ def _grouped(found: list[_Found]) -> Iterator[_Group]:
     yield from (_Group([names], None, _outline(value)) for names, value, copy in found if not copy)
 
 
-def _own_modules(plug_in: type, named: set[str]) -> dict[str, ModuleType]:
-    """The local ones among the modules that a class names, and those that they import. The module
-    that defines it is the user's own even if it is installed."""
-    bases = filter(pickling.is_plug_in, plug_in.__mro__)
-    homes = {base.__module__: sys.modules.get(base.__module__) for base in bases}
-    local = imports.local_modules() | {
-        name: module
-        for name, module in homes.items()
-        if module and name != "__main__" and imports.is_source(name, vars(module).get("__file__"))
-    }
-    first = named.union(homes) & local.keys()
-    reached = (imports.local_imports(Path(str(local[name].__file__))) for name in first)
-    return {name: local[name] for name in sorted(first.union(*reached) & local.keys())}
+def _homes(plug_in: type) -> dict[str, ModuleType]:
+    """The modules that define a plug-in are the user's own even if they are installed."""
+    names = {base.__module__ for base in plug_in.__mro__ if pickling.is_plug_in(base)}
+    homes = {name: sys.modules[name] for name in names & sys.modules.keys() - {"__main__"}}
+    return {n: m for n, m in homes.items() if imports.is_source(n, vars(m).get("__file__"))}
 
 
-def _state(modules: dict[str, ModuleType], reach: Reach) -> Iterator[_Found]:
-    """What they hold, but for large data that the run has no name for."""
+def _state(
+    own: dict[str, ModuleType], named: set[str], words: set[str]
+) -> tuple[list[_Found], Reach, set[str]]:
+    """What the user's `own` modules hold, as far as a plug-in that uses these modules and words
+    leads; and all those words. A value leads on to the functions in it, whatever its name."""
+    copies: dict[int, pickling.Copy] = {}
+    while True:
+        files = (Path(str(own[name].__file__)) for name in named & own.keys())
+        modules = sorted(named.union(*map(imports.local_imports, files)) & own.keys())
+        reach = Reach(modules, words)
+        found = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
+        used = [copy for names, _, copy in found if copy and reach.may_use(names[1])]
+        before = named, words
+        named = named.union(*(copy.modules for copy in used))
+        words = words.union(*(copy.words for copy in used))
+        if (named, words) == before:
+            return found, reach, words
 
-    def values(owner: object, names: Names, opened: set[int]) -> Iterator[_Found]:
-        for name, value in _parts(owner).items():
-            place = (*names, name)
-            if _is_defined_at(place, value):
-                yield from values(value, place, opened)
-            elif not str(name).startswith("__") or FunctionType in (type(owner), type(value)):
-                used = reach.names(str(place[1])) or place[2:]
-                try:
-                    yield place, value, pickling.copy(value, inf if used else _UNUSED_BYTES)
-                except pickling.TooLarge:
-                    pass
-                except Exception:  # as for a lock in it: then its parts may yet come
-                    yield place, value, None
-                    plain = isinstance(value, dict | list | tuple | SimpleNamespace)
-                    own = type(value).__module__ in {*modules, "__main__"}
-                    if (plain or own) and id(value) not in opened:
-                        yield from values(value, place, opened | {id(value)})
 
-    return (found for name, module in modules.items() for found in values(module, (name,), set()))
+def _values(
+    owner: object,
+    names: Names,
+    own: Container[str],
+    reach: Reach,
+    copies: dict[int, pickling.Copy],
+    opened: tuple[int, ...] = (),
+) -> Iterator[_Found]:
+    """All its parts, but for large data that the run has no name for."""
+    for name, value in _parts(owner).items():
+        place = (*names, name)
+        if _is_defined_at(place, value):
+            yield from _values(value, place, own, reach, copies, opened)
+        elif not str(name).startswith("__") or FunctionType in (type(owner), type(value)):
+            room = inf if reach.may_use(place[1]) else _UNUSED_BYTES
+            try:
+                copies[id(value)] = copies.get(id(value)) or pickling.copy(value, room)
+                yield place, value, copies[id(value)]
+            except pickling.TooLarge:
+                pass
+            except Exception:  # as for a lock in it: then its parts may yet come
+                yield place, value, None
+                plain = isinstance(value, dict | list | tuple | SimpleNamespace)
+                home = type(value).__module__
+                if (plain or home in own or home == "__main__") and id(value) not in opened:
+                    yield from _values(value, place, own, reach, copies, (*opened, id(value)))
 
 
 def _is_defined_at(place: Names, value: Any) -> bool:

@@ -10,7 +10,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import Distribution
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 _INSTALLED = {"site-packages", "dist-packages"}
@@ -65,6 +65,8 @@ def drop(name: str) -> None:
 
 def replace(owner: Any, name: Any, value: object) -> None:
     """Set an item or an attribute, as one of the `changes`."""
+    if not isinstance(owner, dict | list | type | FunctionType):
+        owner = vars(owner)  # it may be frozen
     if isinstance(owner, dict | list):
         put, take = owner.__setitem__, owner.__delitem__
         old = [owner[name]] if isinstance(owner, list) or name in owner else []

@@ -9,7 +9,7 @@ from typing import Any
 
 from gridsieve.runfolder import folders
 
-_FILE = re.compile(r"""[^\s"']*/gridsieve-[^/]*/(cell-[0-9a-f]{16})\.py:""")
+_FILE = re.compile(r"""[^\s"']*/gridsieve-[^/]*/(cell-[0-9a-f]{16})-[0-9a-f]{16}\.py:""")
 
 
 @cache
@@ -58,6 +58,6 @@ def _as_file(plug_in: type) -> str:
     from gridsieve import classes
 
     source = classes.as_source(plug_in)
-    path = Path(_session().name, f"cell-{source.fingerprint[:16]}.py")
+    path = Path(_session().name, f"cell-{source.bearing[:16]}-{source.fingerprint[:16]}.py")
     folders.publish(path, source.text, sync=False)
     return f"{path}:{plug_in.__name__}"

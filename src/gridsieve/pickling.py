@@ -5,7 +5,6 @@ import functools
 import hashlib
 import inspect
 import io
-import pickletools
 import re
 import sys
 from collections.abc import Iterator
@@ -34,6 +33,7 @@ _NAMED = type, FunctionType, BuiltinFunctionType, ModuleType, Enum
 class Copy(NamedTuple):
     pickled: bytes
     modules: set[str]  # that it names
+    words: set[str]  # the names of its functions and classes, and those that its code uses
     objects: dict[int, object]  # by id: those in it that would differ from a second copy
 
 
@@ -65,13 +65,7 @@ def copy(value: object, most_bytes: float = inf) -> Copy:
     copier.dump(value)
     inside = (one for _, one in copier.memo.copy().values() if not copier.library_name(one))
     objects = {id(one): one for one in inside if not isinstance(one, _IMMUTABLE + _NAMED)}
-    return Copy(copier.file.getvalue(), copier.modules, objects)
-
-
-def words(pickled: bytes) -> set[str]:
-    """Each name that a pickle may use."""
-    texts = (text for _, text, _ in pickletools.genops(pickled) if isinstance(text, str))
-    return {word for text in texts for word in text.split(".") if word.isidentifier()}
+    return Copy(copier.file.getvalue(), copier.modules, copier.words, objects)
 
 
 def fingerprint(value: object) -> str:
@@ -87,6 +81,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self) -> None:
         self.file = _Buffer()
         self.modules: set[str] = set()  # that it names
+        self.words: set[str] = set()
         self._library = functools.cache(_library_objects)
         super().__init__(self.file)
 
@@ -103,6 +98,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             return _make_cached, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, CodeType):
             self.modules.update(_imported_by(value))
+            self.words.update(value.co_names, (c for c in value.co_consts if isinstance(c, str)))
+        elif isinstance(value, (type, FunctionType, CACHED)):
+            self.words.add(getattr(value, "__name__", ""))
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             named = value.__name__ if isinstance(value, ModuleType) else None

@@ -2,62 +2,57 @@
 
 import ast
 import sys
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator
 from pathlib import Path
 
 from gridsieve.imports import parsed
 
-_LOOKUPS = "globals", "vars", "getattr", "__dict__", "eval", "exec"  # by a name that is worked out
+# What finds a value by a name that is worked out.
+_LOOKUPS = "globals", "vars", "getattr", "attrgetter", "getmembers", "__dict__", "eval", "exec"
 
 
 class Reach:
-    """The functions of some modules that a run can call: the methods, those that are kept in a
-    table or among the plug-in's `words`, and all that these name in turn."""
+    """The names that a run can use: the plug-in's `words`, those in the modules' classes and
+    decorated functions, and those in each function that any of these names. In doubt, it can."""
 
     def __init__(self, modules: Iterable[str], words: Iterable[str]) -> None:
+        files = (Path(str(sys.modules[name].__file__)) for name in modules)
+        statements = [statement for file in files for statement in parsed(file).body]
+        waiting = [s for s in statements if type(s) is ast.FunctionDef and not s.decorator_list]
         self._names: set[Hashable] = set(words)
         self._functions: list[ast.FunctionDef] = []
-        waiting: list[ast.FunctionDef] = []
-        found: Sequence[ast.AST] = []
-        for name in modules:
-            for statement in parsed(Path(str(sys.modules[name].__file__))).body:
-                if isinstance(statement, ast.FunctionDef) and not statement.decorator_list:
-                    waiting.append(statement)
-                else:
-                    found = [*found, *_uses(statement)]
-        while True:
-            for node in found:
-                self._names.update(map(_last_name, ast.walk(node)))
-                self._functions += [one for one in ast.walk(node) if type(one) is ast.FunctionDef]
-            if not (found := [function for function in waiting if self.names(function.name)]):
-                break
-            waiting = [function for function in waiting if function not in found]
+        for statement in statements:
+            for node in () if statement in waiting else _uses(statement):
+                self._take(node)
+        while called := [function for function in waiting if self.may_use(function.name)]:
+            for function in called:
+                self._take(function)
+                waiting.remove(function)
 
-    def names(self, name: str) -> bool:
-        return name in self._names
+    def _take(self, node: ast.AST) -> None:
+        self._names.update(map(_last_name, ast.walk(node)))
+        self._functions += [one for one in ast.walk(node) if type(one) is ast.FunctionDef]
 
     def may_use(self, name: str) -> bool:
-        return self.names(name) or not self._names.isdisjoint(_LOOKUPS)
+        return name in self._names or not self._names.isdisjoint(_LOOKUPS)
 
     def setters(self) -> list[set[Hashable]]:
-        """What each function assigns beyond its own variables."""
+        """What each function that it can call assigns beyond its own variables."""
         return [set(_assigned(function)) - {None} for function in self._functions]
 
 
 def _uses(node: ast.AST) -> Iterator[ast.AST]:
-    """The parts of a module's statement that can be called after its import."""
-    if isinstance(node, ast.FunctionDef | ast.Lambda):
-        yield node
-        return
-    for child in ast.iter_child_nodes(node):
-        match node, child:
-            case ast.Dict() | ast.List() | ast.Tuple(), ast.Name(_, ast.Load()):
-                yield child
-            case _:
-                yield from _uses(child)
+    """The parts of a module's statement that can be used after its import."""
+    match node:
+        case ast.FunctionDef() | ast.Lambda() | ast.ClassDef() | ast.alias(asname=str()):
+            yield node
+        case _:
+            yield from (use for child in ast.iter_child_nodes(node) for use in _uses(child))
 
 
 def _assigned(function: ast.FunctionDef) -> Iterator[Hashable]:
+    if "cached_property" in map(_last_name, function.decorator_list):
+        yield function.name
     for node in ast.walk(function):
         match node:
             case ast.Global(names):
@@ -75,5 +70,7 @@ def _assigned(function: ast.FunctionDef) -> Iterator[Hashable]:
 def _last_name(node: ast.AST) -> Hashable:
     match node:
         case ast.Name(name) | ast.Attribute(_, name) | ast.Constant(str(name)):
+            return name
+        case ast.FunctionDef(name) | ast.ClassDef(name) | ast.alias(name):
             return name
     return None

@@ -149,16 +149,7 @@ def test_a_class_whose_module_holds_a_c_library_is_imported(script):
 
 @pytest.mark.serial
 def test_a_module_that_loads_a_c_library_on_first_use_loads_it_again(script, tmp_path):
-    lazy = """
-import ctypes
-loaded, libc = False, None
-
-def library():
-    global loaded, libc
-    if not loaded:
-        loaded, libc = True, ctypes.CDLL(None)
-    return libc
-"""
+    lazy = f"import ctypes{LOADERS['flag']}"
     (tmp_path / "detector.py").write_text(DETECTOR.replace("* LIMIT", "* library().abs(-7)") + lazy)
     body = "import detector; detector.library(); print(used(detector.Mine))"
     assert script(body, engine="live") == "[7.0]"
@@ -253,6 +244,56 @@ def test_a_librarys_generator_stays_the_librarys(script, tmp_path, imported, dra
     assert script(ELSEWHERE, body) == "True"
 
 
+RULES = """
+LIMIT, WEIGHTS, journal = 1.0, bytearray(2**21), None
+def rule(): return LIMIT + WEIGHTS[0]
+def log():
+    global journal
+    journal = journal or open("study.log", "a")
+"""
+WAYS = {
+    "alias": ("from rules import rule as far", "far"),
+    "assignment": ("import rules; far = rules.rule", "far"),
+    "partial": ("import functools, rules; far = functools.partial(rules.rule)", "far"),
+    "attribute": ("import rules; Mine.far = staticmethod(rules.rule)", "self.far"),
+    "script": ("far = None", "far"),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_globals_count_by_whatever_name_the_class_reaches_their_function(script, tmp_path, way):
+    line, call = WAYS[way]
+    (tmp_path / "rules.py").write_text(RULES)
+    (tmp_path / "detector.py").write_text(DETECTOR.replace("* LIMIT", f"* {call}()") + line)
+    body = f"""
+        import detector, rules
+        if {way == "script"}: detector.far = rules.rule
+        rules.log()
+        print([used(detector.Mine) for rules.LIMIT in (2.0, 3.0)], end=" ")
+        rules.WEIGHTS[0] = 4
+        print(elsewhere(detector.Mine), end="")
+        print(swept(detector.Mine, 1), end=" ")
+        rules.LIMIT = 5.0
+        print(swept(detector.Mine, 2))
+    """
+    found = script(ELSEWHERE, SWEEP, body)
+    assert found.startswith("[[2.0], [3.0]] 7.0\n0 ") and "holds another sweep" in found
+
+
+def test_a_frozen_object_with_a_lock_gets_its_changed_field(script, tmp_path):
+    frozen = """
+import dataclasses, threading
+@dataclasses.dataclass(frozen=True)
+class Config:
+    most: int
+    lock: object = threading.Lock()
+CONFIG = Config(1)
+"""
+    (tmp_path / "detector.py").write_text(frozen + DETECTOR.replace("* LIMIT", "* CONFIG.most"))
+    body = "import detector as d; d.CONFIG = d.Config(7); print(elsewhere(d.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+
+
 ORDINARY = """
 import collections, contextlib, dataclasses, enum, logging, queue, sqlite3, typing
 import numpy
@@ -343,6 +384,22 @@ class Holder:
         return self.libc
 library = Holder()
 """,
+    "cached property": """
+import functools
+class Holder:
+    @functools.cached_property
+    def libc(self):
+        return ctypes.CDLL(None)
+HOLDER = Holder()
+library = lambda: HOLDER.libc
+""",
+    "alias": """
+libc = None
+def load():
+    global libc
+    return (libc := libc or ctypes.CDLL(None))
+library = load
+""",
 }
 
 
@@ -356,8 +413,9 @@ def test_a_library_that_is_loaded_again_takes_no_other_change_with_it(script, tm
 
 @pytest.mark.parametrize("change", ["d.libc = ctypes.CDLL(None)", "d.set_up(7)"])
 def test_what_can_be_neither_sent_nor_made_anew_is_refused_by_name(script, tmp_path, change):
+    uses = DETECTOR.replace("* LIMIT", "* LIMIT * bool(libc)")
     set_up = "def set_up(most):\n    global libc, LIMIT; libc, LIMIT = ctypes.CDLL(None), most"
-    (tmp_path / "detector.py").write_text(f"import ctypes\nlibc = None\n{DETECTOR}{set_up}")
+    (tmp_path / "detector.py").write_text(f"import ctypes\nlibc = None\n{uses}{set_up}")
     body = f"import ctypes, detector as d; {change}; print(elsewhere(d.Mine))"
     assert "detector.libc has changed since its import" in script(ELSEWHERE, body)
 
