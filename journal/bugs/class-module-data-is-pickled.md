@@ -4,9 +4,11 @@ Found by a model that tested the plug-ins. Beside 200 MB of training data, a run
 
 **Cause.** The fix for changed globals sent every global, as one literal in a Python file.
 
-**Fix.** A global of over 1 MiB goes only if a function that the run can call names it. Smaller ones always go, and so does everything if that code looks names up, as by `getattr`. The pickle is
-a comment in the file. That case now takes 1.4 s and 330 MB, uncompiled.
+**Fix.** A global of over 1 MiB stays behind if no function of those modules names it, and none looks names up. Its fingerprint goes, so a difference gets a warning.
+The pickle is a comment in the file, which is quick to compile.
 
-**Cost.** Large data that the class uses is still copied at each `build`: only the receiver can tell whether an import gives the same.
+**What failed.** At first only the functions that a run seemed to call counted. [That guess](class-run-uses-an-earlier-runs-globals.md) gave wrong values.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_large_data_is_sent_only_if_the_run_can_use_it`.
+**Cost.** Large data that any function names is still copied at each `build`: only the receiver can tell whether an import gives the same.
+
+**Test.** `tests/firmware/test_plug_in_code.py::test_large_data_is_sent_only_if_some_code_names_it`.

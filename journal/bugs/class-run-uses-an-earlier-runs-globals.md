@@ -7,7 +7,8 @@ A live run got an untrained model for the same reason. And a log file that only 
 earlier one's file. And what could not be sent was refused even if nothing used it.
 
 **Fix.** The file's name covers all that it sets; only a sweep's identity is narrower. A value that the run can name leads on to each function and module in its
-pickle, so aliases, partial functions and what a script assigns are followed. What the run cannot use is never refused. A `cached_property` counts as a loader.
+pickle, so aliases, partial functions and what a script assigns are followed. Any function that names a global makes it count, called or not. The guess of what is called
+now only chooses between a warning and a refusal. A `cached_property` counts as a loader.
 
 **Test.** `tests/firmware/test_plug_in_code.py`: `test_globals_count_by_whatever_name_the_class_reaches_their_function`,
 `test_a_library_that_is_loaded_again_takes_no_other_change_with_it`, `test_a_frozen_object_with_a_lock_gets_its_changed_field`.

@@ -4,6 +4,6 @@ Found by a model that tested the plug-ins.
 
 **Cause.** Every global of the module was part of the sweep's identity.
 
-**Fix.** Only those count that code which the run can call names. If that code looks names up, as by `getattr`, all count.
+**Fix.** Only those count that some function names. If any looks names up, as by `getattr`, all count.
 
 **Test.** `tests/firmware/test_plug_in_code.py::test_a_sweep_resumes_whatever_its_class_does_not_use`.

@@ -8,6 +8,9 @@ Found by a model that tested the plug-ins. Resumed from a shell, the sweep had t
 
 **Rejected.** Importing them afresh would drop, in silence, a model that a notebook had put in one.
 
-**Cost.** If the caller has imported a module whose state differs at each import, as with a clock's reading, the sweep resumes only in that process.
+**What failed.** A tester's sweep never resumed beside an unused `time.time()`. What no code names and two fresh imports disagree on is now no change. The same tester saw
+Dask run the file under the identity of the memory. On a cluster the identity is now that of the files, and a note says so.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file`.
+**Cost.** If code names a value that differs at each import, and the caller has imported that module, the sweep resumes only in that process.
+
+**Test.** `tests/firmware/test_plug_in_code.py::test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file`, and the two tests after it.

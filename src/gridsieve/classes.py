@@ -31,7 +31,7 @@ _Found = tuple[Names, object, pickling.Copy | None]  # without a copy if it cann
 
 _CLASS: Names = ("", "the class")  # in a module that only `load` has
 _ABSENT = object()
-_UNUSED_BYTES = 2**20  # smaller values go unasked, in case it is wrong that nothing uses them
+_UNUSED_BYTES = 2**20  # smaller values go even if no code has a name for them
 _originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
 
 
@@ -45,8 +45,12 @@ class _Group(NamedTuple):
     """Values that share an object, and so must travel as one. Or one that cannot be pickled."""
 
     places: list[Names]
-    pickled: bytes | None
-    fingerprint: str  # without a pickle, the value's `_outline`
+    pickled: bytes | None  # empty for what is `_Large`
+    fingerprint: str  # or the `_outline` of a value that cannot be pickled
+
+
+class _Large(NamedTuple):
+    value: object
 
 
 def as_source(plug_in: type) -> Source:
@@ -96,6 +100,10 @@ def load(file: str) -> Any:
                 raise
             lacking += group.places
     left = _left_to_loaders(lacking, modules, words) if lacking else set()
+    if spare := [_dotted(names) for names in lacking if left.isdisjoint(names[1:])]:
+        warnings.warn(
+            f"changed, but seemingly unused and not sent: {', '.join(spare)}", stacklevel=1
+        )
     if anew := [_dotted(names) for names in (*lacking, *changes) if left & {*names[1:]}]:
         warnings.warn(f"not sent, as their module makes them anew: {', '.join(anew)}", stacklevel=1)
     for names, value in changes.items():
@@ -110,15 +118,24 @@ def unsaved(modules: dict[str, ModuleType], source: str) -> str:
     state, reach, _ = _state(modules, set(modules), set(re.findall(r"\w+", source)))
     groups = _usable(_grouped(state), reach)
 
-    def differing() -> list[str]:
+    def afresh() -> list[str]:
         for name in imports.local_modules():
             imports.drop(name)
         roots = {}
         with suppress(Exception):  # then all of it differs
             roots = {name: importlib.import_module(name) for name in modules}
-        return sorted(group.fingerprint for group in groups if _differs(group, roots))
+        return [_present(group, roots) for group in groups]
 
-    return "".join(workers.apart(differing))
+    # What no code names, and no two imports agree on, such as a clock's reading, is no change.
+    changed = (
+        group.fingerprint
+        for group, one, other in zip(
+            groups, workers.apart(afresh), workers.apart(afresh), strict=True
+        )
+        if one != group.fingerprint
+        and (one == other or any(reach.names(names[1]) for names in group.places))
+    )
+    return "".join(sorted(changed))
 
 
 def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -> set[Hashable]:
@@ -126,7 +143,7 @@ def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -
     that such a function sets, as a flag `loaded`, must then stay as the import made it."""
     reach = Reach(modules, words)
     setters, left = reach.setters(), set[Hashable]()
-    for names in (names for names in lacking if reach.may_use(names[1])):
+    for names in (names for names in lacking if reach.seems_used(names[1])):
         if not (loaders := [assigned for assigned in setters if assigned & {*names[1:]}]):
             raise InputError(
                 f"{_dotted(names)} has changed since its import, and cannot be sent to the "
@@ -146,13 +163,19 @@ def _usable(groups: Iterable[_Group], reach: Reach) -> list[_Group]:
 
 
 def _differs(group: _Group, roots: dict[str, Any]) -> bool:
+    return _present(group, roots) != group.fingerprint
+
+
+def _present(group: _Group, roots: dict[str, Any]) -> str:
+    """The fingerprint of what this process has in the group's places."""
     values = [_at(roots, names) for names in group.places]
-    if group.pickled is None:
-        return _outline(values[0]) != group.fingerprint
-    try:
-        return pickling.fingerprint(values) != group.fingerprint
-    except Exception:
-        return True
+    return _outline(values[0]) if group.pickled is None else _fingerprint_of(values)
+
+
+def _fingerprint_of(values: list[object]) -> str:
+    with suppress(Exception):
+        return pickling.fingerprint(values)
+    return ""
 
 
 def _at(roots: dict[str, Any], names: Names) -> Any:
@@ -173,7 +196,11 @@ def _grouped(found: list[_Found]) -> Iterator[_Group]:
     for group in together.values():
         values = list(group.values())
         yield _Group(list(group), pickling.copy(values).pickled, pickling.fingerprint(values))
-    yield from (_Group([names], None, _outline(value)) for names, value, copy in found if not copy)
+    for names, value, _ in (one for one in found if not one[2]):
+        if isinstance(value, _Large):
+            yield _Group([names], b"", _fingerprint_of([value.value]))
+        else:
+            yield _Group([names], None, _outline(value))
 
 
 def _homes(plug_in: type) -> dict[str, ModuleType]:
@@ -189,16 +216,18 @@ def _state(
     """What the user's `own` modules hold, as far as a plug-in that uses these modules and words
     leads; and all those words. A value leads on to the functions in it, whatever its name."""
     copies: dict[int, pickling.Copy] = {}
+    others: set[str] = set()
     while True:
         files = (Path(str(own[name].__file__)) for name in named & own.keys())
         modules = sorted(named.union(*map(imports.local_imports, files)) & own.keys())
-        reach = Reach(modules, words)
+        reach = Reach(modules, words, others)
         found = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
-        used = [copy for names, _, copy in found if copy and reach.may_use(names[1])]
-        before = named, words
-        named = named.union(*(copy.modules for copy in used))
-        words = words.union(*(copy.words for copy in used))
-        if (named, words) == before:
+        used = [(names[1], copy) for names, _, copy in found if copy and reach.may_use(names[1])]
+        before = named, words, others
+        named = named.union(*(copy.modules for _, copy in used))
+        words = words.union(*(copy.words for name, copy in used if reach.seems_used(name)))
+        others = others.union(*(copy.words for _, copy in used))
+        if (named, words, others) == before:
             return found, reach, words
 
 
@@ -210,7 +239,7 @@ def _values(
     copies: dict[int, pickling.Copy],
     opened: tuple[int, ...] = (),
 ) -> Iterator[_Found]:
-    """All its parts, but for large data that the run has no name for."""
+    """Its parts. Of large data that no code has a name for, only a fingerprint is to go."""
     for name, value in _parts(owner).items():
         place = (*names, name)
         if _is_defined_at(place, value):
@@ -221,7 +250,7 @@ def _values(
                 copies[id(value)] = copies.get(id(value)) or pickling.copy(value, room)
                 yield place, value, copies[id(value)]
             except pickling.TooLarge:
-                pass
+                yield place, _Large(value), None
             except Exception:  # as for a lock in it: then its parts may yet come
                 yield place, value, None
                 plain = isinstance(value, dict | list | tuple | SimpleNamespace)

@@ -49,6 +49,10 @@ def without_file(text: str) -> str:
     return _FILE.sub("", text)
 
 
+def is_class_file(file: str) -> bool:
+    return not without_file(f"{file}:")
+
+
 def without_folder(text: str) -> str:
     """The text with each such class under a name that no other has, in any process."""
     return _FILE.sub(r"\1:", text)

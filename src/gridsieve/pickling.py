@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from ctypes import CDLL
 from enum import Enum
 from math import inf
-from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import cloudpickle  # type: ignore[import-untyped]
@@ -60,30 +60,29 @@ class _Globals(NamedTuple):
 
 
 def copy(value: object, most_bytes: float = inf) -> Copy:
-    copier = _Copier()
-    copier.file.room = most_bytes
+    file = _Buffer()
+    file.room, copier = most_bytes, _Copier(file)
     copier.dump(value)
     inside = (one for _, one in copier.memo.copy().values() if not copier.library_name(one))
     objects = {id(one): one for one in inside if not isinstance(one, _IMMUTABLE + _NAMED)}
-    return Copy(copier.file.getvalue(), copier.modules, copier.words, objects)
+    return Copy(file.getvalue(), copier.modules, copier.words, objects)
 
 
 def fingerprint(value: object) -> str:
     """The same for equal objects that share the same parts, in any process."""
-    canonical = _Canonical()
-    canonical.dump(value)
-    return hashlib.sha256(canonical.file.getvalue()).hexdigest()
+    digest = hashlib.sha256()
+    _Canonical(SimpleNamespace(write=digest.update)).dump(value)
+    return digest.hexdigest()
 
 
 class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     """Its classes load as new ones. cloudpickle's would be merged into the user's own."""
 
-    def __init__(self) -> None:
-        self.file = _Buffer()
+    def __init__(self, file: object) -> None:
         self.modules: set[str] = set()  # that it names
         self.words: set[str] = set()
         self._library = functools.cache(_library_objects)
-        super().__init__(self.file)
+        super().__init__(file)
 
     def library_name(self, value: object) -> str | None:
         """If it is a library's own object, as the generator behind ``random.gauss`` is."""

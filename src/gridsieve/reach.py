@@ -12,10 +12,13 @@ _LOOKUPS = "globals", "vars", "getattr", "attrgetter", "getmembers", "__dict__",
 
 
 class Reach:
-    """The names that a run can use: the plug-in's `words`, those in the modules' classes and
-    decorated functions, and those in each function that any of these names. In doubt, it can."""
+    """The names in a plug-in's `words` and in its modules' functions and classes. Which of those
+    functions a run calls is only a guess, so that may choose a message, and never a value.
+    `others` are more names, of code that it does not seem to call."""
 
-    def __init__(self, modules: Iterable[str], words: Iterable[str]) -> None:
+    def __init__(
+        self, modules: Iterable[str], words: Iterable[str], others: Iterable[str] = ()
+    ) -> None:
         files = (Path(str(sys.modules[name].__file__)) for name in modules)
         statements = [statement for file in files for statement in parsed(file).body]
         waiting = [s for s in statements if type(s) is ast.FunctionDef and not s.decorator_list]
@@ -24,16 +27,25 @@ class Reach:
         for statement in statements:
             for node in () if statement in waiting else _uses(statement):
                 self._take(node)
-        while called := [function for function in waiting if self.may_use(function.name)]:
+        while called := [function for function in waiting if self.seems_used(function.name)]:
             for function in called:
                 self._take(function)
                 waiting.remove(function)
+        uncalled = (_last_name(node) for function in waiting for node in ast.walk(function))
+        self._all = self._names.union(uncalled, others)
 
     def _take(self, node: ast.AST) -> None:
         self._names.update(map(_last_name, ast.walk(node)))
         self._functions += [one for one in ast.walk(node) if type(one) is ast.FunctionDef]
 
+    def names(self, name: str) -> bool:
+        return name in self._all
+
     def may_use(self, name: str) -> bool:
+        """False only if no code has this name, and none looks names up."""
+        return self.names(name) or not self._all.isdisjoint(_LOOKUPS)
+
+    def seems_used(self, name: str) -> bool:
         return name in self._names or not self._names.isdisjoint(_LOOKUPS)
 
     def setters(self) -> list[set[Hashable]]:

@@ -339,12 +339,12 @@ def test_an_ordinary_module_arrives_as_it_is(script, tmp_path, change, value):
     assert script(ELSEWHERE, f"import detector as d; d.{change}; print(elsewhere(d.Mine))") == "7"
 
 
-def test_large_data_is_sent_only_if_the_run_can_use_it(script, tmp_path):
-    data = "TRAINING = bytes(10**7); MODEL = b''\ndef train(): return TRAINING[: 2 * 10**6]\n"
+def test_large_data_is_sent_only_if_some_code_names_it(script, tmp_path):
+    data = "TRAINING = bytes(10**7); MODEL = b''\n"
     (tmp_path / "detector.py").write_text(data + DETECTOR.replace("* LIMIT", "* len(MODEL)"))
     body = """
         import detector
-        detector.MODEL = detector.train()
+        detector.MODEL = detector.TRAINING[: 2 * 10**6]
         file = gridsieve.build(TABLES, policy=detector.Mine).control.policy.rpartition(":")[0]
         print(Path(file).stat().st_size // 10**6, elsewhere(detector.Mine))
     """
@@ -453,6 +453,38 @@ def test_runs_in_two_threads_each_get_their_own_globals(script):
         print(found[0], found[1], detector.LIMIT)
     """
     assert script(body) == "[2.0] [3.0] 4.0"
+
+
+@pytest.mark.xfail(strict=True, reason="a run sets its globals in the caller's own modules")
+def test_a_global_that_the_caller_sets_while_a_run_starts_is_not_that_runs(script):
+    """As the main thread does that builds the next scenario for a pool of threads."""
+    body = """
+        import detector
+        from gridsieve import recording
+
+        def precheck(*args, real=recording.precheck, **keys):
+            real(*args, **keys)
+            detector.LIMIT = 2.0
+
+        recording.precheck = precheck
+        print(used(detector.Mine))
+    """
+    assert script(body) == "[1.0]"
+
+
+def test_what_differs_and_is_not_sent_is_named(script, tmp_path):
+    (tmp_path / "rules.py").write_text(f"{RULES}SPARE = bytearray(2**21)")
+    (tmp_path / "detector.py").write_text(f"import rules{DETECTOR}")
+    body = """
+        import detector, rules, warnings
+        from gridsieve import plugins
+        scenario = gridsieve.build(TABLES, policy=detector.Mine)
+        rules.SPARE[0] = 1
+        with warnings.catch_warnings(record=True) as said:
+            plugins.policy(scenario)
+        print(said[0].message)
+    """
+    assert script(body).endswith("not sent: rules.SPARE")
 
 
 def test_a_package_that_pip_put_in_a_folder_of_its_own_is_not_imported_twice(script, tmp_path):
@@ -640,6 +672,32 @@ def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, t
     assert script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 1))") == "0"
     resumed = script(SWEEP, "print(swept('detector.py:Mine', 2))")
     assert "holds another sweep" in resumed if change else resumed == "1"
+
+
+def test_a_sweep_resumes_beside_a_clock_reading_in_the_callers_module(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")
+    looked_up = DETECTOR.replace("* LIMIT", '* getattr(tuning, "LIMIT")')
+    (tmp_path / "detector.py").write_text(f"import tuning{looked_up}")
+    for seeds in (1, 2):
+        body = f"import tuning; print(swept('detector.py:Mine', {seeds}))"
+        assert script(SWEEP, body) == str(seeds - 1)
+
+
+def test_a_sweep_on_a_cluster_is_of_the_files_and_says_so(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    body = """
+        import tuning
+        from gridsieve.tools.sweep.plan import SweepPlan
+
+        def identity(forked):
+            given = {"control.policy": "detector.py:Mine"}
+            return SweepPlan(TABLES, 1, {}, given, print, forked).identity
+
+        saved, tuning.LIMIT = identity(True), 3.0
+        print(identity(False) == saved != identity(True))
+    """
+    assert script(body) == "a cluster runs the files of tuning, not what Python holds\nTrue"
 
 
 def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):

@@ -118,16 +118,17 @@ def test_a_row_of_units_counts_under_a_named_column(site):
     assert drawn(site.build(files, buses={"file": "b.csv", "load_w": "P"})) == [20] * 4
 
 
-def test_a_load_event_leaves_a_generation_profile_and_its_factor_alone(site):
+@pytest.mark.parametrize("scale", [0, 2])
+def test_a_load_event_leaves_a_generation_profile_and_its_factor_alone(site, scale):
     files = {
         "buses.csv": BUSES.replace("shop,,10", "shop,,"),
         "p.csv": table("time,shop", HOURS),
         "f.csv": "time,shop\n00:00,0.5",
     }
     profiles = {"drives": "generation"}, {"file": "f.csv", "drives": "load_factor"}
-    event = {"at": 120, "do": "load", "island": "shops", "scale": 2}
+    event = {"at": 120, "do": "load", "island": "shops", "scale": scale}
     built = site.build(files, *profiles, events=[event])
-    assert drawn(built) == [-kw / 2 for kw in DAY] and drawn(built, "mill") == [1, 2, 2, 2]
+    assert drawn(built) == [-kw / 2 for kw in DAY] and drawn(built, "mill") == [1, *[scale] * 3]
 
 
 def test_one_value_that_equals_its_heading_is_a_step_with_a_note(site):

@@ -45,7 +45,9 @@ def settle(
         return islands, all_series
     apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
     # An event's multiple of a starting value of 0 would erase what the profile generates.
-    scaled = generating & {node for event in events if event.scale for node in event.nodes}
+    scaled = generating & {
+        node for event in events if event.scale is not None for node in event.nodes
+    }
     bare = {
         n for n in scaled if not (buses[n].generation_kw or buses[n].load_kw or buses[n].load_a)
     }
@@ -56,7 +58,7 @@ def settle(
             apart |= (concerned if draws else generating).intersection(series.nodes)
 
     if spared := bare - apart:  # they stay a negative load for their factor's sake
-        for event in (event for event in events if event.scale):
+        for event in (event for event in events if event.scale is not None):
             if spared.issuperset(event.nodes):
                 cause = "has no starting load for a load event to scale; use its load_factor"
                 raise InputError(f"{event.nodes[0]} {cause}")

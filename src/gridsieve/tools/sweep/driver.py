@@ -76,7 +76,7 @@ def run(
     folder = notebook.folder(out)
     with ExitStack() as loaded, ExitStack() as files:
         loaded.enter_context(plugins.afresh())
-        plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify)
+        plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify, scheduler is None)
         cells, ledger = plan.cells(), files.enter_context(open_ledger(folder, plan.identity))
         outcomes = {cell: ledger.finished[cell] for cell in cells if cell in ledger.finished}
         reused = len(outcomes)

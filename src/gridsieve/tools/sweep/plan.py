@@ -61,6 +61,7 @@ class SweepPlan:
         vary: Mapping[str, Iterable[object]],
         overrides: Mapping[str, object],
         notify: Callable[[str], None],
+        forked: bool = True,
     ) -> None:
         self.vary = {key: _choices(key, values) for key, values in vary.items()}
         _check_size(seeds, self.vary, overrides)
@@ -89,12 +90,17 @@ class SweepPlan:
                     for name, path in imports.local_imports(Path(file)).items():
                         self._imports[name] = hashlib.sha256(read_bytes(path)).hexdigest()
                         self._inputs.add(path, self._imports[name])
-        # A module that the caller has imported runs as it is in memory, whatever its file says.
+        # In `forked` workers, a module that the caller has imported runs as it is in memory.
         if held := {name: callers[name] for name in sorted(callers.keys() & self._imports)}:
             from gridsieve import classes
 
             source = b" ".join(self._plug_ins.values()).decode(errors="replace")
-            self._inputs.mix(classes.unsaved(held, source))
+            if (unsaved := classes.unsaved(held, source)) and forked:
+                self._inputs.mix(unsaved)
+            elif unsaved and not all(map(notebook.is_class_file, self._plug_ins)):
+                notes.append(
+                    f"a cluster runs the files of {', '.join(held)}, not what Python holds"
+                )
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
