@@ -1,8 +1,8 @@
-"""What a node has said, so that it knows its own old words when a neighbor gives them a new date.
+"""What a node has said and heard, so that it knows a neighbor's old message under a new date.
 
 A message that is played again whole follows from itself. But its working quotes the receiver,
-and no honest node misquotes. A quote that the node never said at all is left alone: malware on
-its own host may have sent that, and whoever invents quotes is a forger, whom the gate bounds.
+and no honest node misquotes. That alone is left unpunished, as malware on the receiver's own host
+may have sent what is quoted. The sender must also have said the very same before.
 """
 
 from math import nan
@@ -13,30 +13,35 @@ from mypy_extensions import i64
 
 from gridsieve.control.message import Message
 from gridsieve.control.params import NEVER
+from gridsieve.control.site import Site, place_of
 
-_KEPT_ROUNDS: Final = 2048
-_DATED_ROUNDS: Final = 64  # it divides that, and is over the age of any quote in a timely message
+_HEARD_ROUNDS: Final = 1024
+_SAID_ROUNDS: Final = 64  # over the age of any quote in a timely message
 
 
 @final
 class Sayings:
-    def __init__(self) -> None:
-        self._marks = vec[float]([nan] * _KEPT_ROUNDS)  # the sum of the two estimates
-        self._rounds = vec[i64]([NEVER] * _DATED_ROUNDS)
+    """A sum of estimates stands for them."""
 
-    def note(self, sent: Message) -> None:
-        self._marks[sent.round % _KEPT_ROUNDS] = sent.est_voltage + sent.est_share
-        self._rounds[sent.round % _DATED_ROUNDS] = sent.round
+    def __init__(self, site: Site) -> None:
+        self._me, self._neighbors = site.index, site.neighbors
+        self._rounds = vec[i64]([NEVER] * _SAID_ROUNDS)
+        self._said = vec[float]([nan] * _SAID_ROUNDS)
+        self._heard = [vec[float]([nan] * _HEARD_ROUNDS) for _ in site.neighbors]
 
-    def redated(self, me: i64, message: Message) -> bool:
-        """Whether it quotes this node for one round with the estimates of another."""
+    def say(self, sent: Message) -> None:
+        at = sent.round % _SAID_ROUNDS
+        self._rounds[at], self._said[at] = sent.round, sent.est_voltage + sent.est_share
+
+    def hear(self, message: Message) -> bool:
+        """Note a message that quotes this node truly. True if it is one of those, dated anew."""
         for at in range(i64(len(message.quoted))):
-            if message.quoted[at] == me:
-                round = message.round - message.quoted_ages[at]
-                mark = message.quoted_voltages[at] + message.quoted_shares[at]
-                return (
-                    self._rounds[round % _DATED_ROUNDS] == round
-                    and self._marks[round % _KEPT_ROUNDS] != mark
-                    and mark in self._marks
-                )
+            round = message.round - message.quoted_ages[at]
+            if message.quoted[at] == self._me and self._rounds[round % _SAID_ROUNDS] == round:
+                heard = self._heard[place_of(message.sender, self._neighbors)]
+                quote = message.quoted_voltages[at] + message.quoted_shares[at]
+                words = quote + message.est_voltage + message.est_share + message.setpoint_after
+                if quote != self._said[round % _SAID_ROUNDS]:
+                    return words in heard
+                heard[message.round % _HEARD_ROUNDS] = words
         return False

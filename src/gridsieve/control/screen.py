@@ -1,7 +1,7 @@
 """Proofs of a hijack: things that no controller running this code ever sends.
 
 Each is a function of one authenticated datagram, which is stored as the evidence, and of what the
-observer itself has sent. None depends on when it came, on a sensor or on a third node's word.
+two ends have said. None depends on when it came, on a sensor or on a third node's word.
 That is the whole argument that no honest node is ever isolated. The same functions serve the
 screen and ``gridsieve explain``.
 """
@@ -102,9 +102,8 @@ def evidence_of_malformed(body: bytes) -> list[bytes]:
 class Screen:
     def __init__(self, site: Site, keyring: Keyring, policy: Policy) -> None:
         self._grid = site.grid
-        self._me = site.index
         self._policy = policy
-        self._sayings = Sayings()
+        self._sayings = Sayings(site)
         self._incarnation: i64 = -1
         voltage_slack, share_slack = policy.gate_slack()
         self._gate = Gate(keyring, voltage_slack, share_slack)
@@ -115,7 +114,7 @@ class Screen:
             message.gate = message.gate_stamp = 0
             return
         self._incarnation = message.incarnation
-        self._sayings.note(message)
+        self._sayings.say(message)
         self._gate.follow(message, aim_voltage, aim_share)
         message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
 
@@ -134,7 +133,7 @@ class Screen:
             return WRONG_ROUND
         # Its quote may be of an earlier life, or one that a plug-in has edited.
         checkable = packet.echo == self._incarnation and self._policy.quotes_truly
-        if checkable and self._sayings.redated(self._me, message):
+        if checkable and self._sayings.hear(message):
             return REPLAYED
         gate = self._gate
         if offers(packet) and not contains(gate.bounds, message.est_voltage, message.est_share):
