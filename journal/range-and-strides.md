@@ -27,7 +27,7 @@ median moving, so no value lasts, and each node falls back on its own sample.
 ## Breaks that no rule can mend
 
 Each argument has a world in which promise 1 binds, and one in which promise 2 does, with the same datagrams and samples at one healthy node.
-The nodes cannot move, as their disks are full, so none can make its own sample follow. I argued these worlds and did not run them. Each stays `broken`, and a strict `xfail`.
+The nodes cannot move, as their disks are full, so none can make its own sample follow. I argued these worlds; the first and the last have since been run, in `tests/judge/test_conflicts.py`.
 
 **Liars that are down.** The links are w–c–d–L, and L–a, L–b, L–e. The shares of w, c and d are 0.4. L, a, b and e say −1.
 

@@ -1,11 +1,15 @@
 # A hijack just as another node returned drew a voltage estimate out of `range`
 
-**Open.** It is mended for a node that was cut off. The fuzzer and two reviews found it; [the earlier entry](../range-and-strides.md) has the cause and two waits of 130 rounds that failed.
+**Open.** It is mended but for a remnant. The fuzzer and two reviews found it; [the earlier entry](../range-and-strides.md) has the cause and two waits of 130 rounds that failed.
 
-The widening toward nominal now counts only as far as it has stood for one flood, 50 rounds. A node that was cut off has a reading ready, which reaches every board in that time.
-The new gains had broken the kept attack with a cut, which had held only by its timing. It now holds by this rule, and so does the fuzzer's seed.
-Of 61 marginal scenarios, voltage estimates parted in 4 with the wait and in 1 without. I kept it, as `range` comes first.
-A model that tested the change then parted them with noisy voltmeters alone, since the wait narrowed the range but not the eased interval that all nodes share. Both now wait: `test_noisy_voltmeters_in_two_halves`.
+The widening toward nominal now counts only as far as it has stood for one flood, 50 rounds. Of 61 marginal scenarios, voltage estimates parted in 4 with the wait and in 1 without. I kept it, as `range` comes first.
+A model that tested the change then parted them with noisy voltmeters alone, since the eased interval that all nodes share did not wait. Both now do: `test_noisy_voltmeters_in_two_halves`.
 
-A node whose sensor was mended doubts itself for 130 rounds more, and a restarted one may not sign for 108. For those the wait is too short, and the signed word that a node is back is still not built.
-The expected failure is `test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range[sensor]`.
+A mended node doubted itself for 130 rounds more, which outlasted the wait. It now signs a reading without that doubt once its samples have been sound for 27 rounds. That is its word that it is back, and needs no new message.
+A restarted node signs within one turn, and not 108 rounds as we had thought. The test is `test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range`.
+Over 160 timings, delays and kinds of absence, `range` broke in 62 before, and now in 1. That one is a tripped converter, which only its far ends can doubt.
+
+A wait of a turn and a flood together would cover more. It broke five kept cases of `agreement`, most with no liar, so I took it out.
+
+A false reading from before a repair also counts for 130 rounds. With a new liar it makes a majority of an island of three, and an estimate is up to 0.0007 outside in 14 of 60 timings.
+The xfail is `test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority[346-17]`; its first timing passes by luck. The long waits of the earlier entry are the attempts that failed.

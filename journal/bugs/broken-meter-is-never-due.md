@@ -1,11 +1,21 @@
 # A meter's broken voltmeter could stay `trusted` for good, with exit status 0
 
-**Open.** The verdict is mended, and the controller is not. A model that tested the controller gave a meter at the end of one line a voltmeter that read 0.1 too high.
-No neighbor marked it, and `caught` was `not_exercised`.
+**Open.** The verdict is mended, and the controller only in part. A model that tested the controller gave a meter a voltmeter that read 0.1 too high.
+No neighbor marked it, and `caught` was `not_exercised`: a meter counted as a converter at its limits, whose clock never runs.
+Its rounds now count (`test_a_meter_is_at_no_limit_so_its_broken_sensor_is_due`).
 
-Rounds at a converter's limit do not count toward the 50. A meter counts as a converter whose limits are both 0, so its clock never ran, in the judge or the outside checker.
+A meter has no droop line, so only far ends that cannot all be liars could outvote it. I broke one meter's voltmeter in each of 567 fuzzed grids, by a bias, a drift or noise.
 
-A meter's rounds now count. The test is `test_a_meter_is_at_no_limit_so_its_broken_sensor_is_due` in `tests/judge/test_duties.py`.
-So the verdict now shows a miss of the controller, in 2 of 600 fuzzed runs. A meter has no droop line to check itself against, and one far end
-cannot outvote it, as that end may be the liar. The strict xfail is `test_a_biased_meter_with_one_line_is_marked_faulty`. No mend was tried.
-I made it no exception of the promise, as the far end's other neighbors can vouch for it, so nothing shows that no rule could do it.
+| the meter goes by | missed |
+|---|---|
+| its far ends | 392 |
+| and [the nodes beyond them](two-sensor-faults-cancel.md) | 303 |
+| and which end moved | 89 |
+
+The last is a guess, so it is not signed and changes no board. In 619 runs with a liar or a broken sensor at a healthy meter's far end, its first form blamed the meter 15 times.
+A stuck or forged voltage stays while a load step moves the bus. So the move must last 25 rounds, no other far end may bear it out, and a far end that repeats itself to the bit counts for nothing.
+Then none did, and 1,212 fresh fuzzed scenarios with meters had no false alarm and 2 misses. A liar that hides a lasting move of its bus can still have the meter marked.
+Fuzzing also showed that a sample from before a long pause passed for one that was still kept. The tests are in `tests/attacks/test_attack_meters.py`.
+
+Of the 89, 40 have no line to a node. The fault then looks like a load that has moved: `test_a_meter_with_no_line_to_a_node_is_faulty` is the xfail.
+Most others are noise or a drift that is named late, as a far end that is no neighbor is heard only once in 80 rounds.

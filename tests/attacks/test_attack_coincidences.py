@@ -126,7 +126,6 @@ def test_two_faults_that_cancel_between_nodes_that_are_far_apart_are_noticed():
     unbroken(island("awbcde", "ac cw wd de eb", events, 360))
 
 
-@miss("a node whose one healthy neighbor is still joining must hold, though it counts as free")
 def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other():
     events = [
         plug_in("L", 100, DAWDLE),

@@ -237,7 +237,6 @@ def test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer(
     assert with_the_dawdler.margins[outside] <= without_the_dawdler.margins[outside]
 
 
-@miss("90 slanders that look just like true records fill the links for over 50 rounds")
 def test_plain_slander_by_30_liars_at_once_holds_up_no_true_isolation():
     scenario = murmured([offset("X", 110)], 200, HEALTHY[:4], 100, 39, control={"f": 3})
     assert attempt(scenario).promises["caught"] == "held"

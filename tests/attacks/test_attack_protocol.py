@@ -139,8 +139,9 @@ def test_a_new_key_keeps_no_running_node_from_shedding_an_overload(links, cleane
         {"at": step_at, "do": "load", "nodes": "w", "scale": 6.5},
     ]
     trial = attempt(island("wLabc", links, events, 500))
-    # The bus is slow to recover from so great a step, with or without the order.
+    # Its bus is slow to recover without an order too, as an expected failure below shows.
     assert [each for each in trial.failures if not each.kind.startswith("safe: a voltage")] == []
+    assert trial.margins["safe: rounds with the voltage outside"] < 1.5
 
 
 def test_a_false_majority_cannot_move_large_converters_faster_than_a_small_ones_filter():
@@ -209,17 +210,26 @@ def test_the_keys_of_liars_that_are_down_make_no_majority():
     unbroken(island("wcdLabe", "wc cd dL La Lb Le", events, 300))
 
 
-def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority():
+@miss("the crashed converter gives no help, and the others lift the bus too slowly")
+def test_a_bus_recovers_in_time_from_a_great_step_beside_a_crashed_controller():
+    step = {"at": 402, "do": "load", "nodes": "w", "scale": 6.5}
+    unbroken(island("wLabc", "wa ab bc aL", [{"at": 250, "do": "crash", "nodes": "L"}, step], 500))
+
+
+OUTLASTS = miss("a false reading counts for 130 rounds, though its sensor is mended")
+
+
+@pytest.mark.parametrize(("at", "seed"), [(300, 1), pytest.param(346, 17, marks=OUTLASTS)])
+def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority(at, seed):
     fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.005}
     events = [
-        {"at": 200, "until": 400, "do": "trip", "nodes": "m"},
-        {"at": 250, "until": 300, "nodes": "m"} | fault,
-        hijack("L", 300, "byzantine", first={"voltage": 0.03, "relay": "none"}),
+        {"at": 200, "until": at + 100, "do": "trip", "nodes": "m"},
+        {"at": at - 50, "until": at, "nodes": "m"} | fault,
+        hijack("L", at, "byzantine", first={"voltage": 0.03, "relay": "none"}),
     ]
-    unbroken(island("Lmw", "mL Lw", events, 400))
+    unbroken(island("Lmw", "mL Lw", events, at + 100, seed=seed))
 
 
-@miss("readings run out before they have crossed the island")
 def test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_range():
     names = [f"n{number}" for number in range(64)]
     slow = {"at": 0, "do": "link", "nodes": names, "loss": 0.19, "delay_ms": 50}

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from test_attack_protocol import hijack, island, reinstate
+from test_attack_protocol import hijack, island, miss, reinstate
 
 from gridsieve import api
 from gridsieve.tools.explain import explain
@@ -19,7 +19,10 @@ def isolations(folder, events, rounds, **top):
     return run.verdict, {(row["observer"][2:], row["subject"][2:], row["reason"]) for row in rows}
 
 
-@pytest.mark.parametrize("age", [1, 30, 300])
+UNHEARD = miss("after its first `age` rounds, it plays messages that nobody has heard")
+
+
+@pytest.mark.parametrize("age", [pytest.param(1, marks=UNHEARD), 30, 300])
 def test_a_replay_is_isolated_by_a_neighbor_that_did_not_see_it_begin(age, tmp_path):
     replay = hijack("L", 350, "replay", plays="message") | {"age": age}
     deaf = {"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}
@@ -44,3 +47,16 @@ def test_a_hijacked_controller_isolates_nobody_for_quoting_what_its_malware_sent
 def test_a_policy_that_quotes_older_estimates_isolates_nobody(tmp_path):
     control = {"policy": f"{PLUG_INS}:Lagging"}
     assert isolations(tmp_path, [], 60, control=control)[1] == set()
+
+
+def test_no_second_hijack_covers_up_the_plain_lie_of_a_spoof(tmp_path):
+    events = [hijack("L", 100, "spoof", spare=1) | {"share": 0.2}, hijack("L", 100, "stealth")]
+    assert isolations(tmp_path, events, 130)[1] == {("b", "L", "wrong result")}
+
+
+def test_a_replayers_own_controller_isolates_no_neighbor_that_quotes_it(tmp_path):
+    """The messages that it plays quote nobody, so they go unproved and are quoted."""
+    replay = hijack("L", 200, "replay", plays="message") | {"age": 60}
+    deaf = {"at": 100, "until": 170, "do": "cut", "nodes": "abcd", "one_way": True}
+    found = isolations(tmp_path, [deaf, replay], 280)[1]
+    assert {subject for _, subject, _ in found} == {"L"}

@@ -7,21 +7,11 @@ from outside_folder import COLUMNS, HIJACKED, JOINING, Folder
 from outside_rigs import VIRTUAL, running
 from outside_scenarios import BACK, SCENARIOS
 
-KNOWN_MISSES = {
-    "creep-at-a-small-droop": "a droop of 0.01 hides a slow drift for over 50 rounds",
-}
-
 
 @pytest.mark.parametrize("name", SCENARIOS)
-def test_the_promises_hold_as_written(shell, name, request):
+def test_the_promises_hold_as_written(shell, name):
     with running(shell, name, *VIRTUAL) as run:
         wrong = run.wrong()
-    if name in KNOWN_MISSES:  # that excuses one promise, and only if the verdict owns up to it
-        assert len(wrong) <= 1 and all(
-            text.startswith(("agreement (called broken)", "caught (called broken)"))
-            for text in wrong
-        )
-        request.applymarker(pytest.mark.xfail(strict=True, reason=KNOWN_MISSES[name]))
     assert wrong == []
     for isle in Folder(run.path).islands():
         assert isle.assumed.all() or name.startswith("beyond"), "little was checked"

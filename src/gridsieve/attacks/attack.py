@@ -75,6 +75,10 @@ class Attack:
         """
         return None
 
+    def plain_lie(self, slot: int) -> float:
+        """What it adds to the share estimate after all attacks on the node, so none hides that."""
+        return 0.0
+
     def command(self) -> float | None:
         """A setpoint for the converter in this lying round, in place of the controller's."""
         return None

@@ -74,5 +74,6 @@ class Spoof(Attack):
             self.relay.sift(slot, packet, lambda _: False)
         if self.habits.late:
             self.signer.swap(packet)
-        if self.site.neighbors[slot] in self.deceived:
-            packet.message.est_share += _PLAIN_SHARE
+
+    def plain_lie(self, slot: int) -> float:
+        return _PLAIN_SHARE if self.site.neighbors[slot] in self.deceived else 0.0

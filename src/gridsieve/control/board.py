@@ -14,11 +14,14 @@ from mypy_extensions import i64
 from gridsieve.control.doubts import Supposition
 from gridsieve.control.params import (
     FLOOD_ROUNDS,
+    HEARTBEAT_ROUNDS,
     LARGEST,
     MARGIN,
+    NEVER,
     NEWS_SHARE,
     READING_LIFE_ROUNDS,
     SHIFT_VOLTAGE,
+    STALE_ROUNDS,
     UNVOUCHED_SHARE,
     between,
     clip,
@@ -28,6 +31,8 @@ from gridsieve.control.site import Site, place_of
 
 _NOT_YET: Final = 1 << 60
 _UNREACHED: Final = -1
+# With such a delay, a node is off the board between two heartbeats for longer than a flood.
+_VERY_LATE_ROUNDS: Final = READING_LIFE_ROUNDS - HEARTBEAT_ROUNDS + FLOOD_ROUNDS
 
 
 @final
@@ -96,6 +101,7 @@ class Entry:
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
         self.overdue = False  # its reading has just run out, so the next may only be late
+        self.delay: i64 = 0  # the rounds that its reading took to come
         self.awaited = True  # its node started or got a new key at that date, and is not yet heard
 
     def is_heard(self) -> bool:
@@ -137,6 +143,7 @@ class Board:
         self._lowest, self._highest = vec[float]([0.0] * size), vec[float]([0.0] * size)
         self._floor = self._ceiling = 1.0  # no voltage counts for more
         self._awaited: i64 = size
+        self._slow_until: i64 = NEVER  # so long, any node that is missing may only be far away
         self._expiry: i64 = READING_LIFE_ROUNDS
         self._changed = False
         self._regrouped = True
@@ -166,6 +173,18 @@ class Board:
         self._set_awaited(entry, False)
         self._expiry = min(self._expiry, date + READING_LIFE_ROUNDS)
         self._count(entry)
+
+    def note_arrival(self, node: i64, round: i64) -> None:
+        """A reading that comes very late shows that others may run out on their way.
+
+        That is if the way is long, and not one link slow: nodes along it have all lesser delays.
+        """
+        entry = self.entries[node]
+        entry.delay = round - entry.date
+        if entry.delay > _VERY_LATE_ROUNDS:
+            steps = {each.delay // STALE_ROUNDS for each in self.entries if not each.left_out}
+            if steps.issuperset(range(_VERY_LATE_ROUNDS // STALE_ROUNDS + 1)):
+                self._slow_until, self._changed = round + READING_LIFE_ROUNDS, True
 
     def void(self, node: i64) -> None:
         entry = self.entries[node]
@@ -202,8 +221,11 @@ class Board:
         self._changed = self._regrouped = False
         minority = (size - 1) >> 1
         self.sure_low, self.sure_high = voltages.low(minority), voltages.high(minority)
-        self.patient_low, self.patient_high, _ = self._widened(self._awaited + self._overdue())
-        self.low_voltage, self.high_voltage, self.common_voltage = self._widened(self._awaited)
+        awaited, overdue = self._awaited, self._overdue()
+        if round < self._slow_until:
+            awaited, overdue = len([entry for entry in self.entries if not entry.live]), 0
+        self.patient_low, self.patient_high, _ = self._widened(awaited + overdue)
+        self.low_voltage, self.high_voltage, self.common_voltage = self._widened(awaited)
         self.low_share, self.high_share = shares.low(minority), shares.high(minority)
         self.median_share, self.median_gap = shares.median(), self._gaps.median()
         if self._grid.converters < size:

@@ -14,7 +14,8 @@ from mypy_extensions import i64
 
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
-from gridsieve.control.message import JOINING, Message
+from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.meter import MeterCheck
 from gridsieve.control.params import (
     DOUBT_ROUNDS,
     FLOOD_ROUNDS,
@@ -121,6 +122,7 @@ class Doubts:
         self._unheard: list[Reading] = []  # that may do so, until this node has their date's sample
         self._quarrels: set[tuple[int, int]] = set()  # in which this node has been one
         self._outvoted = False  # more of them did so at once than can be wrong
+        self._meter = MeterCheck(self._grid) if site.index >= site.grid.converters else None
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
@@ -137,12 +139,18 @@ class Doubts:
         ):
             self._doubt(round, later.sender)
 
-    def watch_message(self, message: Message) -> None:
-        """It stands in for a neighbor's first reading, which in a large island waits its turn."""
+    def watch_message(self, message: Message, stands_in: bool) -> None:
+        """It may stand in for a first reading, which in a large island waits its turn."""
+        far, date, voltage = message.sender, message.sensed_at, message.voltage
         if message.flags:
-            self._clear(message.sender)
-        else:
-            self._watch_lines(message.sender, message.sensed_at, message.voltage)
+            if stands_in:
+                self._clear(far)
+            if self._meter is not None and message.flags & SENSOR_FAULT:
+                self._meter.forget(far)
+        elif stands_in:
+            self._watch_lines(far, date, voltage)
+        elif self._meter is not None:
+            self._check_meter(self._meter, far, date, voltage)
 
     def watch_reading(
         self, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
@@ -157,6 +165,8 @@ class Doubts:
             self._watch_lines(origin, date, voltage)
         else:
             self._clear(origin)
+            if self._meter is not None:
+                self._meter.forget(origin)
 
     def hear_witness(self, reading: Reading) -> None:
         """One far end cannot outvote a node. But its other lines measure the same bus."""
@@ -177,6 +187,8 @@ class Doubts:
             self._clear(other)
         if node == self._me:
             self._witnesses.clear()
+        if self._meter is not None and (node == self._me or self._lines_to[node]):
+            self._meter = MeterCheck(self._grid)
         self._witnesses.pop(node, None)
         self._unheard.clear()
         self._mine_until = self._signed_until = NEVER
@@ -203,7 +215,12 @@ class Doubts:
 
     def doubts_itself(self) -> bool:
         """Two faults may cancel on the droop line, but not on the lines as well."""
-        return self._sensors.faulty or self._outvoted
+        sensors, meter = self._sensors, self._meter
+        return (
+            sensors.faulty
+            or self._outvoted
+            or (meter is not None and meter.fails(sensors.round, sensors.voltage))
+        )
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed.
@@ -311,11 +328,20 @@ class Doubts:
             return
         miss = self._miss(origin, date, voltage, voltage)
         self._agreed_at[origin] = date if -inf < miss <= 0.0 else NEVER
+        if self._meter is not None:
+            self._check_meter(self._meter, origin, date, voltage)
         if miss > 0.0:
             self._doubt(date, origin)
             self._at_odds.setdefault(origin, date)
         else:
             self._clear(origin)
+
+    def _check_meter(self, meter: MeterCheck, far: i64, date: i64, voltage: float) -> None:
+        miss = self._miss(far, date, voltage, voltage)
+        if miss > 0.0:
+            meter.disagree(far, date, self._sensors.voltage_at(date), voltage)
+        elif miss > -inf:
+            meter.agree(far, date, self._sensors.voltage_at(date), voltage)
 
     def _watch_beyond(self, witness: Reading) -> None:
         """While another far end bears this node's voltage out, only a line's sensor can be off."""

@@ -135,7 +135,7 @@ class Peer:
             if first <= topic <= last:
                 offer.their_rank = listed.get(topic, -1)
 
-    def due(self, round: i64, crowded: list[bool]) -> list[Offer]:
+    def due(self, round: i64, crowded: list[bool], excluded: list[bool]) -> list[Offer]:
         """Orders go first, as all else depends on them, and spare evidence after the records.
 
         The neighbor's own come next, which it may have lost. What the screen of a healthy node
@@ -150,6 +150,9 @@ class Peer:
                 crowded[offer.record.accuser],
                 offer.is_spare(),
                 offer.wordy,
+                excluded[offer.record.accuser],
+                not offer.direct,
+                not excluded[offer.record.subject],
                 offer.due_at,
                 offer.lot,
             ),
@@ -167,6 +170,7 @@ class Exchange:
         self._unsealed_at: i64 = NEVER
         self._woke_at: i64 = 0
         self._linked_at: i64 = NEVER  # since when a neighbor has been heard, while joining
+        self._has_its_own = False  # it has caught up once in this life
 
     def digest(self, slot: i64) -> i64:
         self._refresh()
@@ -211,7 +215,7 @@ class Exchange:
         parts = [peer.page(round)]
         room = packet.room_for_records() - len(parts[0])
         crowded = self._isolation.crowded
-        due = peer.due(round, crowded)
+        due = peer.due(round, crowded, self._isolation.excluded)
         if readings_wait:
             due = [offer for offer in due if not offer.can_wait(crowded)]
         # A liar chooses how long the proof against it is. That must not delay its first link.
@@ -248,6 +252,7 @@ class Exchange:
 
         No finite wait is sure, since a dead neighbor and a delayed one look the same. A liar can
         make it last, so a node that is ``needed`` has joined before promise 7 counts on it.
+        After a mere pause it has lost no record, and then it does not wait at all.
         """
         self._refresh()
         isolation = self._isolation
@@ -268,7 +273,9 @@ class Exchange:
         awaited |= silent and round - self._woke_at < AWAIT_SILENT_ROUNDS
         awaited |= not isolation.commits.settled() and not isolation.commits.failing
         longest = NEEDED_ROUNDS if needed else AWAIT_RECORDS_ROUNDS
-        return not awaited or round - self._linked_at >= longest
+        done = not awaited or round - self._linked_at >= longest or (needed and self._has_its_own)
+        self._has_its_own |= done
+        return done
 
     def _refresh(self) -> None:
         if self._version != self._isolation.version:

@@ -273,6 +273,7 @@ class Flooding:
             self._board.post(
                 node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share
             )
+            self._board.note_arrival(node, round)
         if origin.number:
             self._log.pop(self._place_in_log(origin))
         self._log.append(origin)

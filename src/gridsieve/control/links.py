@@ -192,8 +192,8 @@ class Links:
             if not neighbor.accused:
                 self.doubts.watch_setpoint(round, neighbor.message, message)
                 starting = round < self._site.grid.patience_rounds
-                if starting and self.flooding.standing[message.sender] is None:
-                    self.doubts.watch_message(message)
+                unsigned = starting and self.flooding.standing[message.sender] is None
+                self.doubts.watch_message(message, unsigned)
             if not message.flags and packet.echo_stamp == 0:
                 message.flags = WITHHELD
         last = neighbor.adopt(message, round, packet.echo == self._incarnation)

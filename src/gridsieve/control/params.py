@@ -20,6 +20,8 @@ UNCOMMITTED_ROUNDS: Final = 100
 """A moving setpoint is committed within this time."""
 MOST_AHEAD_ROUNDS: Final = 5
 """By which a neighbor's clock may lead."""
+FAULT_SHARE: Final = 0.15
+"""An ammeter or a forgery that is off by more must be named."""
 NOISE_SIGMAS: Final = 4.0
 """A healthy sensor's noise is cut off here."""
 
@@ -80,7 +82,7 @@ GATE_DRIFT: Final = 0.5
 
 GATE_VOLTAGE: Final = 0.4 * 0.02
 """The slack of a gate: under half of the least forgery that must be caught."""
-GATE_SHARE: Final = 0.4 * 0.15
+GATE_SHARE: Final = 0.4 * FAULT_SHARE
 """The same for the share."""
 UNVOUCHED_SHARE: Final = 0.5 * 0.005
 """How far the aim may lie from the median of all nodes: half of what estimates may differ by."""

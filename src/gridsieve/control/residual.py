@@ -15,11 +15,17 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.params import BIAS_SIGMAS, CREEP_STEPS, EASE_PER_ROUND, NEVER, STEP_SHARE
+from gridsieve.control.params import (
+    BIAS_SIGMAS,
+    CREEP_STEPS,
+    EASE_PER_ROUND,
+    FAULT_SHARE,
+    NEVER,
+    STEP_SHARE,
+)
 from gridsieve.control.site import Grid
 
-_SPAN_SAMPLES: Final = int(1.0 / EASE_PER_ROUND)  # that a running mean covers
-MEAN_NOISE: Final = sqrt(EASE_PER_ROUND / (2.0 - EASE_PER_ROUND))  # of one sample's
+_LONG_WEIGHT: Final = 1.0 / 30.0  # with less, a repair could be flagged too late for promise 6
 
 
 @final
@@ -35,8 +41,9 @@ class Means:
 
 @final
 class Residual:
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, weight: float) -> None:
         accuracy = grid.accuracy
+        self._weight, self._span = weight, i64(1.0 / weight)  # the samples that a mean covers
         # The most that the fixed errors add to the miss, for each unit of the two readings.
         self._voltage_slope = accuracy.voltage_error / (1.0 - accuracy.voltage_error)
         error = accuracy.current_error + grid.droop_error
@@ -47,30 +54,33 @@ class Residual:
         self._rounding += current_gain * accuracy.current_rounding
         noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
         # The rounding of doubles is all that a perfect sensor has.
-        self._most_noise = BIAS_SIGMAS * MEAN_NOISE * noise + 1e-8
+        self._most_noise = BIAS_SIGMAS * sqrt(weight / (2.0 - weight)) * noise + 1e-8
         self._step = max(STEP_SHARE * grid.droop, sqrt(2.0) * self._most_noise)
         self._now, self._recent, self._older, self._usual = Means(), Means(), Means(), Means()
         self._round: i64 = NEVER
         self._count: i64 = 0
 
+    def least_creep(self) -> float:
+        return CREEP_STEPS * self._step
+
     def passes(self, round: i64, voltage: float, current: float, least: float, most: float) -> bool:
         """Take a sample off the limits, which misses the droop line by ``least`` to ``most``."""
-        if round - self._round > _SPAN_SAMPLES:
+        if round - self._round > self._span:
             self._count = 0  # the sensor may have been mended meanwhile
         self._round = round
         self._count += 1
-        now, weight = self._now, max(EASE_PER_ROUND, 1.0 / float(self._count))
+        now, weight = self._now, max(self._weight, 1.0 / float(self._count))
         now.least += weight * (least - now.least)
         now.most += weight * (most - now.most)
         now.voltage += weight * (voltage - now.voltage)
         now.current += weight * (current - now.current)
         now.size += weight * (abs(current) - now.size)
-        if self._count < 2 * _SPAN_SAMPLES:
+        if self._count < 2 * self._span:
             return True
-        if self._count == 2 * _SPAN_SAMPLES:
+        if self._count == 2 * self._span:
             self._usual.copy(now)
             self._recent.copy(now)
-        if self._count % _SPAN_SAMPLES == 0:
+        if self._count % self._span == 0:
             self._older.copy(self._recent)
             self._recent.copy(now)
         if self._change_from(self._older) > self._step:
@@ -79,7 +89,7 @@ class Residual:
         fixed = self._voltage_slope * abs(now.voltage) + self._current_slope * now.size
         return (
             max(now.least, -now.most) <= fixed + self._rounding + self._most_noise
-            and self._change_from(self._usual) <= CREEP_STEPS * self._step
+            and self._change_from(self._usual) <= self.least_creep()
         )
 
     def _change_from(self, then: Means) -> float:
@@ -87,3 +97,10 @@ class Residual:
         explained = self._voltage_slope * abs(now.voltage - then.voltage)
         explained += self._current_slope * abs(now.current - then.current)
         return max(now.least - then.most, then.least - now.most) - explained - 2.0 * self._rounding
+
+
+def residuals(grid: Grid) -> list[Residual]:
+    """At a small droop, the noise of the usual mean would hide a drift that must be named."""
+    usual = Residual(grid, EASE_PER_ROUND)
+    hidden = usual.least_creep() > FAULT_SHARE * grid.droop
+    return [usual, Residual(grid, _LONG_WEIGHT)] if hidden else [usual]

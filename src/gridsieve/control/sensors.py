@@ -24,7 +24,7 @@ from gridsieve.control.params import (
     WANDER_VOLTAGE,
     clip,
 )
-from gridsieve.control.residual import Residual
+from gridsieve.control.residual import residuals
 from gridsieve.control.sample import CURRENT_LIMIT, Sample
 from gridsieve.control.site import Accuracy, Grid, Site
 from gridsieve.control.steady import Steady
@@ -91,7 +91,7 @@ class Sensors:
         self._repeats: i64 = 0
         self._zeros, self._most_zeros = 0.0, _most_zeros(grid.accuracy)
         self._lines_moved = False  # during those zeros
-        self._residual = Residual(grid)
+        self._residuals = residuals(grid)
         accuracy = grid.accuracy
         self._voltmeter = Steady(accuracy.voltage_noise, accuracy.voltage_rounding, WANDER_VOLTAGE)
         self._ammeter = Steady(accuracy.current_noise, accuracy.current_rounding, WANDER_SHARE)
@@ -136,7 +136,8 @@ class Sensors:
 
     def has_sample(self, date: i64) -> bool:
         """Whether it has a sample of that very round, and none since was unsound."""
-        return self._dates[date & (_KEPT_ROUNDS - 1)] == date and date > self.unsound_at
+        kept = self._dates[date & (_KEPT_ROUNDS - 1)] == date and date > self.round - _KEPT_ROUNDS
+        return kept and date > self.unsound_at
 
     def voltage_at(self, date: i64) -> float:
         """In that round, or in the next that has a sample."""
@@ -191,7 +192,10 @@ class Sensors:
             return False
         if sample.at_floor or sample.at_ceiling or -under - over > _UNSETTLED_VOLTAGE:
             return True  # it says too little for a mean
-        return self._residual.passes(sample.round, voltage, current, over, -under)
+        passes = True
+        for residual in self._residuals:
+            passes &= residual.passes(sample.round, voltage, current, over, -under)
+        return passes
 
     def _ammeter_is_dead(self, sample: Sample) -> bool:
         """A data sheet may overstate the noise, so the lines' ammeters must show some."""

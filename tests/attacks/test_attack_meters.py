@@ -1,0 +1,66 @@
+"""A meter's broken voltmeter, where too few far ends can outvote it."""
+
+import pytest
+from test_attack_protocol import miss
+
+from gridsieve import api
+from gridsieve.tools.fuzz.trial import attempt
+
+
+def metered(*events, behind=False, **top):
+    """The meter's one line leads to a, whose own lines lead to buses without a node."""
+    lines = ["ap", "pb", "bc", "cd", "px" if behind else "ax"]
+    isle = {
+        "name": "i",
+        "buses": [
+            *({"name": name, "rating_kw": 50, "load_kw": 15} for name in "abcd"),
+            *({"name": name, "load_kw": 15} for name in "px"),
+        ],
+        "lines": [{"from": one, "to": other, "ohm": 0.04} for one, other in lines],
+        "meters": [{"name": "m", "bus": "x"}],
+        "links": [list(pair) for pair in ("ab", "bc", "cd", "da", "ma", "mc")],
+    }
+    network = {"loss": 0.05, "spike_rate": 0.01}
+    tables = {"rounds": 600, "island": [isle], "event": list(events), "network": network}
+    return attempt(api.build(tables | top))
+
+
+def broken(node, fault, size=None, **keys):
+    event = {"at": 250, "do": "sensor", "nodes": [f"i/{node}"], "sensor": "voltage", "fault": fault}
+    return event | ({"size": size} if size else {}) | keys
+
+
+@pytest.mark.parametrize(("fault", "size"), [("bias", 0.025), ("noise", 0.04), ("drift", -0.0003)])
+def test_a_meter_that_moves_alone_is_faulty_until_it_is_mended(fault, size):
+    trial = metered(broken("m", fault, size, until=380))
+    assert (trial.failures, trial.false_alarms, trial.promises["caught"]) == ([], 0, "held")
+
+
+HIJACK = {"at": 250, "do": "hijack", "nodes": ["i/a"]}
+
+
+@pytest.mark.parametrize("scale", [0.3, 2.0])
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        HIJACK | {"attack": "spoof", "voltage": 0.02},
+        HIJACK | {"attack": "spoof", "voltage": -0.02},
+        broken("a", "stuck"),
+        broken("a", "drift", 0.0002),
+    ],
+    ids=["spoof up", "spoof down", "stuck", "drift"],
+)
+def test_a_healthy_meter_is_not_blamed_for_its_far_end_through_a_load_step(wrong, scale):
+    step = {"at": 300, "do": "load", "island": "i", "scale": scale}
+    assert metered(wrong, step).false_alarms == 0
+
+
+@miss("no node measures a bus next to it, so the fault looks like a load that has moved")
+def test_a_meter_with_no_line_to_a_node_is_faulty():
+    assert metered(broken("m", "bias", 0.025), behind=True).failures == []
+
+
+def test_messages_that_waited_through_a_long_pause_are_not_held_against_the_newest_sample():
+    pause = {"at": 200, "until": 550, "do": "pause", "nodes": ["i/m"]}
+    step = {"at": 540, "do": "load", "island": "i", "scale": 2.5}
+    assert metered(pause, step, rounds=620).false_alarms == 0

@@ -1,0 +1,92 @@
+"""Where no controller can keep every promise: a node cannot tell worlds that ask different things.
+
+The converters' disks are full, so that no controller could make its own sample follow.
+"""
+
+from itertools import pairwise
+
+from judge_rigs import broken, event
+from test_two_worlds import alike_until, mimics, world
+
+ROUNDS = 420
+APART = 0.005  # what `agreement` allows
+
+
+def named(names):
+    return [f"i/{name}" for name in names]
+
+
+def grid(loads_kw, lines, links):
+    return {
+        "name": "i",
+        "buses": [{"name": name, "rating_kw": 50, "load_kw": kw} for name, kw in loads_kw.items()],
+        "lines": [{"from": a, "to": b, "ohm": ohm} for a, b, ohm in lines],
+        "links": [list(pair) for pair in links],
+    }
+
+
+def binds(run, promise):
+    """Whether the judge holds the controllers to this promise in the last round."""
+    verdict = run.judge()
+    left = [each for each in verdict.islands[0].assumptions_left if promise in each.promises]
+    return all(each.until < ROUNDS - 60 for each in left)
+
+
+def sensed(run, column, nodes):
+    rows = run.read("plant")
+    return rows[rows.node.isin(named(nodes)) & (rows["round"] >= ROUNDS - 201)][column]
+
+
+def test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority(tmp_path):
+    """d must follow L where both are healthy, L must not follow d, and d must not follow L."""
+    names = "wcdLabe"
+    lines = [(a, b, 0.2 if b == "L" else 0.02) for a, b in pairwise(names)]
+    isle = grid(dict.fromkeys(names, 20), lines, ["wc", "cd", "dL", "La", "Lb", "Le"])
+    frozen = (
+        event(0, "disk", *named(names), fault="full"),
+        event(130, "load", *named("Labe"), scale=0.6),
+    )
+    same = {"isle": isle, "rounds": ROUNDS}
+    honest = world(tmp_path / "honest", *frozen, **same)
+    near = world(tmp_path / "near", *frozen, mimics(honest, 0, *named("wcd")), **same)
+    gang = mimics(honest, 0, *named("Labe")), event(120, "crash", *named("ab"))
+    far = world(tmp_path / "far", *frozen, *gang, **same)
+
+    assert alike_until(honest, near, names.index("L")) == ROUNDS
+    assert alike_until(honest, far, names.index("d")) == ROUNDS
+    assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
+    most_at_l = sensed(near, "sensed_share", "Labe").max()
+    assert sensed(far, "sensed_share", "wcd").min() > most_at_l + 10 * APART
+    honest.set("rounds", "node == 'i/d' and round > 400", est_share=lambda share: share + 2 * APART)
+    assert ("agreement", "share estimates apart") in broken(honest.judge())
+
+
+def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):
+    """n1 must follow n0 where both are healthy, and neither may follow a liar past nominal."""
+    names = [f"n{number}" for number in range(64)]
+    shortcuts = [("n32", name) for name in names[2::5] if name != "n32"]
+    # The wires barely join the three parts, and the sensors' steps hide the rest.
+    lines = [(a, b, 1e5 if b in ("n1", "n31") else 0.02) for a, b in pairwise(names)]
+    loads_kw = dict.fromkeys(names, 20) | {"n0": -10}
+    links = [*pairwise(names), *shortcuts]
+    low = grid(loads_kw, lines, links)
+    high = grid(loads_kw | dict.fromkeys(names[31:], -10), lines, links)
+    slow = (
+        event(0, "disk", *named(names), fault="full"),
+        event(0, "link", *named(names[3:]), delay_ms=50),
+        {"at": 0, "do": "link", "links": [named(pair) for pair in shortcuts], "loss": 1.0},
+    )
+    sensors = {"resolution_v": 0.2, "resolution_a": 1.0, "voltage_noise": 0, "current_noise": 0}
+    same = {"rounds": ROUNDS, "control": {"f": 6}, "sensors": sensors}
+    honest = world(tmp_path / "honest", *slow, isle=low, **same)
+    honest.inputs = {node: honest.inputs[node] for node in range(3)}
+    one = world(tmp_path / "one", *slow, mimics(honest, 0, "i/n0"), isle=low, **same)
+    idle = event(0, "hijack", *named(names[2:31]), attack="byzantine")
+    many = world(tmp_path / "many", *slow, mimics(honest, 0, "i/n1"), idle, isle=high, **same)
+
+    assert alike_until(honest, one, 1) == alike_until(honest, many, 0) == ROUNDS
+    assert binds(one, "range") and binds(many, "range") and binds(honest, "agreement")
+    assert sensed(one, "sensed_voltage", names[1:]).max() < 1 - 2 * APART
+    assert sensed(many, "sensed_voltage", ["n0", *names[31:]]).min() > 1
+    assert one.judge().promises["range"] == many.judge().promises["range"] == "held"
+    assert ("agreement", "voltage estimates apart") in broken(honest.judge())
