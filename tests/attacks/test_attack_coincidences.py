@@ -167,3 +167,31 @@ def test_a_hub_that_has_isolated_over_f_liars_gets_that_back_over_full_links():
     ]
     case = island([*healthy, *gang, "X", "Y"], links, events, 380, seed=2, network={"loss": 0.19})
     assert attempt(case).promises["durable"] == "held"
+
+
+@miss("the mended far end has no turn in which to take back its false reading")
+def test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node(tmp_path):
+    noise = {"do": "sensor", "sensor": "voltage", "fault": "noise", "size": 0.03}
+    events = [
+        {"at": 5, "do": "load", "nodes": "b", "scale": 0.3},
+        {"at": 100, "do": "trip", "nodes": "a"},
+        {"at": 250, "until": 300, "nodes": "a"} | noise,
+        hijack("b", 301, "spoof") | {"voltage": 0.02},
+    ]
+    for seed in range(3):
+        case = island("cawbde", "wa wb ac cd de eb wd", events, 340, seed=seed)
+        rows = verdicts(case, tmp_path / str(seed))
+        assert ("i/w", "faulty") not in {(row["subject"], row["verdict"]) for row in rows}
+
+
+@miss("the voltmeter's error and the steps can hide its miss of the droop line")
+def test_a_dead_ammeter_in_coarse_steps_is_marked_in_time_at_a_light_load():
+    isle = {"name": "i", "controllers": 5, "degree": [3, 4]}
+    events = [
+        {"at": 0, "do": "load", "island": "i", "scale": 0.02},
+        {"at": 300, "do": "sensor", "nodes": ["i/0"], "sensor": "current", "fault": "dead"},
+    ]
+    sensors = {"resolution_a": 2, "current_error": 0, "current_noise": 0}
+    tables = {"rounds": 600, "sensors": sensors, "island": [isle], "event": events}
+    for seed in range(10):
+        assert attempt(api.build(tables | {"seed": seed})).promises["caught"] != "broken"
