@@ -1,10 +1,13 @@
-# Inside wide voltage limits, an island can still stay in a sag that overloads every converter
+# An island could stay in a sag that overloaded every converter
 
-**Open.** My mend of [the start-up sag](screened-never-leaves-start-up-sag.md) at first let a converter exceed its limit at any voltage under 0.95, which covered this.
-A model that tested the change then crashed two of five controllers, with limits of 10%. The other three ran at 1.01 for good, where the release had stopped at 0.98.
-The estimate said that all were as loaded, but the converters that held were not in it.
+A model that tested the mend of [the start-up sag](screened-never-leaves-start-up-sag.md) found it, with voltage limits of 10%. The fuzzer found it with the usual limits, where converters at a limit leave the rest all the current that a sag adds.
 
-The leave now scales with the limits, so it passes the share's limit only once the bus is outside. `test_inside_wide_limits_no_converter_overloads_itself_for_those_that_hold` shows that.
-The board could tell the two cases apart, by whether every converter is on it and as loaded. Neighbors redo the filter, so that needs a flag in the message, which I did not build.
+A converter was allowed only the overload that a guess at the loads explained. No guess fits: a lower voltage raises the current of a fixed power, and lowers a resistor's.
+Now, once the board shows every converter full, each node watches how the island's current answers its voltage, and says in its message that it may give more while rising helps.
 
-The expected failure is `test_a_start_up_sag_inside_wide_limits`.
+Four forms failed. Going by the node's own sample, nodes took each other's moves for the loads', and an overload of resistors that had been safe was not. Ending the leave as soon as one converter was less than full made the island swing by 0.2.
+Leaving out missing converters overloaded the rest for those that hold. A leave that reached up to nominal voltage ran a converter with a broken sensor as hard as the others, where the judge finds no cause.
+So an island with a converter off the board can still stay in such a sag, as before.
+
+The tests are `test_a_start_up_sag_inside_wide_limits`, `test_a_sag_ends_although_converters_at_a_limit_leave_the_rest_all_its_current` and `test_an_overload_of_resistors_is_still_met_with_a_lower_voltage`.
+The expected failure for the rest is `test_a_start_up_sag_inside_wide_limits_beside_a_cut_off_converter`.

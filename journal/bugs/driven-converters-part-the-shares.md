@@ -2,6 +2,7 @@
 
 The search found it. The filter gives up equal shares to save a bus, by more than the mean may yield.
 
-**Open.** Both kept cases passed under some of the gains that I tried, and not under the final ones. There was no attempt aimed at them.
+**Open.** The bus that stayed outside after a load step is [mended](repeated-heavy-steps-break-safe.md). The shares still part where driven converters fill the buses.
+An urge that began at 0.01 cut that gap to a third, but broke honest grids with far buses.
 
-The expected failure is each kept case `three-driven-converters-*`.
+The expected failure is the kept case `three-driven-converters-fill-the-buses`.

@@ -7,6 +7,6 @@ With a majority on the board, a far end now works the filter only while that har
 
 My first rule let it move the share 0.2 from the aim. A model that tested the change found an honest far load that the release had kept at 0.954, and that now sat at 0.934 for good.
 The two look the same to the node, so a broken sensor still takes its own converter far from the others.
-With 0.005 for the mean, that load was helped too late. One that needs the mean over 0.008 off still gets less help than it did.
+With 0.005 for the mean, that load was helped too late. The 0.008 was [too little as well](far-load-is-left-under-its-limit.md).
 
 The tests are `test_a_broken_sensor_on_the_line_to_a_plain_bus_leaves_the_grid_safe` and `test_a_far_load_gets_all_the_help_that_harms_nobody`.

@@ -1,6 +1,7 @@
-# Very noisy voltmeters at a steep droop make the mean voltage swing
+# Very noisy voltmeters at a steep droop made the mean voltage swing
 
-**Open.** A model that tested [the new gains](../law-on-any-data-sheet.md) found it, at a droop of 0.15 and a `voltage_noise` of 0.004, with no event. The mean swings 0.012 off.
-The running mean of the voltage lags inside the voltage loop, whose gain does not allow for that. The wide fuzzer stops at a noise of 0.002. There was no attempt yet.
+A model that tested [the new gains](../law-on-any-data-sheet.md) found it, at a droop of 0.15 and a `voltage_noise` of 0.004, with no event. The mean swung 0.012 off.
 
-The expected failure is the kept case of this name.
+The running mean of the voltage lagged by 30 rounds inside the voltage loop. It now takes the node's own moves at once. [A lower gain lost](../lag-out-of-the-loops.md).
+
+The test is the kept case of this name.

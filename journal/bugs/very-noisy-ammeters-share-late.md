@@ -1,11 +1,9 @@
-# With very noisy ammeters, true shares take over 200 rounds to meet
+# With very noisy ammeters, true shares took over 200 rounds to meet
 
-**Open.** The wide fuzzer found it, at a `current_noise` of 0.02, and at 0.01 where `current_error` is 0 and the tolerance thus 0.01. It breaks `agreement` with no event.
+The wide fuzzer found it, with no event. An error inside the noise counted for so little that the true share wandered by only 0.0017, which at a `current_noise` of 0.02 is a gain of 0.014 a round.
 
-An error inside the noise counts for so little that the true share wanders by only 0.0017. At 0.02 that is a gain of 0.014 a round, and less for groups of converters behind lines that outweigh the droop.
-I made up for the lag and the lines in that gain, and narrowed the band from 4 to 3 deviations. Of 88 such islands 15 still fail. A band of 2.5 fails 20, twice the gain 14, and discounting the voltage's error as well 15.
+**Open.** It is mended but for that noise. Noise may now move a share by a third of the error that has lasted, so the gain is high while there is something to close. Neighbors redo the move, so the message carries that `discount`.
+Of 100 noisy islands, 6 failed and now none or one does. At 0.02, 200 samples leave a deviation of 0.0014 at best, and some of many shares stray too far. A part of 0.45, or a slower running mean, failed 2 and 3 of the 100.
+Narrower bands and twice the fixed gain had been tried before, for no gain.
 
-Making up for the lines also raised the wander, which broke the narrower tolerance: 25 of 32 noisy islands with no `current_error` failed, against 17 by that clause before. The wander allowed now follows from that error, and 10 fail.
-
-The untried design raises the gain while a running mean of the error is beyond its own noise. Neighbors redo the move, so that mean needs a word in the message.
-The expected failure is `test_very_noisy_ammeters_at_a_small_droop`.
+The tests are `test_noisy_ammeters_on_a_feeder` and `test_very_noisy_ammeters_at_a_small_droop`. The expected failure is `test_very_noisy_ammeters_with_no_gain_error`.

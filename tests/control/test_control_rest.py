@@ -120,6 +120,20 @@ def test_the_mean_yields_to_suit_a_converter_on_a_full_disk(scale):
     comes_to_rest(tables)
 
 
+@pytest.mark.xfail(strict=True, reason="a liar could claim as much, and add to it")
+def test_a_full_disk_that_needs_nearly_all_of_the_means_tolerance():
+    events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=0.7)
+    tables = written(dict.fromkeys("abcde", 28), chain("abcdea", 0.03), *events, rounds=600)
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="the frozen converters set the aim, which holds the rest")
+def test_the_mean_is_restored_although_most_disks_are_full():
+    full = event(20, "disk", "abc", fault="full")
+    tables = written(dict.fromkeys("abcde", 15), chain("abcdea", 0.03), full)
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
 def test_liars_on_full_disks_keep_the_mean_within_its_tolerance():
     drive = event(200, "hijack", "0", attack="drive", options={"setpoint": 1.0})
     stealth = event(200, "hijack", "59", attack="stealth", direction=-1)
@@ -211,6 +225,14 @@ def test_a_start_up_sag_inside_wide_limits():
     comes_to_rest(tables | {"limits": {"voltage": [0.8, 1.2]}})
 
 
+@pytest.mark.xfail(strict=True, reason="a converter that is off the board may have room")
+def test_a_start_up_sag_inside_wide_limits_beside_a_cut_off_converter():
+    cut = event(0, "cut", "e")
+    tables = written(dict.fromkeys("abcd", 44) | {"e": 1}, chain("abcdea", 0.05), cut, droop=0.15)
+    tables["island"][0]["buses"][4]["rating_kw"] = 2
+    assert attempt(gridsieve.build(tables | {"limits": {"voltage": [0.8, 1.2]}})).failures == []
+
+
 def test_a_sag_ends_although_converters_at_a_limit_leave_the_rest_all_its_current():
     tables = written(dict.fromkeys("abcdef", 37), chain("abcdefa", 0.03), droop=0.1)
     for bus in tables["island"][0]["buses"][:3]:
@@ -224,6 +246,16 @@ def test_an_overload_of_resistors_is_still_met_with_a_lower_voltage(droop, load)
     for bus in tables["island"][0]["buses"]:
         bus["load_ohm"] = 380**2 / (50_000 * load)
     trial = attempt(gridsieve.build(tables | {"limits": {"voltage": [0.9, 1.1]}}))
+    assert trial.promises["safe"] == "held"
+
+
+@pytest.mark.parametrize("limit", [0.05, 0.1])
+def test_a_step_of_resistors_is_not_taken_for_a_fixed_power(limit):
+    step = event(300, "load", "abcd", scale=1.04)
+    tables = written(dict.fromkeys("abcd", 0), chain("abcda", 0.03), step, kw=40)
+    for bus in tables["island"][0]["buses"]:
+        bus["load_ohm"] = 3.65
+    trial = attempt(gridsieve.build(tables | {"limits": {"voltage": [1 - limit, 1 + limit]}}))
     assert trial.promises["safe"] == "held"
 
 

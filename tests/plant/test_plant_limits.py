@@ -142,12 +142,31 @@ def test_an_injected_event_acts_as_one_in_the_file():
 def test_a_plant_resumes_at_a_later_round_from_one_row():
     first, second = plant_of(night(60), EVENTS), plant_of(night(60), EVENTS)
     settle(first, [1.02, 1.03], rounds=15)
-    second.resume(list(first.followed), list(first.sensed_voltage), list(first.sensed_share))
+    second.resume(
+        list(first.followed),
+        list(first.voltage),
+        list(first.sensed_voltage),
+        list(first.sensed_share),
+    )
     for round in range(15, 31):
         first.step(round)
     second.step(30)
     np.testing.assert_allclose(second.share, list(first.share), atol=1e-8)
     assert second.sensed_voltage[1] == first.sensed_voltage[1] != first.voltage[1]
+
+
+def test_a_resumed_plant_keeps_a_voltage_that_nothing_draws_down():
+    island = night(0, min_kw=0)
+    island.buses[0].min_kw = 0
+    first, second = plant_of(island, []), plant_of(island, [])
+    settle(first, [1.04, 1.04], rounds=15)
+    first.setpoints[0] = first.setpoints[1] = 1.0
+    for round in range(15, 30):
+        first.step(round)
+    rows = first.followed, first.voltage, first.sensed_voltage, first.sensed_share
+    second.resume(*map(list, rows))
+    second.step(30)
+    assert list(second.voltage) == pytest.approx([1.04, 1.04])
 
 
 def test_a_sensor_stuck_before_a_fresh_plant_starts_holds_its_first_reading():

@@ -116,6 +116,7 @@ class Board:
         self.majority = False  # over half of the island is counted
         self.uneven = False  # it is, and their shares differ by more than news
         self.mean_offset = 0.0  # of the converters' voltages, each less this node's at its date
+        self.low_offset = self.high_offset = 0.0  # the extremes of the undisputed ones, likewise
         self.leeway = 0.0  # by which the mean should be under nominal
         self.median_gap = 0.0  # of the shares, likewise
         self.median_share = 0.0
@@ -233,6 +234,7 @@ class Board:
         self.majority = 2 * voltages.count > size
         self.uneven = self.majority and shares.high(0) - shares.low(0) > NEWS_SHARE
         self.mean_offset = self._mean_offset()
+        self._find_extremes()
         self.leeway = self._leeway() if self.majority else 0.0
         self._vouched_low = self._vouched_high = nan
 
@@ -390,6 +392,14 @@ class Board:
                 total += near
         return total / float(self._grid.converters)
 
+    def _find_extremes(self) -> None:
+        low = high = self.mean_offset
+        for node in range(self._grid.size):
+            if not self._doubtful[node]:
+                offset = self._offset(node, 0.0)
+                low, high = min(low, offset), max(high, offset)
+        self.low_offset, self.high_offset = low, high
+
     def _leeway(self) -> float:
         """A filter that holds a bus inside the limits parts the shares, so the mean yields first.
 
@@ -421,7 +431,9 @@ class Board:
                 mean = entry.my_voltage + self.mean_offset + gap
                 low, high = min(low, mean - 1.0), max(high, mean - 1.0)
         most = max(SHIFT_VOLTAGE - grid.accuracy.voltage_error / sqrt(grid.converters), 0.0)
-        return clip((low + high) / 2.0, -most, most)
+        wanted = (low + high) / 2.0
+        most = clip(most + MARGIN - abs(wanted), 0.0, most)  # what cannot suit them only harms
+        return clip(wanted, -most, most)
 
     def _offset(self, node: i64, drop: float) -> float:
         voltage, my_voltage = self._plain[2 * node], self._plain[2 * node + 1]

@@ -126,9 +126,11 @@ class Estimator:
         most = message.input_share + max(self._lasting_gap, 0.0) + REACH_SHARE
         message.aim_share = board.median_share
         lasting = clip(board.median_share, least, most) - share
+        here = message.input_voltage
         message.input_voltage += self._mean_offset
         if restores:
             self._temper_far_ends(message)
+            self._urge_sooner(message, here + board.low_offset, here + board.high_offset)
         # A share that stands still, or that the filter sets, says nothing of the others'.
         stuck = (
             not message.steering
@@ -206,6 +208,16 @@ class Estimator:
         lowest, highest = grid.low_voltage + MARGIN / 2.0, grid.high_voltage - MARGIN / 2.0
         message.lowest_voltage = max(message.lowest_voltage, min(lowest - rise, voltage))
         message.highest_voltage = min(message.highest_voltage, max(highest + fall, voltage))
+
+    def _urge_sooner(self, message: Message, lowest: float, highest: float) -> None:
+        """A bus may need the mean within one margin of nominal, and the urge ends at two.
+
+        So while one is at a limit, the mean's error counts twice, beyond what liars can feign.
+        """
+        under = clip(self._grid.low_voltage + MARGIN / 2.0 - lowest, 0.0, MARGIN)
+        over = clip(highest - self._grid.high_voltage + MARGIN / 2.0, 0.0, MARGIN)
+        off = message.input_voltage - 1.0
+        message.input_voltage += clip(off - clip(off, -MARGIN / 2.0, MARGIN / 2.0), -under, over)
 
     def in_range(self, message: Message) -> tuple[float, float]:
         """The estimates to report. The eased interval is the same at all nodes, so they agree."""

@@ -8,7 +8,7 @@ from math import isnan, nan
 from typing import final
 
 from gridsieve.control.board import Board
-from gridsieve.control.params import MARGIN, REACH_SHARE, SAG_VOLTAGE, STRIDE_SHARE
+from gridsieve.control.params import MARGIN, REACH_SHARE, STRIDE_SHARE
 from gridsieve.control.secondary import most_share
 from gridsieve.control.site import Grid
 
@@ -18,7 +18,7 @@ class Overload:
     def __init__(self, grid: Grid) -> None:
         self._grid = grid
         self._voltage = self._current = nan  # the island's, when it last looked
-        self._rising_helps = False
+        self._rising_helps = self._rises = False
 
     def should_rise(self, board: Board) -> bool:
         """Whether all are full, and a higher voltage lowers their current, as far as it saw."""
@@ -33,10 +33,12 @@ class Overload:
             voltage += entry.voltage / float(grid.converters)
             current += entry.share * grid.ratings[node]
         if isnan(self._voltage):
-            self._rising_helps = voltage < 1.0 - SAG_VOLTAGE  # there is room to find out
+            self._voltage, self._current = voltage, current
+            self._rising_helps, self._rises = True, False
         elif abs(voltage - self._voltage) >= MARGIN:
             self._rising_helps = (voltage - self._voltage) * (current - self._current) < 0.0
-        else:
-            return self._rising_helps
-        self._voltage, self._current = voltage, current
-        return self._rising_helps
+            self._voltage, self._current = voltage, current
+        # A load step looks like a fixed power too, so shedding must first have failed.
+        has_failed = voltage < grid.low_voltage + MARGIN / 2.0
+        self._rises = self._rising_helps and (self._rises or has_failed)
+        return self._rises

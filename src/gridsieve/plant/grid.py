@@ -114,7 +114,11 @@ class Plant:
                 self._line_sensors.add(SensorFault(event, self.line_start[index], stream))
 
     def resume(
-        self, setpoints: list[float], sensed_voltage: list[float], sensed_share: list[float]
+        self,
+        setpoints: list[float],
+        voltages: list[float],
+        sensed_voltage: list[float],
+        sensed_share: list[float],
     ) -> None:
         """Carry on from an earlier plant's last row. The next `step` may be of any later round.
 
@@ -124,6 +128,11 @@ class Plant:
             self.setpoints[index] = setpoint
             self.followed[index] = setpoint
             self.reference[index] = setpoint
+        # Where several operating points are stable, the one that holds depends on the last.
+        for bus in range(i64(len(self._circuit.voltage))):
+            self._circuit.voltage[bus] = math.fsum(voltages) / len(voltages)
+        for index, voltage in enumerate(voltages):
+            self._circuit.voltage[self._buses[index]] = voltage
         self._voltmeters.recall(sensed_voltage)
         self._ammeters.recall(sensed_share)
 

@@ -282,7 +282,7 @@ class PlantConfig(NamedTuple):
         plant, (island,) = Plant(part, part.islands[0]), part.islands
         if number in self.last_rows:
             row, count = self.last_rows[number][-raw.plant_size(island) :], island.size
-            names = "setpoint", "sensed_voltage", "sensed_share"
+            names = "setpoint", "voltage", "sensed_voltage", "sensed_share"
             plant.resume(*(raw.plant_column(row, name, count) for name in names))
         return plant
 
