@@ -210,7 +210,6 @@ def test_the_keys_of_liars_that_are_down_make_no_majority():
     unbroken(island("wcdLabe", "wc cd dL La Lb Le", events, 300))
 
 
-@miss("the crashed converter gives no help, and the others lift the bus too slowly")
 def test_a_bus_recovers_in_time_from_a_great_step_beside_a_crashed_controller():
     step = {"at": 402, "do": "load", "nodes": "w", "scale": 6.5}
     unbroken(island("wLabc", "wa ab bc aL", [{"at": 250, "do": "crash", "nodes": "L"}, step], 500))
