@@ -66,8 +66,8 @@ def in_range(isle: Island) -> Iterator[str]:
     for _, back in spans(~isle.assumed):
         same = all((x[back - 1] == x[back : back + 1]).all() for x in (isle.connects, isle.sound))
         told = same and any(order["round"] == back for order in isle.of("reinstate"))
-        grace = 0 if told else 60 if delayed else 31
-        unknown[back : back + grace + 10 * (not isle.folder.virtual)] = True
+        grace = 10 * (not isle.folder.virtual) if told else 60 if delayed else 20
+        unknown[back : back + grace] = True
     unknown |= lately(np.isnan(isle.voltage).any(axis=1), SETTLE)
     judged = isle.honest & ~lately(~isle.sound, 60) & ~unknown[:, None]
     compromised = lately(~isle.healthy.all(axis=1), SETTLE)[:, None]

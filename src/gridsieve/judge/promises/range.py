@@ -51,8 +51,9 @@ def _news(setting: Setting) -> Array:
     told &= (windows.previous(connects, False) == connects).all(axis=1)
     told &= (windows.previous(timeline.sensing, True) == timeline.sensing).all(axis=1)
     grace = np.where(told, 0, travel + TIMELY * silenced) + TIMELY * setting.case.live
+    grace = np.minimum(grace, NOTICE + flights).clip(max=MENDING)
     returns = setting.inside & ~windows.previous(setting.inside, True)
-    known: Array = np.maximum.accumulate((timeline.starts + grace.clip(max=MENDING)) * returns)
+    known: Array = np.maximum.accumulate((timeline.starts + grace) * returns)
     return known
 
 
