@@ -9,6 +9,7 @@ from gridsieve.engine.live import scheduler
 from gridsieve.engine.live.pacing import (
     LOOK_ROUNDS,
     Pacer,
+    braked,
     first_slowdown,
     least_slowdown,
     rounded_up,
@@ -129,3 +130,8 @@ def test_only_the_runs_own_cores_are_watched():
     with ThreadPoolExecutor(1) as thread:
         assert thread.submit(watched).result() == [core]
     assert scheduler.current_core() in os.sched_getaffinity(0)
+
+
+@pytest.mark.parametrize(("gap", "slowdown"), [(8.0, 1), (9.0, 40), (10.0, 40), (11.0, 1)])
+def test_only_a_gap_that_is_about_to_cost_the_verdict_ends_real_time(gap, slowdown):
+    assert braked(1.0, 1.0, [0.0, gap], 0.01) == slowdown

@@ -29,9 +29,8 @@ _CALM_ROUNDS = 150
 _CALM_DEBT = 0.5
 _SLOWEST = 20  # times the first slowdown
 
-_BRAKING_GAP = TIMELY_ROUNDS - 3  # rounds; an idle machine has gaps of up to 5
-_BRAKING = 4.0  # in each round
-_LONGEST_BRAKED_S = 0.25  # a round; the monitor looks only once in each
+_BRAKING_GAP = TIMELY_ROUNDS - 1  # rounds; a large start-up on an idle machine has gaps of 8
+_BRAKED_S = 0.4  # a round; the monitor looks only once in each
 
 
 def warm_up_round_s(workers: int, cores: float, networked: bool) -> float:
@@ -123,7 +122,7 @@ def braked(slowdown: float, paced: float, gaps: list[float], round_s: float) -> 
     controller has not run. The brake eases off by degrees, as a sleeper goes by the last pace.
     """
     if any(_BRAKING_GAP <= gap <= TIMELY_ROUNDS for gap in gaps):
-        return max(paced, rounded_up(min(slowdown * _BRAKING, _LONGEST_BRAKED_S / round_s)))
+        return max(paced, rounded_up(_BRAKED_S / round_s))
     return max(paced, rounded_up(slowdown / _FASTER))
 
 
