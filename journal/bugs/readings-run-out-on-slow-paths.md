@@ -8,3 +8,6 @@ The test is `test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_r
 
 My first rule went by lateness alone, and the second by a few steps of it. One slow link, or a liar that signs late, set those off, and the second parted the estimates in 6 of 1,212 fuzzed runs.
 The shorter heartbeat was not run: it cannot bring a reading that takes longer than its life.
+
+**Open** in part. A model that mended the law saw readings starve on a congested link, since `Flooding._accept` puts each newer one of an origin at the end of the queue, and saw `range` break on other seeds of the bare majority's test.
+Seeds 1 to 60 of that test hold at 87b3346, so no test shows it. Untried: keep an unsent origin's place.

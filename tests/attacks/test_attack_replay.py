@@ -60,3 +60,12 @@ def test_a_replayers_own_controller_isolates_no_neighbor_that_quotes_it(tmp_path
     deaf = {"at": 100, "until": 170, "do": "cut", "nodes": "abcd", "one_way": True}
     found = isolations(tmp_path, [deaf, replay], 280)[1]
     assert {subject for _, subject, _ in found} == {"L"}
+
+
+@miss("a neighbor at rest whose sensors read in steps repeats itself to the bit")
+def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_path):
+    replay = hijack("L", 2500, "replay", plays="message") | {"age": 2}
+    step = {"at": 2520, "do": "load", "nodes": "L", "scale": 1.1}
+    exact = {"voltage_noise": 0, "current_noise": 0, "resolution_v": 0.2, "resolution_a": 0.2}
+    found = isolations(tmp_path, [replay, step], 2700, sensors=exact, seed=19)[1]
+    assert {subject for _, subject, _ in found} <= {"L"}
