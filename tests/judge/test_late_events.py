@@ -59,3 +59,9 @@ def test_a_write_that_keeps_a_node_from_moving_ends_the_quiet_as_it_lands(
     verdict = calm(tmp_path / "run", slow, rounds=1000).judge()
     between = 100 * (delay_ms == 3000)  # from 610, until the write can have landed
     assert verdict.judged["agreement"] == (200 + between + 1000 - quiet_from) / 1000
+
+
+def test_a_crash_of_the_last_round_whose_signal_came_after_it_leaves_nothing_open(still):
+    still.add_event(799, "crash", "i/0")
+    still.set("events", "event == 0", round=800)
+    holds(still)

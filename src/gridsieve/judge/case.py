@@ -115,10 +115,12 @@ def split(
         if case := cases.get(_island(fault.node)):
             case.faults.append(fault)
     for hit in hits:
-        if (case := cases.get(_island(hit.node))) and hit.start < case.rounds:
+        if case := cases.get(_island(hit.node)):
             case.hits.append(hit)
     for case in cases.values():
-        case.hits = sorted([*case.hits, *_unrecorded(case)], key=lambda hit: hit[:3])
+        every = sorted([*case.hits, *_unrecorded(case)], key=lambda hit: hit[:3])
+        case.hits = [hit for hit in every if hit.start < case.rounds]
+        case.unrun |= {hit.number for hit in every if hit.start >= case.rounds}
     return [case for case in cases.values() if case.rounds > 0]
 
 
