@@ -6,47 +6,50 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
-- [A converter on a full disk keeps its true share apart](a-full-disk-keeps-a-share-apart.md)
-- [A full store gives up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
+- [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
-- [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [A node holds through an overload while its only healthy neighbor is joining](a-liar-keeps-a-node-holding.md)
-- [A mended node stays `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
-- [Inside wide voltage limits, an island can still stay in a sag that overloads every converter](a-sag-inside-wide-limits.md)
-- [A replay of whole messages is only `suspect`](a-whole-replayed-message-is-not-isolated.md)
+- [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
+- [An island could stay in a sag that overloaded every converter](a-sag-inside-wide-limits.md)
+- [In a live run, a view no longer follows an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
+- [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
-- [`check` gives no warning of a promise that breaks after the rounds that it runs](check-passes-what-breaks-after-its-trial-run.md)
-- [In a live run, one changed object of a plug-in's module became two](class-loses-the-identity-of-its-modules-objects.md)
+- [A run in a thread can get a global that the main thread sets while it starts](class-runs-in-a-thread-pool-get-wrong-globals.md)
+- [Voltmeters with steps of nearly 2% part the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A node that holds on a full disk can report a `committed` that its store no longer has](committed-differs-from-the-store-during-a-hold.md)
-- [`compare` of a live run takes an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
-- [A dead ammeter that reads in fine steps is named late or never on an idle converter, and was excused](dead-ammeter-in-fine-steps-is-excused-as-idle.md)
+- [A converter that is just at its limit dips off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
+- [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
 - [Driven converters part the true shares, or keep a bus outside its limits](driven-converters-part-the-shares.md)
-- [`export` says that a plug-in attack lies when it only drives its converter](export-calls-a-driving-plug-in-a-liar.md)
-- [A way to the plant that jitters, or takes just under 2.5 rounds, gives a false `broken`](jittery-way-to-a-plant-is-called-broken.md)
+- [A healthy meter calls itself `faulty` after a load drop, beside a small steady `spoof`](healthy-meter-blames-itself-after-a-load-drop.md)
 - [Liars that are down make a false majority with a new liar](liars-that-are-down-make-a-majority.md)
-- [Mass slander delays leaving out a true liar](mass-slander-delays-an-exclusion.md)
-- [At a fixed pace, one wait of 11 rounds for a core makes a run inconclusive](one-long-wait-at-a-fixed-pace.md)
-- [`range` was not judged for 60 rounds after the assumptions returned](range-rests-too-long-after-the-assumptions-return.md)
-- [Healthy readings run out on long, slow paths, and liars draw the voltage out of `range`](readings-run-out-on-slow-paths.md)
-- [Repeated steps to nearly full load broke `safe` without a cause](repeated-heavy-steps-break-safe.md)
-- [A replacement that joins after a `stop` makes `explain` say that the evidence does not stand](replacement-after-a-stop-makes-explain-cry-tampering.md)
-- [A second `gather` sealed a store that had been replaced by a later one](second-gather-vouches-for-a-replaced-store.md)
+- [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
+- [Healthy readings ran out on long, slow paths, and liars drew the voltage out of `range`](readings-run-out-on-slow-paths.md)
+- [The controller under a replaying malware isolated its honest neighbors](replayer-isolates-its-honest-neighbors.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
-- [Slow converters on a feeder no longer share within 200 rounds](slow-converters-on-a-feeder-share-late.md)
-- [With a fixed `--slowdown`, a slow way to the plant makes a run inconclusive that should hold](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md)
-- [Very noisy voltmeters at a steep droop make the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
-- [With `step_s`, a title above a header of numbered buses is refused if it is as wide as the header](title-above-a-numbered-bus-is-refused.md)
-- [Two sensor faults that cancel on the droop line go unnoticed](two-sensor-faults-cancel.md)
-- [With very noisy ammeters, true shares take over 200 rounds to meet](very-noisy-ammeters-share-late.md)
+- [With a fixed `--slowdown`, a slow way to the plant can make a run inconclusive that should hold](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md)
+- [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
 
 ## Mended
 
+- [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
+- [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
+- [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
+- [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
+- [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
+- [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
+- [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
+- [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
+- [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
+- [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
+- [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [After Ctrl-C or a failure, `compare` and `export` left a marker that barred the next try](a-tool-that-is-cut-short-bars-its-retry.md)
+- [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
@@ -61,10 +64,16 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`check` said that a site was inside the assumptions when its PV was dark](check-load-ignores-limits.md)
 - [`check` missed a peak that no single load had on its own](check-misses-joint-peak.md)
 - [`check` foresaw nothing where long delay spikes took an island out of `minority`](check-misses-long-spikes.md)
+- [`check` gave an all-clear to a scenario that broke a promise after the rounds that it ran](check-passes-what-breaks-after-its-trial-run.md)
 - [`check` said "The loop is stable" of an island that swung for good](check-says-stable-but-grid-swings.md)
+- [In a live run, one changed object of a plug-in's module became two](class-loses-the-identity-of-its-modules-objects.md)
+- [All data in a class's module was pickled and compiled, used or not](class-module-data-is-pickled.md)
 - [A class failed live if it called a cached helper, and could not be assigned to a `Scenario`](class-plugin-fails-in-plain-python-use.md)
 - [A class kept the globals of its first run](class-plugin-frozen-globals.md)
 - [A reloaded class ran with its old code on the virtual engine](class-plugin-stale-after-reload.md)
+- [In a live run, a property of an imported class got globals of its own](class-property-gets-private-globals.md)
+- [A function under another name hid the globals that it used](class-run-uses-an-earlier-runs-globals.md)
+- [An imported policy that seeded its generator got unseeded numbers](class-seeded-generator-is-replaced.md)
 - [`0, 100, 200` under `time` were taken for seconds](clock-times-without-a-colon.md)
 - [With standard output or standard error closed, commands exited with 1](closed-output-gives-status-1.md)
 - [With `step_s`, a comment that held a number delayed all later loads](comment-with-a-number-becomes-a-step.md)
@@ -74,21 +83,26 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` blamed an attack for a change of the control law, or of a plug-in](compare-blames-attacks-for-the-upgrade.md)
 - [`compare` ended in a traceback on a virtual run that was stopped](compare-fails-on-a-stopped-run.md)
 - [`compare` credited a shorter run with the harm that it never reached](compare-ignores-that-one-run-is-shorter.md)
+- [`compare` of a live run took an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
 - [`compare` said that the run without attacks failed the gate](compare-says-the-twin-failed-the-gate.md)
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
 - [A confirmed `stop` was lost if its host was cut off for a few seconds](confirmed-stop-is-lost.md)
+- [An island swung for good where meters and converters at a limit were the majority](converters-at-a-limit-swing-the-median.md)
 - [A backup that was taken during a run was judged `broken`](copy-of-a-running-run-is-called-broken.md)
 - [A crash event that ended just as its host rejoined broke `durable` and `caught`](crash-that-ends-as-its-host-rejoins.md)
 - [Ctrl-Z and `fg` ended a scheduled pause, and the neighbors got the blame](ctrl-z-and-fg-give-false-broken.md)
 - [A daily profile was refused for lacking an hour of daylight saving](daily-profile-is-refused-as-daylight-saving.md)
+- [On Dask, a plug-in did not find the file beside it, and another version of its data went unseen](dask-worker-lacks-a-plug-ins-data.md)
 - [With numbered buses and `step_s`, a row of data was taken for the header](data-row-taken-for-header.md)
 - [Times without a zone lost an hour where daylight saving begins](daylight-saving-looks-like-a-gap.md)
+- [A dead ammeter that reads in fine steps was named late or never on an idle converter, and was excused](dead-ammeter-in-fine-steps-is-excused-as-idle.md)
 - [A dead ammeter that reads in steps stayed `trusted` on an idle island, and broke `caught`](dead-ammeter-on-an-idle-island.md)
 - [Times such as 01.00 settled the decimal mark, so 25.000 W became 25 W](decimal-mark-from-clock.md)
 - [A degraded node moved its setpoint when its first commit landed](degraded-node-jumps-at-first-commit.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
+- [A short injected event that a frozen host missed made the whole run inconclusive](event-inside-a-host-fault-voids-the-verdict.md)
 - [A truncated table made `explain` call a true isolation false, and its evidence invented](explain-blames-the-evidence-for-a-damaged-table.md)
 - [`explain` called the evidence intact when a killed run's stores were all empty or garbage](explain-calls-evidence-intact-when-every-store-is-gone.md)
 - [After a kill, `explain` called the last isolation of a real liar false](explain-calls-the-last-isolation-of-a-killed-run-false.md)
@@ -97,20 +111,27 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`explain` said that a store was altered, in the moment in which a virtual run ended](explain-cries-tampering-as-a-virtual-run-ends.md)
 - [`explain` cried tampering about stores that were on another host](explain-cries-tampering-while-a-spread-run-goes-on.md)
 - [`explain` exited with 0 where an honest observer had isolated an honest node](explain-exits-0-on-a-false-isolation.md)
+- [`explain` failed on a missing log if it ran just as a run ended](explain-fails-as-a-run-ends.md)
 - [`explain` said that a sound run had kept an isolation out of its verdicts](explain-misses-a-record-that-waited-for-the-disk.md)
 - [`explain` cried tampering when a run was killed just after a scheduled restart on an empty disk](explain-rejects-evidence-after-a-kill.md)
 - [In mid-run, `explain` took an injected liar for an honest observer](explain-trusts-an-injected-liar-while-the-run-goes-on.md)
 - [`export` left a broken sensor's readings blank, which gave its label away](export-blanks-a-broken-sensors-readings.md)
+- [`export` said that a plug-in attack lied when it only drove its converter](export-calls-a-driving-plug-in-a-liar.md)
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
+- [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
 - [An honest site with PV on long lines did not share its load](far-bus-parts-the-shares.md)
+- [A far load got less help than the last release gave it](far-load-is-left-under-its-limit.md)
 - [Under `ulimit -f`, a live run failed with "File too large" and no cause](file-size-limit-is-not-named.md)
 - [A forger that was left out all through its forgery "was never marked"](forger-left-out-in-time-is-called-never-marked.md)
 - [A frozen Dask scheduler stalled a sweep for good](frozen-dask-scheduler-stalls-a-sweep.md)
 - [A run whose controllers stood still for 86% of it was "judged in 100%" and "live in real time"](frozen-run-is-real-time-and-fully-judged.md)
 - [A guest's full disk was recorded as a wanted stop](full-disk-on-a-guest-is-recorded-as-a-wanted-stop.md)
+- [An isolation missed the short breaks of a full disk](full-disk-with-short-breaks-breaks-caught.md)
+- [`garbage` sent no wild round number by itself, as that went uncaught](garbage-sent-no-wild-round-alone.md)
 - [A gate passed a run that ended before its test](gate-passes-a-run-that-ended-before-its-attack.md)
+- [A `gather` before a rejoin hid an outdated disk, and the run was called `broken`](gather-before-a-rejoin-hides-an-old-disk.md)
 - [`gather` believed a damaged manifest, and sealed an intact store as altered](gather-blames-a-store-for-a-damaged-manifest.md)
 - [After a kill, `durable` was called broken for isolations that had only been reinstated](gather-calls-reinstated-isolation-lost.md)
 - [`gather` cut a judged run back to a `stop` that had failed, and deleted its log](gather-cuts-a-judged-run-at-a-failed-stop.md)
@@ -132,11 +153,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A GraphML key's default was ignored](graphml-default-is-ignored.md)
 - [A GraphML link with `in_service = False` was kept](graphml-keeps-links-out-of-service.md)
 - [In a loop of runs, a guest with a new `--out` joined the run that it had just left](guest-joins-the-last-run-under-a-new-out.md)
+- [A reinstatement that had reached only some hosts broke `caught` and `agreement`](half-delivered-reinstate-gives-false-broken.md)
 - [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
 - [`spoof` with a voltage of 1,000 ended the run with a traceback](huge-spoof-crashes-the-run.md)
+- [Under an ignored SIGCHLD, a plug-in failed and a killed keeper passed for a finished one](ignored-sigchld-hides-a-dead-keeper.md)
 - [An option of `inf` ended a run whose parts host 0 started](infinite-option-fails-on-started-hosts.md)
 - [In a scenario with many events, an injected event began after its recorded round](injected-cut-starts-late-in-a-long-scenario.md)
 - [An injected hijack that spanned a scheduled reinstatement gave false "false isolations"](injected-hijack-meets-scheduled-reinstate.md)
@@ -147,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A liar that all its neighbors isolated was reported as out of reach](isolated-liar-called-out-of-reach.md)
 - [A node that all its neighbors had isolated was counted as `uncaught`](isolated-node-is-counted-as-uncaught.md)
 - [An isolation made within 50 rounds after a reinstatement could be lost unseen](isolation-after-an-order-is-never-checked.md)
+- [A way to the plant that jittered, or took just under 2.5 rounds, gave a false `broken`](jittery-way-to-a-plant-is-called-broken.md)
 - [The judge said nothing if an isolation was lost within 50 rounds of being made](judge-misses-an-isolation-lost-soon-after-it-was-heard.md)
 - [A refusal's JUnit file blocked the corrected command](junit-blocks-the-run-folder.md)
 - [`--junit` overwrote any file that began with `<`](junit-overwrites-html.md)
@@ -157,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A late `cut` was recorded from when its named node had it, though its neighbors carry out half of it](late-cut-is-in-force-at-one-end.md)
 - [A pause that began under a late crash kept its planned round](late-fork-server-gives-false-broken.md)
 - [A hijack that came late was recorded a round after its first lie](late-injected-hijack-is-called-a-false-isolation.md)
+- [An injected load that reached its plant late broke `agreement`](late-injected-load-gives-false-broken.md)
 - [A late `pause` or `crash` replayed the steps that its node had taken meanwhile](late-pause-replays-a-crash.md)
 - [A refused `stop` got through after a partition, and erased a confirmed event and a broken promise](late-stop-erases-confirmed-events.md)
 - [An attack that nobody noticed was reported as isolated, if the node was hijacked again later](later-isolation-credited-to-earlier-hijack.md)
@@ -166,36 +191,49 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A hijack that told no lie made a sound run inconclusive](liar-that-was-down-makes-the-run-inconclusive.md)
 - [A liar counted as `uncaught` because a neighbor's log ended with its host](liar-uncaught-because-a-log-ends.md)
 - [The verdict said "Liars: 2, of which 1 not isolated" where nobody was isolated](liars-line-counts-events-against-nodes.md)
+- [A package from `pip install --target` was taken for the user's own code](library-outside-site-packages-is-taken-for-the-users.md)
 - [One broken line sensor, toward a bus without a converter, drove the grid unsafe for good](line-sensor-to-a-plain-bus-works-the-filter.md)
 - [A column `cables` divided each resistance, unasked](lines-cables-divide.md)
 - [A column that the scenario named lost to one that was guessed](lines-named-column-loses.md)
 - [The live page lifted an isolation whose neighbors were paused, and counted four silent nodes for one](live-page-miscounts-nodes.md)
 - [The live page said "Live" of a dead run, and "ended" of a running one](live-page-says-live-of-a-dead-run.md)
 - [The live page sent a hijack again on Enter, and crashed a node for too short a time](live-page-sends-what-was-not-asked.md)
+- [A `load` event still erased a generation profile if the bus had a `load_factor`](load-event-erases-generation-beside-a-factor.md)
 - [A `load_factor` for `all` scaled a generation profile](load-factor-for-all-scales-a-generation-profile.md)
+- [A load step on resistors made full converters give more than their limit, often for good](load-step-on-resistors-latches-an-overdraw.md)
 - [A host that had lost its disk fetched its log back from only one backup](log-is-fetched-back-from-one-backup-only.md)
 - [The only healthy converter had to hold, and was blamed for the mean voltage](lone-healthy-node-is-not-excused-as-must-hold.md)
 - [A list in `columns` was refused for a table with a row for each time and meter](long-table-list-refused.md)
+- [A low `ulimit -v` made a run hang or crash](low-shell-limits-hang-or-crash.md)
 - [A stranger's manifest made `verify` read any file, or never end](manifest-makes-commands-read-any-file.md)
 - [With many links at each node, the mean voltage rang past round 200](many-links-make-the-voltage-ring.md)
 - [The manual's table of marks had `suspect` before `faulty`, and the controller the reverse](marks-table-order-is-wrong.md)
+- [Mass slander delayed leaving out a true liar](mass-slander-delays-an-exclusion.md)
 - [With `time_format = "%M:%S"`, minute 24 was read as the next day](minute-24-is-taken-for-midnight.md)
+- [A host that missed a `stop`, and then met a scheduled lossy crash, gave a false `broken`](missed-stop-and-a-later-lossy-crash-break-durable.md)
 - [Three more tables with one plain reading were refused](more-tables-that-the-release-read-are-refused.md)
+- [Any `multiply` silenced the check of a heading's unit](multiply-hides-a-headings-unit.md)
+- [Naming a bus's column dropped another, and made a row of units count for nothing](named-column-drops-other-units.md)
 - [A new run ran no round, and returned the previous run's verdict](new-run-returns-the-old-runs-verdict.md)
 - [The next run continued the last one, if a guest had left that before its end](next-run-continues-the-last-one-after-a-guest-left.md)
 - [Old versions of NumPy and PyArrow were accepted, and crashed after the work was done](no-lower-bounds.md)
 - [With noisy or coarse ammeters, the share estimates of a quiet island parted](noisy-ammeters-part-the-estimates.md)
+- [A host that was restored from a snapshot was called `broken`, if a crash event had wiped its stores in between](old-disk-after-a-wiping-crash-is-called-broken.md)
 - [A replaced host's old disk put its stale stores over the final ones](old-disk-overwrites-the-final-stores.md)
 - [A part left from an earlier run, in which the machine had another index, voided the next run](old-guest-folder-voids-the-next-run.md)
+- [At a fixed pace, one wait of 11 rounds for a core made a run inconclusive](one-long-wait-at-a-fixed-pace.md)
 - [A pause of one round in a forgery switched `caught` off](one-round-gap-still-voids-a-forgers-duty.md)
 - [One round outside the assumptions switched `caught` off for a liar for good](one-round-outside-assumptions-voids-caught.md)
 - [One slow link in short spikes switched `agreement` off for its whole island](one-slow-link-switches-agreement-off.md)
+- [One global that could not be pickled dropped every changed global, in silence](one-unpicklable-global-drops-all-changes.md)
 - [A stopped open-ended virtual run exited with 0, although its attacked island never ran](open-ended-virtual-run-holds-without-its-islands.md)
 - [With `verify --outside`, a gap of one round turned `broken` into `held`](outside-gap-of-one-round-excuses-agreement.md)
+- [An overload beside a large compromised converter was laid to the controllers](overload-beside-a-broken-sensor-has-no-cause.md)
 - [A bus table far past the limit was read whole before it was refused](oversize-table-memory.md)
 - [A line that only a pandapower switch opens stayed closed](pandapower-switch-is-ignored.md)
 - [A Parquet profile with a column of bytes ended in a traceback](parquet-bytes-traceback.md)
 - [A Parquet column of durations was read as seconds, whatever its unit](parquet-duration-unit.md)
+- [A gap mark in a single-precision Parquet column became 100 kW of generation](parquet-float32-missing-ignored.md)
 - [A plain `kill` of one controller ended the whole run](plain-kill-of-a-controller-ends-the-run.md)
 - [A policy's fields were missing from an attack's message, and from `previous` after a restart](plugin-fields-are-missing-from-some-messages.md)
 - [A plug-in that popped an option got it on one node, or on none](plugin-options-are-shared.md)
@@ -204,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A path with `..` was looked for beside a link, not beside its target](program-path-through-symlink.md)
 - [While most converters were at a limit, an honest island swung by 4% for good](pv-at-night-makes-the-island-swing.md)
 - [A host that rejoined quickly was said to have run while it was dead](quick-rejoin-is-called-lost-rows.md)
+- [`range` was not judged for 60 rounds after the assumptions returned, and an estimate needed 30](range-rests-too-long-after-the-assumptions-return.md)
 - [A refused host 0 left its `scenario.toml` behind, now and then](refused-host-0-leaves-its-scenario.md)
 - [A healthy node was `faulty` for one more round after the liars beside it were reinstated](reinstated-liars-leave-a-self-doubt.md)
 - [Reinstating an honest accuser broke `caught`](reinstating-an-honest-accuser-breaks-caught.md)
@@ -212,6 +251,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [After `gather --hosts`, a host said that it had rejoined, and ran no round](rejoin-after-gather-hosts-runs-no-round.md)
 - [A host that rejoined on an outdated disk was judged as if it had kept everything](rejoin-on-an-old-disk-is-called-broken.md)
 - [A host that rejoined with another secret dropped its isolations](rejoin-with-another-secret-drops-isolations.md)
+- [With `step_s`, a repeated header of numbered buses was read as values](repeated-header-of-numbered-buses-is-a-step.md)
+- [Repeated steps to nearly full load broke `safe` without a cause](repeated-heavy-steps-break-safe.md)
+- [The folder of a replaced host that had run on overwrote the final stores](replaced-host-that-ran-on-overwrites-final-stores.md)
+- [A replacement that joined after a `stop` made `explain` say that the evidence does not stand](replacement-after-a-stop-makes-explain-cry-tampering.md)
 - [A replacement for host 0 gave two injected events one number](replacement-host-0-reuses-an-event-number.md)
 - [The report called a stopped run of format 1 damaged](report-calls-a-stopped-old-run-damaged.md)
 - [A report was green over a failed gate, and showed zeros for a damaged run](report-hides-what-the-verdict-says.md)
@@ -224,6 +267,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A write that timed out reached the rig after its setpoints were put back](rig-late-write-after-restore.md)
 - [One offline converter kept all later ones from getting their setpoints back](rig-one-unit-blocks-restore.md)
 - [A forked child of the caller held the restore up](rig-restore-waits-for-forked-process.md)
+- [A second run on four of a rig's five converters was not refused](rig-second-run-other-registers.md)
 - [A rig that answered in 5 ms got a setpoint only every few hundred rounds](rig-slow-answers-starve-setpoints.md)
 - [A rig that read its setpoints back rounded was never steered](rig-that-rounds-setpoints-is-never-steered.md)
 - [Two runs on one rig left it at the first run's setpoints](rig-two-runs-leave-wrong-setpoints.md)
@@ -235,13 +279,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Rows whose id was `#1` were left out if another row had no `#`](rows-with-a-hash-id-are-dropped.md)
 - [A plug-in's `rule` that read `setpoint_before` made all honest nodes isolate each other](rule-reading-setpoint-isolates-honest-nodes.md)
 - [`run --hosts` overwrote the folder of a killed run on one machine](run-hosts-spoils-a-killed-runs-folder.md)
+- [After `os.chdir`, a `Run` said that it had no tables](run-loses-its-folder-after-chdir.md)
+- [Runs in two threads undid each other's globals](runs-in-two-threads-mix-their-plug-ins.md)
 - [A sag that the controllers made was excused as `overload`](sag-is-excused-as-overload.md)
 - [With the same `--timeout` on every host, a host's log was never collected](same-timeout-on-all-hosts-gives-a-false-all-clear.md)
 - [`scaling` left a resistive load as it was](scaling-skips-load-ohm.md)
 - [A loaded island never left its start-up sag](screened-never-leaves-start-up-sag.md)
 - [`sweep` and `attack` on a rig's scenario gave 3, not 2](searches-on-a-rig-give-3.md)
 - [A second `gather` replaced good tables with smaller ones after a log was damaged](second-gather-destroys-intact-tables.md)
+- [A second `gather` sealed a store that had been replaced by a later one](second-gather-vouches-for-a-replaced-store.md)
 - [A second `gather` sealed lost and altered stores into a new manifest](second-gather-vouches-for-lost-stores.md)
+- [A second hijack erased the plain lie of `spoof` with `spare`, and `caught` was called broken](second-hijack-erases-a-spoofs-plain-lie.md)
 - [A second run on other hosts took over a running one](second-run-ousts-host-0-of-the-first.md)
 - [Beside `--policy`, an island's policy that was set by name was dropped](set-island-policy-by-name-is-dropped.md)
 - [`--set KEY=unset` with a misspelled key did nothing](set-unset-ignores-an-unknown-key.md)
@@ -253,18 +301,21 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The test of a closed terminal hung under `nohup`](sighup-test-hangs-under-nohup.md)
 - [Slow code just after a freeze passed for the thaw](slow-code-passes-for-a-thaw.md)
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
+- [Slow converters on a feeder no longer shared within 200 rounds](slow-converters-on-a-feeder-share-late.md)
 - [A slow disk on the backup host left half of another host's log uncopied](slow-disk-on-the-backup-loses-seconds-of-log.md)
 - [A scheduled slow disk outlasted its delay while the pace rose](slow-disk-outlasts-its-delay-as-the-pace-rises.md)
 - [A steady delay between hosts broke `agreement`, and the controllers got the blame](slow-network-between-hosts-breaks-agreement.md)
 - [A program that needed 0.3 s to start made every restart of its node inconclusive](slow-starting-program-spoils-a-restart.md)
-- [Four small faults around a run folder](small-faults-around-a-run-folder.md)
+- [Six small faults around a run folder](small-faults-around-a-run-folder.md)
 - [`compare` gave advice that it refused, and `--json` printed control characters](small-faults-of-compare.md)
+- [Very noisy voltmeters at a steep droop made the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
 - [A spike that a link's own delay took over 10 rounds was no measured fault](spike-on-a-slow-link-is-not-measured.md)
 - [An island that was cut into halves wandered out of its voltage limits](split-island-wanders-out-of-its-limits.md)
 - [`--ssh` with an open quote gave a traceback, and `~` in `--remote-python` was not expanded](ssh-options-with-a-quote-or-a-tilde.md)
 - [While its terminal took no output, a live run logged nothing](stalled-terminal-stops-the-log.md)
 - [With `step_s`, a row of gaps moved all later loads earlier](step-rows-gap-shifts.md)
 - [A `stop` in the round of an `inject` dropped the confirmed event](stop-drops-a-confirmed-event.md)
+- [With `--data`, `stop DIR` on a guest said that no run was going on](stop-on-a-guest-fails-with-data.md)
 - [A `stop` while a host was frozen listed the sound hosts as lost](stop-while-a-host-is-frozen.md)
 - [`gather` turned a stopped run of 309 rounds into one of 900](stopped-run-goes-on-when-a-host-returns.md)
 - [In a stopped run, `export` and `report` paired islands with other islands' records](stopped-run-mixes-up-islands.md)
@@ -277,17 +328,25 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`study` denied a clear lead, through a chain of close calls](study-denies-a-clear-lead-through-a-chain.md)
 - [`study` refused its own `prices.csv` if a bus was named `-T1`](study-refuses-own-prices.md)
 - [A gap in one of several summed columns threw away the others' readings](sum-gap-freezes-all.md)
+- [A sweep of a class never resumed if its module held an unused clock reading or generator](sweep-class-no-resume-unused-import.md)
 - [A sweep's figures gave wrong reasons, and one colour two meanings](sweep-figures-mislead.md)
 - [A sweep mixed two versions of a plug-in in one table](sweep-mixes-edited-plugin.md)
+- [A sweep ran the caller's old module, and recorded the edited file's digest](sweep-stale-imported-helper.md)
 - [A sweep with a class never resumed in a new process](sweep-with-class-cannot-resume.md)
 - [Six tables with one plain reading were refused](tables-that-the-release-read-are-refused.md)
 - [A test could skip in CI for want of a program](tests-could-skip-in-ci.md)
+- [Five tests hoped for a prompt machine or a free port](tests-hoped-for-a-prompt-machine.md)
+- [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
+- [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
 - [`--timeout` did not stop a slow or hung program on the virtual engine](timeout-ignores-hung-program.md)
+- [With `step_s`, a title above a header of numbered buses was refused, and no key settled it](title-above-a-numbered-bus-is-refused.md)
+- [Two live tests passed by a hair, and could fail on a fast and quiet machine](two-live-tests-passed-by-a-hair.md)
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
+- [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
 - [A built-in policy ignored an option that it did not have](unknown-option-is-ignored.md)
@@ -296,4 +355,5 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The verdict said "policy screened" of a run in which every controller ran `trim`](verdict-names-a-policy-that-did-not-run.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
 - [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
+- [The number of workers ignored a CPU quota](workers-ignore-a-cpu-quota.md)
 - [A load profile that was 0 throughout the run erased the generation of its bus](zero-load-profile-erases-generation.md)
