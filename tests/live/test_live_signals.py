@@ -134,7 +134,7 @@ def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
     pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
     run = start("out", *hosts, *policy(tmp_path, round=burn), preexec_fn=pin)
     run.ends(0, 3)  # other programs may crowd that core
-    assert run.manifest["slowdown"] > 1.3
+    assert run.manifest["slowdown"] > 1.44
 
 
 def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):
