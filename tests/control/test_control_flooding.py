@@ -11,7 +11,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gridsieve.control import seal
-from gridsieve.control.board import Ranks
 from gridsieve.control.packet import encode_packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
@@ -22,6 +21,7 @@ from gridsieve.control.params import (
     READING_LIFE_ROUNDS,
     TURNS_AHEAD,
 )
+from gridsieve.control.ranks import Ranks
 from gridsieve.control.reading import is_outdated
 from gridsieve.control.screen import FORGED_READING
 

@@ -107,7 +107,7 @@ class Estimator:
         self._round = round
         if board.reinstated != self._reinstated:  # liars may have been a majority until now
             self._reinstated, self._voltages, self._shares = board.reinstated, Hull(), Hull()
-        offset = board.mean_offset + board.leeway
+        offset = board.profile.mean_offset + board.leeway
         self._mean_offset += max(ease, OFFSET_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
@@ -130,7 +130,9 @@ class Estimator:
         message.input_voltage += self._mean_offset
         if restores:
             self._temper_far_ends(message)
-            self._urge_sooner(message, here + board.low_offset, here + board.high_offset)
+            self._urge_sooner(
+                message, here + board.profile.low_offset, here + board.profile.high_offset
+            )
         # A share that stands still, or that the filter sets, says nothing of the others'.
         stuck = (
             not message.steering

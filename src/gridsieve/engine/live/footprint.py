@@ -8,7 +8,7 @@ import gc
 from typing import Final
 
 from gridsieve._native import memory, siphash
-from gridsieve.control.board import Entry
+from gridsieve.control.entry import Entry
 from gridsieve.control.flooding import Origin
 from gridsieve.control.modes import STEER
 from gridsieve.control.reading import Reading
