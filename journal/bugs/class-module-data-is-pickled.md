@@ -11,4 +11,4 @@ The pickle is a comment in the file, which is quick to compile.
 
 **Cost.** Large data that any function names is still copied at each `build`: only the receiver can tell whether an import gives the same.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_large_data_is_sent_only_if_some_code_names_it`.
+**Test.** `tests/firmware/test_plug_in_globals.py::test_large_data_is_sent_only_if_some_code_names_it`.

@@ -6,4 +6,4 @@ Found by a model that tested the plug-ins. After `from random import gauss, seed
 
 **Fix.** An object that is a global of the library module that defines its type is sent as that name. That covers the generators of `random`, NumPy and SciPy, and `os.environ`.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_a_librarys_generator_stays_the_librarys`.
+**Test.** `tests/firmware/test_plug_in_globals.py::test_a_librarys_generator_stays_the_librarys`.

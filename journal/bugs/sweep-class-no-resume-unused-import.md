@@ -6,4 +6,4 @@ Found by a model that tested the plug-ins.
 
 **Fix.** Only those count that some function names. If any looks names up, as by `getattr`, all count.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_a_sweep_resumes_whatever_its_class_does_not_use`.
+**Test.** `tests/firmware/test_plug_in_sweeps.py::test_a_sweep_resumes_whatever_its_class_does_not_use`.

@@ -7,5 +7,5 @@ Found by a model that tested the connectors. It was refused as another sweep.
 **Fix.** A class goes by a fingerprint: its pickle without tracking ids, the order of sets, the identity of strings and the cell's file name. Two
 classes with one name are labelled with it, and old figures are redrawn with their tables.
 
-**Test.** `tests/firmware/test_plug_in_code.py::test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed`;
+**Test.** `tests/firmware/test_plug_in_sweeps.py::test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed`;
 `tests/sweep/test_sweep_study.py`: `test_two_classes_with_one_name_have_two_labels`, `test_figures_keep_up_with_their_tables`.

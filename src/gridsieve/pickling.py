@@ -7,7 +7,7 @@ import inspect
 import io
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from ctypes import CDLL
 from enum import Enum
 from math import inf
@@ -18,7 +18,7 @@ import cloudpickle  # type: ignore[import-untyped]
 import msgspec
 import numpy as np
 
-from gridsieve import imports
+from gridsieve import imports, views
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
 CACHED = type(functools.cache(print))
@@ -59,12 +59,17 @@ class _Globals(NamedTuple):
         return vars, (self.module,)
 
 
-def copy(value: object, most_bytes: float = inf) -> Copy:
+def copy(value: object, most_bytes: float = inf, bases: Set[int] = frozenset()) -> Copy:
+    """Arrays that overlap go as views of their base. Any other view leaves its base behind."""
     file = _Buffer()
-    file.room, copier = most_bytes, _Copier(file)
+    file.room, copier = most_bytes, _Copier(file, bases)
     copier.dump(value)
     inside = (one for _, one in copier.memo.copy().values() if not copier.library_name(one))
     objects = {id(one): one for one in inside if not isinstance(one, _IMMUTABLE + _NAMED)}
+    arrays = [one for one in objects.values() if isinstance(one, np.ndarray)]
+    if not bases and (bases := views.overlapped(arrays)):
+        return copy(value, most_bytes, bases)
+    objects |= {id(base): base for base in map(views.base, arrays)}
     return Copy(file.getvalue(), copier.modules, copier.words, objects)
 
 
@@ -78,7 +83,8 @@ def fingerprint(value: object) -> str:
 class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     """Its classes load as new ones. cloudpickle's would be merged into the user's own."""
 
-    def __init__(self, file: object) -> None:
+    def __init__(self, file: object, bases: Set[int] = frozenset()) -> None:
+        self._bases = bases  # the ids of arrays that go with their views
         self.modules: set[str] = set()  # that it names
         self.words: set[str] = set()
         self._library = functools.cache(_library_objects)
@@ -91,6 +97,8 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: object) -> Any:
         if not isinstance(value, _NAMED) and (name := self.library_name(value)):
             return getattr, (sys.modules[type(value).__module__], name)
+        if isinstance(value, np.ndarray) and (view := views.reduced(value, self._bases)):
+            return view
         if isinstance(value, CDLL):  # cloudpickle takes it, but cannot load it again
             raise TypeError(f"cannot pickle the C library {value._name}")
         if isinstance(value, CACHED) and value.__module__ == "__main__":  # else sent by name

@@ -48,10 +48,16 @@ def _check_folder_names(scenario: Scenario) -> None:
 
 def load_plug_ins(scenario: Scenario) -> None:
     """Run the scenario's plug-in files, so that a wrong one is refused before anything starts."""
-    from gridsieve import attacks, plugins
+    from gridsieve import attacks, notebook, plugins, workers
     from gridsieve.firmware import program
+
+    def load() -> None:
+        plugins.policy(scenario)
+        attacks.check(scenario)
 
     program.check(scenario)
     plugins.try_out(scenario)
-    plugins.policy(scenario)
-    attacks.check(scenario)
+    if any(notebook.is_class_file(spec.rpartition(":")[0]) for spec in plugins.specs(scenario)):
+        workers.apart(load)  # it sets globals in the user's modules, and these are the caller's
+    else:
+        load()

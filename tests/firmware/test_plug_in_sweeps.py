@@ -1,0 +1,106 @@
+"""A sweep resumes only with the plug-in that it began with."""
+
+import zipfile
+
+import pytest
+from plug_in_scripts import DETECTOR, SWEEP
+
+
+@pytest.mark.parametrize("source", [DETECTOR, "from detector import *"], ids=["cell", "module"])
+def test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed(script, source):
+    wrapped = """
+        WORDS = {"one", "two", "three", "four"}
+
+        class Wrapped(Mine):
+            def recall(self, own, neighbor):
+                assert WORDS and own.round not in {"a", "b", "c"}
+    """
+    assert script(source, wrapped, SWEEP, "print(swept(Wrapped, 1))") == "0"
+    assert script(source, wrapped, SWEEP, "print(swept(Wrapped, 2))") == "1"
+    changed = "Mine.FACTOR = 2; print(swept(Wrapped, 3))"
+    assert "holds another sweep" in script(source, wrapped, SWEEP, changed)
+
+
+def test_a_sweep_resumes_whatever_its_class_does_not_use(script, tmp_path):
+    unused = """
+import enum, time
+from random import gauss
+T = time.time()
+KINDS = set(enum.Enum("Kind", "A B C D E"))
+"""
+    (tmp_path / "detector.py").write_text(unused + DETECTOR.replace("LIMIT)", "gauss(1, 0))"))
+    for seeds in (1, 2):
+        body = f"import detector; print(swept(detector.Mine, {seeds}))"
+        assert script(SWEEP, body) == str(seeds - 1)
+
+
+def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(script, tmp_path):
+    (tmp_path / "tuning").mkdir()
+    (tmp_path / "tuning/__init__.py").write_text("from .values import LIMIT")
+    (tmp_path / "tuning/values.py").write_text("LIMIT = 2.0")
+    late = DETECTOR.replace("        own.record", "        from tuning import LIMIT; own.record")
+    (tmp_path / "detector.py").write_text(late)
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "0"
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "1"
+    (tmp_path / "tuning/values.py").write_text("LIMIT = 3.0")
+    assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
+
+
+@pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0", "edit('tuning.py', '2.0', '3.0')"])
+def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, tmp_path, change):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    assert script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 1))") == "0"
+    resumed = script(SWEEP, "print(swept('detector.py:Mine', 2))")
+    assert "holds another sweep" in resumed if change else resumed == "1"
+
+
+def test_a_sweep_resumes_beside_a_clock_reading_in_the_callers_module(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")
+    looked_up = DETECTOR.replace("* LIMIT", '* getattr(tuning, "LIMIT")')
+    (tmp_path / "detector.py").write_text(f"import tuning{looked_up}")
+    for seeds in (1, 2):
+        body = f"import tuning; print(swept('detector.py:Mine', {seeds}))"
+        assert script(SWEEP, body) == str(seeds - 1)
+
+
+def test_a_sweep_on_a_cluster_is_of_the_files_and_says_so(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    body = """
+        import tuning
+        from gridsieve.tools.sweep.plan import SweepPlan
+
+        def identity(forked):
+            given = {"control.policy": "detector.py:Mine"}
+            return SweepPlan(TABLES, 1, {}, given, print, forked).identity
+
+        saved, tuning.LIMIT = identity(True), 3.0
+        print(identity(False) == saved != identity(True))
+    """
+    assert script(body) == "a cluster runs the files of tuning, not what Python holds\nTrue"
+
+
+def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):
+    editing = "        if own.round == 30: print(file=open(__file__, 'a'))\n"
+    (tmp_path / "detector.py").write_text(DETECTOR + editing)
+    assert "changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 1))")
+    assert not (tmp_path / "out/finished.jsonl").exists()
+
+
+def test_a_sweep_watches_what_a_cells_method_imports(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    late = DETECTOR.replace("        own.record", "        from tuning import LIMIT; own.record")
+    assert script(late, SWEEP, "print(swept(Mine, 1))") == "0"
+    (tmp_path / "tuning.py").write_text("LIMIT = 3.0")
+    assert "holds another sweep" in script(late, SWEEP, "print(swept(Mine, 2))")
+
+
+def test_a_sweep_takes_imports_that_it_cannot_follow(script, tmp_path):
+    with zipfile.ZipFile(tmp_path / "lib.zip", "w") as archive:
+        archive.writestr("zipped.py", "")
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/__init__.py").write_text("try: from ..up import X\nexcept ImportError: pass")
+    (tmp_path / "detector.py").write_text(f"import lab, zipped\n{DETECTOR}")
+    body = "sys.path.append('lib.zip'); print(swept('detector.py:Mine', 1))"
+    assert script(SWEEP, body) == "0"
