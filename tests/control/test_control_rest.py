@@ -113,6 +113,13 @@ def test_converters_at_a_limit_set_the_median(tmp_path, droop, lag_ms, noise):
     assert np.ptp(by_round(run, "plant", "voltage")[400:].mean(axis=1)) < 0.004
 
 
+@pytest.mark.parametrize("limit", [{"max_kw": 19.6}, {"max_kw": 18}, {"min_kw": 20.4}])
+def test_noisy_voltmeters_free_no_converter_from_its_limit(limit):
+    tables = written(dict.fromkeys("abcd", 20), chain("abcda", 0.03), kw=40, droop=0.01)
+    tables["island"][0]["buses"][0] |= limit
+    comes_to_rest(tables | {"sensors": {"voltage_noise": 0.004}})
+
+
 @pytest.mark.parametrize("scale", [0.85, 1.15])
 def test_the_mean_yields_to_suit_a_converter_on_a_full_disk(scale):
     events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=scale)

@@ -12,7 +12,6 @@ CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
-    "converter-at-a-limit-drops-off-it-with-noise": "its setpoint has the voltmeter's noise",
     "coarse-voltmeters-part-the-estimates": "the mean hunts about the edge between two steps",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "healthy-meter-blames-itself-after-a-load-drop": "the meter moved, and the liar did not",

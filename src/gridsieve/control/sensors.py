@@ -35,6 +35,7 @@ _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter ac
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
 _FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
 _BY_CHANCE: Final = 1e-12
+_SETPOINT_SIGMAS: Final = NOISE_SIGMAS / 2.0  # at a limit, it has under half the voltmeter's noise
 
 
 def droop_room(grid: Grid, voltage: float, current: float) -> float:
@@ -235,6 +236,9 @@ class Sensors:
             self.reference = _on_scale(voltage + self._smooth_drop)
             least = -_FULL_SCALE if sample.at_floor else current
             most = _FULL_SCALE if sample.at_ceiling else current
+            # Its setpoint wanders with the voltmeter, and must not free it by chance.
+            wander = _SETPOINT_SIGMAS * grid.accuracy.voltage_noise / grid.droop
+            asked -= wander * (float(sample.at_ceiling) - float(sample.at_floor))
             self.share = self.asked_share = clip(asked - self._mismatch_share, least, most)
         else:
             # No more than the fixed errors explain, so that no transient is remembered.
