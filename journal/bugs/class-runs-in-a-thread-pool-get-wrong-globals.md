@@ -7,6 +7,6 @@ Found by a model that tested the fix for threads. A loop that set a global, buil
 
 **Fix.** A run never loads a class's file in the caller. A forked process checks it, and each worker loads it after its fork.
 
-**Cost.** One more fork for a run with a class. A plug-in file in the same scenario is then loaded once in each worker.
+**Cost.** One more fork for a run with a class.
 
 **Test.** In `tests/firmware/test_plug_in_code.py`, `test_a_global_that_the_caller_sets_while_a_run_starts_is_not_that_runs` and `test_a_run_never_sets_a_global_in_the_callers_modules`.

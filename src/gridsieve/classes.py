@@ -13,24 +13,22 @@ import sys
 import warnings
 from collections.abc import Container, Hashable, Iterable, Iterator
 from contextlib import suppress
-from ctypes import CDLL
 from math import inf
 from pathlib import Path
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from networkx.utils import UnionFind
 
-from gridsieve import imports, pickling, workers
+from gridsieve import imports, parts, pickling, workers
 from gridsieve.errors import InputError
+from gridsieve.parts import ABSENT, Names
 from gridsieve.reach import Reach
 
-Names = tuple[Any, ...]  # of a module, and the attributes and keys that lead from it to a value
 _Found = tuple[Names, object, pickling.Copy | None]  # without a copy if it cannot be pickled
 
 _CLASS: Names = ("", "the class")  # in a module that only `load` has
-_ABSENT = object()
 _UNUSED_BYTES = 2**20  # smaller values go even if no code has a name for them
 _originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
 
@@ -46,11 +44,27 @@ class _Group(NamedTuple):
 
     places: list[Names]
     pickled: bytes | None  # empty for what is `_Large`
-    fingerprint: str  # or the `_outline` of a value that cannot be pickled
+    fingerprint: str  # or the `parts.outline` of a value that cannot be pickled
 
 
 class _Large(NamedTuple):
     value: object
+
+
+class _Frame(NamedTuple):
+    """What is compared part by part must first have the same parts."""
+
+    place: Names
+    names: list[Any]
+    outline: str
+    pickled: bytes  # a function whole, for where another is in its place
+
+
+class _State(NamedTuple):
+    found: list[_Found]
+    frames: list[_Frame]  # each after its owner's
+    reach: Reach
+    words: set[str]
 
 
 def as_source(plug_in: type) -> Source:
@@ -62,8 +76,8 @@ def as_source(plug_in: type) -> Source:
         raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
     _originals[own] = plug_in
     homes = _homes(plug_in)
-    state, reach, words = _state(
-        imports.local_modules() | homes, {*copy.modules, *homes}, copy.words
+    state, frames, reach, words = _state(
+        imports.own_modules() | homes, {*copy.modules, *homes}, copy.words
     )
     groups = list(_grouped([(_CLASS, plug_in, copy), *state]))
     modules = copy.modules.union(names[0] for names, *_ in state)
@@ -76,7 +90,7 @@ def as_source(plug_in: type) -> Source:
         f"from {__name__} import load",
         f"{plug_in.__name__} = load(__file__)\n#",  # a comment is quick to compile, however long
     ]
-    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps((own, words, groups)))
+    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps((own, words, frames, groups)))
     return Source(text, _fingerprint(groups), _fingerprint(_usable(groups, reach)))
 
 
@@ -86,12 +100,13 @@ def _fingerprint(groups: list[_Group]) -> str:
 
 def load(file: str) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
-    own, words, groups = pickle.loads(base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2]))
-    modules = {name for group in groups for name, *_ in group.places if name}
+    pickled = base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2])
+    own, words, frames, groups = pickle.loads(pickled)
+    modules = {frame.place[0] for frame in frames}
     roots: dict[str, Any] = {name: importlib.import_module(name) for name in sorted(modules)}
     roots[""] = {_CLASS[1]: _originals.get(own)}
     changes: dict[Names, object] = {}
-    lacking: list[Names] = []
+    lacking = [frame.place for frame in frames if not _fit(frame, roots)]
     for group in (group for group in groups if _differs(group, roots)):
         try:
             changes.update(zip(group.places, pickle.loads(group.pickled or b""), strict=True))
@@ -100,42 +115,67 @@ def load(file: str) -> Any:
                 raise
             lacking += group.places
     left = _left_to_loaders(lacking, modules, words) if lacking else set()
-    if spare := [_dotted(names) for names in lacking if left.isdisjoint(names[1:])]:
+    if spare := [parts.dotted(names) for names in lacking if left.isdisjoint(names[1:])]:
         warnings.warn(
             f"changed, but seemingly unused and not sent: {', '.join(spare)}", stacklevel=1
         )
-    if anew := [_dotted(names) for names in (*lacking, *changes) if left & {*names[1:]}]:
+    if anew := [parts.dotted(names) for names in (*lacking, *changes) if left & {*names[1:]}]:
         warnings.warn(f"not sent, as their module makes them anew: {', '.join(anew)}", stacklevel=1)
     for names, value in changes.items():
-        owner = _at(roots, names[:-1])  # absent if its file was edited
-        if left.isdisjoint(names[1:]) and owner is not _ABSENT and _at(roots, names) is not value:
-            imports.replace(owner, names[-1], value)
-    return _at(roots, _CLASS)
+        owner, old = parts.at(roots, names[:-1]), parts.at(roots, names)
+        fits = owner is not ABSENT and not any(names[: len(one)] == one for one in lacking)
+        if fits and left.isdisjoint(names[1:]) and old is not value:
+            parts.replace(owner, names[-1], value)
+    return parts.at(roots, _CLASS)
+
+
+def _fit(frame: _Frame, roots: dict[str, Any]) -> bool:
+    """Leave in its place what can take the frame's parts, and has no others. False if none can."""
+    *path, name = frame.place
+    if frame.outline and parts.outline(parts.at(roots, frame.place)) != frame.outline:
+        if not frame.pickled or (owner := parts.at(roots, tuple(path))) is ABSENT:
+            return False
+        parts.replace(owner, name, pickle.loads(frame.pickled))
+    for deleted in _deleted(frame, roots):
+        parts.replace(parts.at(roots, frame.place), deleted, ABSENT)
+    return True
+
+
+def _deleted(frame: _Frame, roots: dict[str, Any]) -> list[Any]:
+    owner = parts.at(roots, frame.place)
+    held = {} if isinstance(owner, list | tuple) else parts.of(owner)
+    more = (name for name in held.keys() - frame.names if _counts(owner, name, held[name]))
+    return [name for name in more if not isinstance(held[name], ModuleType | CellType)]
+
+
+def _counts(owner: object, name: Any, value: object) -> bool:
+    """Python sets most names such as ``__doc__`` by itself."""
+    return not str(name).startswith("__") or FunctionType in (type(owner), type(value))
 
 
 def unsaved(modules: dict[str, ModuleType], source: str) -> str:
     """A fingerprint of what these modules hold and their files would not give. Empty if nothing."""
-    state, reach, _ = _state(modules, set(modules), set(re.findall(r"\w+", source)))
+    state, frames, reach, _ = _state(modules, set(modules), set(re.findall(r"\w+", source)))
     groups = _usable(_grouped(state), reach)
 
-    def afresh() -> list[str]:
+    def afresh() -> tuple[list[str], list[str]]:
         for name in imports.local_modules():
             imports.drop(name)
         roots = {}
         with suppress(Exception):  # then all of it differs
             roots = {name: importlib.import_module(name) for name in modules}
-        return [_present(group, roots) for group in groups]
+        deleted = [repr((one.place, name)) for one in frames for name in _deleted(one, roots)]
+        return [_present(group, roots) for group in groups], deleted
 
+    (first, deleted), (second, _) = workers.apart(afresh), workers.apart(afresh)
     # What no code names, and no two imports agree on, such as a clock's reading, is no change.
     changed = (
         group.fingerprint
-        for group, one, other in zip(
-            groups, workers.apart(afresh), workers.apart(afresh), strict=True
-        )
+        for group, one, other in zip(groups, first, second, strict=True)
         if one != group.fingerprint
         and (one == other or any(reach.names(names[1]) for names in group.places))
     )
-    return "".join(sorted(changed))
+    return "".join(sorted([*changed, *deleted]))
 
 
 def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -> set[Hashable]:
@@ -146,7 +186,7 @@ def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -
     for names in (names for names in lacking if reach.seems_used(names[1])):
         if not (loaders := [assigned for assigned in setters if assigned & {*names[1:]}]):
             raise InputError(
-                f"{_dotted(names)} has changed since its import, and cannot be sent to the "
+                f"{parts.dotted(names)} has changed since its import, and cannot be sent to the "
                 "controllers. Set it in that module's file, or in the class's __init__"
             )
         left.update(*loaders)
@@ -168,21 +208,14 @@ def _differs(group: _Group, roots: dict[str, Any]) -> bool:
 
 def _present(group: _Group, roots: dict[str, Any]) -> str:
     """The fingerprint of what this process has in the group's places."""
-    values = [_at(roots, names) for names in group.places]
-    return _outline(values[0]) if group.pickled is None else _fingerprint_of(values)
+    values = [parts.at(roots, names) for names in group.places]
+    return parts.outline(values[0]) if group.pickled is None else _fingerprint_of(values)
 
 
 def _fingerprint_of(values: list[object]) -> str:
     with suppress(Exception):
         return pickling.fingerprint(values)
     return ""
-
-
-def _at(roots: dict[str, Any], names: Names) -> Any:
-    value: Any = roots
-    for name in names:
-        value = _parts(value).get(name, _ABSENT)
-    return value
 
 
 def _grouped(found: list[_Found]) -> Iterator[_Group]:
@@ -200,7 +233,7 @@ def _grouped(found: list[_Found]) -> Iterator[_Group]:
         if isinstance(value, _Large):
             yield _Group([names], b"", _fingerprint_of([value.value]))
         else:
-            yield _Group([names], None, _outline(value))
+            yield _Group([names], None, parts.outline(value))
 
 
 def _homes(plug_in: type) -> dict[str, ModuleType]:
@@ -210,9 +243,7 @@ def _homes(plug_in: type) -> dict[str, ModuleType]:
     return {n: m for n, m in homes.items() if imports.is_source(n, vars(m).get("__file__"))}
 
 
-def _state(
-    own: dict[str, ModuleType], named: set[str], words: set[str]
-) -> tuple[list[_Found], Reach, set[str]]:
+def _state(own: dict[str, ModuleType], named: set[str], words: set[str]) -> _State:
     """What the user's `own` modules hold, as far as a plug-in that uses these modules and words
     leads; and all those words. A value leads on to the functions in it, whatever its name."""
     copies: dict[int, pickling.Copy] = {}
@@ -221,14 +252,15 @@ def _state(
         files = (Path(str(own[name].__file__)) for name in named & own.keys())
         modules = sorted(named.union(*map(imports.local_imports, files)) & own.keys())
         reach = Reach(modules, words, others)
-        found = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
+        held = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
+        found = [one for one in held if not isinstance(one, _Frame)]
         used = [(names[1], copy) for names, _, copy in found if copy and reach.may_use(names[1])]
         before = named, words, others
         named = named.union(*(copy.modules for _, copy in used))
         words = words.union(*(copy.words for name, copy in used if reach.seems_used(name)))
         others = others.union(*(copy.words for _, copy in used))
         if (named, words, others) == before:
-            return found, reach, words
+            return _State(found, [one for one in held if isinstance(one, _Frame)], reach, words)
 
 
 def _values(
@@ -238,13 +270,14 @@ def _values(
     reach: Reach,
     copies: dict[int, pickling.Copy],
     opened: tuple[int, ...] = (),
-) -> Iterator[_Found]:
+) -> Iterator[_Found | _Frame]:
     """Its parts. Of large data that no code has a name for, only a fingerprint is to go."""
-    for name, value in _parts(owner).items():
+    yield _frame(owner, names)
+    for name, value in parts.of(owner).items():
         place = (*names, name)
-        if _is_defined_at(place, value):
+        if parts.is_defined_at(place, value):
             yield from _values(value, place, own, reach, copies, opened)
-        elif not str(name).startswith("__") or FunctionType in (type(owner), type(value)):
+        elif _counts(owner, name, value):
             room = inf if reach.may_use(place[1]) else _UNUSED_BYTES
             try:
                 copies[id(value)] = copies.get(id(value)) or pickling.copy(value, room)
@@ -253,41 +286,19 @@ def _values(
                 yield place, _Large(value), None
             except Exception:  # as for a lock in it: then its parts may yet come
                 yield place, value, None
-                plain = isinstance(value, dict | list | tuple | SimpleNamespace)
+                plain = isinstance(value, dict | list | tuple | SimpleNamespace | FunctionType)
                 home = type(value).__module__
                 if (plain or home in own or home == "__main__") and id(value) not in opened:
                     yield from _values(value, place, own, reach, copies, (*opened, id(value)))
 
 
-def _is_defined_at(place: Names, value: Any) -> bool:
-    """Such a class or function is pickled as its name, so its parts must be compared."""
-    if not isinstance(value, (type, FunctionType, staticmethod, pickling.CACHED)):
-        return False
-    name = _dotted(tuple(step for step in place[1:] if step != "__wrapped__"))
-    return [getattr(value, key, "") for key in ("__module__", "__qualname__")] == [place[0], name]
-
-
-def _parts(owner: object) -> dict[Any, Any]:
-    if isinstance(owner, FunctionType):
-        names = "__code__", "__defaults__", "__kwdefaults__"
-        return {name: getattr(owner, name) for name in names} | vars(owner)
-    if isinstance(owner, (staticmethod, pickling.CACHED)):
-        return {"__wrapped__": owner.__wrapped__}
-    if isinstance(owner, dict):
-        return {key: part for key, part in owner.items() if isinstance(key, str | int)}
-    if isinstance(owner, list | tuple):
-        return dict(enumerate(owner))
-    return dict(getattr(owner, "__dict__", {}))
-
-
-def _outline(value: object) -> str:
-    """As much as can be told of a value without pickling it."""
-    size = len(value) if isinstance(value, list | tuple) else ""
-    return f"{type(value).__qualname__} {value._name if isinstance(value, CDLL) else size}"
-
-
-def _dotted(names: Names) -> str:
-    return ".".join(map(str, names))
+def _frame(owner: object, place: Names) -> _Frame:
+    outline, pickled = "", b""
+    if parts.is_defined_at(place, owner):
+        outline = parts.outline(owner)
+        with suppress(Exception):
+            pickled = pickling.copy(pickling.whole(owner), _UNUSED_BYTES).pickled
+    return _Frame(place, list(parts.of(owner)), outline, pickled)
 
 
 def _is_name(word: str) -> bool:

@@ -5,33 +5,39 @@ import hashlib
 import os
 import sys
 from contextlib import ExitStack, suppress
-from functools import cache, partial
+from functools import cache
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import Distribution
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
-from types import FunctionType, ModuleType
-from typing import Any
+from types import ModuleType
 
 _INSTALLED = {"site-packages", "dist-packages"}
+_STANDARD = Path(os.__file__).parent
 
 changes = ExitStack()  # that plug-ins have made to this process's modules; closing it undoes them
 
 
 def is_source(name: str, file: object) -> bool:
     """Whether a module is Python source from outside the standard library and gridsieve."""
-    theirs = name.partition(".")[0] in {*sys.stdlib_module_names, __package__}
-    return not theirs and isinstance(file, str) and file.endswith(".py") and os.path.isfile(file)
+    return str(file).endswith(".py") and _is_foreign(name, file)
 
 
 def is_local(name: str, file: object) -> bool:
-    """Whether it is also from outside all installed packages."""
+    """Whether a module, native or not, is from outside those and all installed packages."""
     path = Path(str(file))
     return (
         _INSTALLED.isdisjoint(path.parts)
-        and is_source(name, file)
+        and _is_foreign(name, file)
         and not any(path in _installed_in(folder) for folder in path.parents)
     )
+
+
+def _is_foreign(name: str, file: object) -> bool:
+    top = name.partition(".")[0]
+    if top == __package__ or not isinstance(file, str) or not os.path.isfile(file):
+        return False
+    return top not in sys.stdlib_module_names or not Path(file).is_relative_to(_STANDARD)
 
 
 @cache
@@ -41,19 +47,24 @@ def _installed_in(folder: Path) -> set[Path]:
     return {folder / file for package in found for file in package.files or ()}
 
 
-def local_modules() -> dict[str, ModuleType]:
-    """Those that this process has imported. A package with native code is a library, wherever it
-    lies, and cannot be imported twice."""
-    modules = {name: one for name, one in sys.modules.copy().items() if type(one) is ModuleType}
-    files = {name: vars(module).get("__file__") for name, module in modules.items()}
-    native = {name.partition(".")[0] for name, file in files.items() if str(file).endswith(".so")}
+def own_modules() -> dict[str, ModuleType]:
+    """The local modules in Python that this process has imported."""
     return {
         name: module
-        for name, module in modules.items()
-        if module.__name__ == name != "__main__"
-        and name.partition(".")[0] not in native
-        and is_local(name, files[name])
+        for name, module, file in _imported()
+        if module.__name__ == name != "__main__" and is_local(name, file) and is_source(name, file)
     }
+
+
+def local_modules() -> dict[str, ModuleType]:
+    """Those that can be imported again, as a package with native code cannot."""
+    native = {name.partition(".")[0] for name, _, file in _imported() if str(file).endswith(".so")}
+    return {name: one for name, one in own_modules().items() if name.split(".")[0] not in native}
+
+
+def _imported() -> list[tuple[str, ModuleType, object]]:
+    modules = sys.modules.copy().items()
+    return [(name, m, vars(m).get("__file__")) for name, m in modules if type(m) is ModuleType]
 
 
 def drop(name: str) -> None:
@@ -63,18 +74,8 @@ def drop(name: str) -> None:
         delattr(sys.modules[parent], last)
 
 
-def replace(owner: Any, name: Any, value: object) -> None:
-    """Set an item or an attribute, as one of the `changes`."""
-    if not isinstance(owner, dict | list | type | FunctionType):
-        owner = vars(owner)  # it may be frozen
-    if isinstance(owner, dict | list):
-        put, take = owner.__setitem__, owner.__delitem__
-        old = [owner[name]] if isinstance(owner, list) or name in owner else []
-    else:
-        put, take = partial(setattr, owner), partial(delattr, owner)
-        old = [vars(owner).get(name, getattr(owner, name))] if hasattr(owner, name) else []
-    put(name, value)
-    changes.callback(put if old else take, name, *old)
+def drop_folder(folder: str) -> None:
+    sys.path[:] = [one for one in sys.path if one != folder]
 
 
 def local_imports(file: Path) -> dict[str, Path]:
@@ -97,7 +98,7 @@ def digest(name: str) -> str | None:
 
 
 def parsed(file: Path) -> ast.Module:
-    with suppress(OSError, SyntaxError):  # importing it says what is wrong
+    with suppress(OSError, SyntaxError, ValueError):  # it is native, or importing it says why
         return ast.parse(file.read_bytes())
     return ast.Module([], [])
 

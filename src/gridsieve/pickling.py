@@ -7,7 +7,7 @@ import inspect
 import io
 import re
 import sys
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from ctypes import CDLL
 from enum import Enum
 from math import inf
@@ -50,13 +50,32 @@ class _Buffer(io.BytesIO):
         return super().write(data)
 
 
-class _Globals(NamedTuple):
-    """Loads as a module's own globals."""
+class _Call(NamedTuple):
+    """Loads as its result."""
 
-    module: ModuleType
+    function: Callable[..., object]
+    arguments: tuple[object, ...]
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return vars, (self.module,)
+        return self.function, self.arguments
+
+
+def whole(function: Any) -> object:
+    """What loads as a copy of this function, which would otherwise go by its name."""
+    if isinstance(function, staticmethod):
+        return _Call(staticmethod, (whole(function.__wrapped__),))
+    if isinstance(function, CACHED):
+        return _Call(_make_cached, (function.__wrapped__, function.cache_parameters()))
+    code, defaults, closure = function.__code__, function.__defaults__, function.__closure__
+    twin = FunctionType(code, function.__globals__, None, defaults, closure)
+    for name in (*functools.WRAPPER_ASSIGNMENTS, "__kwdefaults__", "__dict__"):
+        setattr(twin, name, getattr(function, name))
+    return twin
+
+
+def is_scripts(value: object) -> bool:
+    """Whether a script or a cell has defined this function, whatever name it took on."""
+    return isinstance(value, FunctionType) and value.__globals__.get("__name__") == "__main__"
 
 
 def copy(value: object, most_bytes: float = inf, bases: Set[int] = frozenset()) -> Copy:
@@ -108,14 +127,14 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             self.words.update(value.co_names, (c for c in value.co_consts if isinstance(c, str)))
         elif isinstance(value, (type, FunctionType, CACHED)):
             self.words.add(getattr(value, "__name__", ""))
-        reduced = super().reducer_override(value)
+        reduced = super().reducer_override(whole(value) if is_scripts(value) else value)
         if reduced is NotImplemented:
             named = value.__name__ if isinstance(value, ModuleType) else None
             self.modules.add(str(named or getattr(value, "__module__", "")))
         elif isinstance(value, FunctionType) and (home := _home(value)):
             make, (code, _, *arguments), (state, slots), *rest = reduced
             slots |= {"__globals__": {}, "_cloudpickle_submodules": []}
-            return make, (code, _Globals(home), *arguments), (state, slots), *rest
+            return make, (code, _Call(vars, (home,)), *arguments), (state, slots), *rest
         if reduced is NotImplemented or not isinstance(value, type):
             return reduced
         if issubclass(value, msgspec.Struct):

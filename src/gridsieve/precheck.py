@@ -57,7 +57,10 @@ def load_plug_ins(scenario: Scenario) -> None:
 
     program.check(scenario)
     plugins.try_out(scenario)
-    if any(notebook.is_class_file(spec.rpartition(":")[0]) for spec in plugins.specs(scenario)):
-        workers.apart(load)  # it sets globals in the user's modules, and these are the caller's
-    else:
-        load()
+    specs = plugins.specs(scenario)
+    files = [spec for spec in specs if not notebook.is_class_file(spec.rpartition(":")[0])]
+    if files == specs:
+        return load()
+    for spec in files:
+        plugins.load(spec, object)
+    return workers.apart(load)  # a class's file would set globals in the caller's own modules

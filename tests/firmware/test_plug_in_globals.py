@@ -1,5 +1,8 @@
 """What a class's modules hold reaches the processes of a live run, or is refused by name."""
 
+import shutil
+from importlib.util import find_spec
+
 import pytest
 from plug_in_scripts import DETECTOR, SWEEP
 
@@ -310,3 +313,78 @@ def test_a_module_that_loads_a_c_library_on_first_use_loads_it_again(script, tmp
     (tmp_path / "detector.py").write_text(DETECTOR.replace("* LIMIT", "* library().abs(-7)") + lazy)
     body = "import detector; detector.library(); print(used(detector.Mine))"
     assert script(body, engine="live") == "[7.0]"
+
+
+HIDDEN = """
+import dataclasses, enum, functools, threading
+
+@dataclasses.dataclass(slots=True)
+class Config:
+    x: int = 1
+    lock: object = dataclasses.field(default_factory=threading.Lock)
+
+class Mode(enum.Enum):
+    FAST = 1
+    def __init__(self, _): self.x = 1
+
+def scaled(by):
+    def decorate(function):
+        @functools.wraps(function)
+        def wrapper(): return by * function()
+        return wrapper
+    return decorate
+
+def plain(): return 1
+
+@scaled(1 / 7)
+def decorated(): return 7
+
+@functools.singledispatch
+def weight(value): return 1
+
+class Base:
+    x = 7
+
+class Strict(Base):
+    x = 1
+
+CONFIG, TABLE = Config(), {"lock": threading.Lock(), ("a", 1): 1, Mode.FAST: 1, "x": 1}
+"""
+FROM_THE_SCRIPT = "functools.wraps(d.plain)(lambda inner=d.plain: BY * inner())"
+
+
+@pytest.mark.parametrize(
+    "change, value",
+    [
+        ("d.CONFIG.x = 7", "CONFIG.x"),
+        ("d.Mode.FAST.x = 7", "Mode.FAST.x"),
+        ("d.TABLE['a', 1] = 7", "TABLE['a', 1]"),
+        ("d.TABLE[d.Mode.FAST] = 7", "TABLE[Mode.FAST]"),
+        ("d.decorated = d.scaled(1)(d.decorated.__wrapped__)", "decorated()"),
+        ("d.decorated = d.decorated.__wrapped__", "decorated()"),
+        ("d.plain = d.scaled(7)(d.plain)", "plain()"),
+        ("d.plain = functools.cache(d.scaled(7)(d.plain))", "plain()"),
+        (f"BY = 7; d.plain = {FROM_THE_SCRIPT}", "plain()"),
+        ("d.weight.register(int, lambda _: 7)", "weight(0)"),
+        ("del d.Strict.x", "Strict.x"),
+        ("del d.TABLE['x']", "TABLE.get('x', 7)"),
+        ("del d.CONFIG.x", "getattr(CONFIG, 'x', 7)"),
+        ("del d.LIMIT", "globals().get('LIMIT', 7)"),
+    ],
+)
+def test_a_change_arrives_wherever_python_keeps_it(script, tmp_path, change, value):
+    (tmp_path / "detector.py").write_text(HIDDEN + DETECTOR.replace("* LIMIT", f"* {value}"))
+    body = f"import functools, detector as d; {change}; print(elsewhere(d.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+
+
+@pytest.mark.parametrize("module", ["library.settings", "trace"])
+def test_a_module_is_the_users_beside_native_code_or_under_a_standard_name(
+    script, tmp_path, module
+):
+    shutil.copytree(find_spec("markupsafe").submodule_search_locations[0], tmp_path / "library")
+    (tmp_path / f"{module.replace('.', '/')}.py").write_text("LIMIT = 1")
+    imports = f"import library._speedups, {module} as settings\n"
+    (tmp_path / "detector.py").write_text(imports + DETECTOR.replace("* L", "* settings.L"))
+    body = "import detector; detector.settings.LIMIT = 7; print(elsewhere(detector.Mine))"
+    assert script(ELSEWHERE, body) == "7"

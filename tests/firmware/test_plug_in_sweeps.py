@@ -1,6 +1,8 @@
 """A sweep resumes only with the plug-in that it began with."""
 
+import shutil
 import zipfile
+from importlib.util import find_spec
 
 import pytest
 from plug_in_scripts import DETECTOR, SWEEP
@@ -103,4 +105,42 @@ def test_a_sweep_takes_imports_that_it_cannot_follow(script, tmp_path):
     (tmp_path / "lab/__init__.py").write_text("try: from ..up import X\nexcept ImportError: pass")
     (tmp_path / "detector.py").write_text(f"import lab, zipped\n{DETECTOR}")
     body = "sys.path.append('lib.zip'); print(swept('detector.py:Mine', 1))"
+    assert script(SWEEP, body) == "0"
+
+
+def test_a_sweep_does_not_resume_with_another_build_of_a_native_module(script, tmp_path):
+    shutil.copytree(find_spec("markupsafe").submodule_search_locations[0], tmp_path / "library")
+    (tmp_path / "detector.py").write_text(f"import library._speedups\n{DETECTOR}")
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "0"
+    with next((tmp_path / "library").glob("*.so")).open("ab") as native:
+        native.write(b"another build")
+    assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
+
+
+def test_a_sweep_does_not_resume_after_a_deletion_in_the_callers_module(script, tmp_path):
+    (tmp_path / "rules.py").write_text("def tuned(): return 1")
+    (tmp_path / "detector.py").write_text(f"import rules\n{DETECTOR}")
+    body = """
+        import rules
+        swept("detector.py:Mine", 1)
+        del rules.tuned
+        print(swept("detector.py:Mine", 2))
+    """
+    assert "holds another sweep" in script(SWEEP, body)
+
+
+@pytest.mark.parametrize("put", ["insert(0, ", "append("])
+def test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name(script, tmp_path, put):
+    for name in ("old", "new"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "limits.py").write_text(f"NAME = {name!r}")
+        head = f"import sys; sys.path.{put}__file__.rpartition('/')[0]); import limits\n"
+        (tmp_path / name / "detector.py").write_text(
+            f"{head}assert limits.NAME == {name!r}{DETECTOR}"
+        )
+    body = """
+        vary = {"control.policy": ["old/detector.py:Mine", "new/detector.py:Mine"]}
+        done = sweep.run(TABLES, "out", seeds=2, vary=vary, figures=False, workers=1)
+        print(Path("out/sweep.csv").read_text().count("inconclusive"))
+    """
     assert script(SWEEP, body) == "0"

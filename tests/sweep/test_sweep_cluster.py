@@ -202,3 +202,41 @@ def test_a_worker_of_another_version_refuses(shell):
     job = trial.SweepJob(gridsieve.load(shell.folder / "small.toml"), {}, "0.0.0", {}, {}, "")
     with pytest.raises(gridsieve.InputError, match=r"0\.0\.0"):
         trial.attempt_elsewhere(job, shell.folder)
+
+
+SAYING = """
+from pathlib import Path
+from gridsieve.control.screened import Screened
+{}
+class Mine(Screened):
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        Path(options["notes"], "seen").write_text(VALUE)
+"""
+
+
+def seen_by(shell, cluster, out, **keys):
+    command = "sweep", "small.toml", "--seeds=1", "--policy=mine.py:Mine", "--no-figures"
+    notes = f"--set=control.options.notes={shell.folder}"
+    shell(*command, notes, "--out", out, "--scheduler", cluster.address, **keys)
+    return (shell.folder / "seen").read_text()
+
+
+def test_a_worker_loads_a_plug_in_again_for_each_sweep(shell, cluster):
+    cluster.worker()
+    reading = "VALUE = Path(__file__).with_name('model.txt').read_text()"
+    (shell.folder / "mine.py").write_text(SAYING.format(reading))
+    for value in ("old", "newer"):
+        (shell.folder / "model.txt").write_text(value)
+        assert seen_by(shell, cluster, value) == value
+
+
+def test_a_worker_forgets_the_module_that_it_was_refused_for(shell, cluster, monkeypatch):
+    (shell.folder / "mine.py").write_text(SAYING.format("from tuning import VALUE"))
+    for folder, value in ((cluster.folder, "old"), (shell.folder, "newer")):
+        (folder / "tuning.py").write_text(f"VALUE = {value!r}")
+    cluster.worker()
+    monkeypatch.setenv("PYTHONPATH", str(shell.folder))
+    assert seen_by(shell, cluster, "out", expect=2) == "old"
+    (cluster.folder / "tuning.py").write_text("VALUE = 'newer'")
+    assert seen_by(shell, cluster, "out") == "newer"

@@ -6,6 +6,7 @@ import math
 import os
 import shlex
 import tomllib
+import uuid
 from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral
 from pathlib import Path
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from gridsieve import api, imports, notebook, settings
+from gridsieve import api, imports, notebook, plugins, settings
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.precheck import precheck
@@ -72,7 +73,8 @@ class SweepPlan:
         self._overrides = {key: _plain(key, value) for key, value in overrides.items()}
         self._inputs = _Inputs(source, [self._overrides, self.vary])
         self._source = source if isinstance(source, str | Path) else self._inputs.tables
-        self._imports: dict[str, str] = {}
+        self._call = uuid.uuid4().hex
+        self._imports: dict[str, dict[str, str]] = {}  # digests, by plug-in and module
         self._plug_ins: dict[str, bytes] = {}
         self._programs: dict[str, str] = {}
         self._data: dict[str, str] = {}
@@ -86,12 +88,10 @@ class SweepPlan:
                 self._inputs.add(Path(file), digest)
             for file in plug_in_files(scenario):
                 if file not in self._plug_ins:
-                    self._plug_ins[file] = read_bytes(Path(file))
-                    for name, path in imports.local_imports(Path(file)).items():
-                        self._imports[name] = hashlib.sha256(read_bytes(path)).hexdigest()
-                        self._inputs.add(path, self._imports[name])
+                    self._watch(file)
         # In `forked` workers, a module that the caller has imported runs as it is in memory.
-        if held := {name: callers[name] for name in sorted(callers.keys() & self._imports)}:
+        imported = set[str]().union(*self._imports.values())
+        if held := {name: callers[name] for name in sorted(callers.keys() & imported)}:
             from gridsieve import classes
 
             source = b" ".join(self._plug_ins.values()).decode(errors="replace")
@@ -109,6 +109,13 @@ class SweepPlan:
         self.seeds = range(first, first + seeds)
         spelled = [(key, _spell(values)) for key, values in self.vary.items()]
         self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256)
+
+    def _watch(self, file: str) -> None:
+        """A plug-in that has just been loaded, and the local modules that it imports."""
+        self._plug_ins[file], self._imports[file] = read_bytes(Path(file)), {}
+        for name, path in imports.local_imports(Path(file)).items():
+            self._imports[file][name] = hashlib.sha256(read_bytes(path)).hexdigest()
+            self._inputs.add(path, self._imports[file][name])
 
     @property
     def _first_seed(self) -> Any:
@@ -141,8 +148,9 @@ class SweepPlan:
         sources = {file: self._plug_ins[file] for file in plug_in_files(scenario)}
         words = {word for program in scenario.programs for word in program.command}
         programs = {file: self._programs[file] for file in words & self._programs.keys()}
-        version, inputs = self.identity.version, self.identity.inputs_sha256
-        return SweepJob(scenario, sources, version, programs, self._imports, inputs, self._data)
+        modules = {name: one for file in sources for name, one in self._imports[file].items()}
+        version = self.identity.version
+        return SweepJob(scenario, sources, version, programs, modules, self._call, self._data)
 
     def check_unchanged(self) -> None:
         """A run counts only if this passes after its end, as it may read a file at any time."""
@@ -176,7 +184,8 @@ class SweepPlan:
                 seed = {"seed": self._first_seed + step} if step else {}
                 scenario = self._load({**variant, **seed}, notify)
                 name = str(self._source) if self._is_file else scenario.name
-                precheck(scenario, name, plug_ins=True)
+                with plugins.afresh((self._call, plug_in_files(scenario)), keep=True):
+                    precheck(scenario, name, plug_ins=True)
                 return scenario
             except InputError as error:
                 errors.append(error)

@@ -4,7 +4,7 @@ import hashlib
 import os
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from copy import deepcopy
 from pathlib import Path
 from statistics import median
@@ -29,7 +29,7 @@ class SweepJob(NamedTuple):
     version: str
     programs: dict[str, str]  # their `program_digests` where the sweep was started
     imports: dict[str, str]  # the digests of the local modules that plug-ins import, by name
-    inputs: str  # a digest of all that the sweep was given
+    call: str  # is new each time that a sweep is started or resumed
     data: Mapping[str, str] = {}  # the `data_digests` where the sweep was started
 
 
@@ -144,12 +144,17 @@ def _digests(words: Iterable[str]) -> dict[str, str]:
     return {file: hashlib.sha256(Path(file).read_bytes()).hexdigest() for file in files}
 
 
+def _loaded(job: SweepJob) -> AbstractContextManager[None]:
+    """A worker keeps what it has loaded only for the same plug-ins, in the same call."""
+    return plugins.afresh((job.call, list(job.plug_ins)), keep=True)
+
+
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
     from gridsieve.tools.scratch import scratch_run
     from gridsieve.tools.sweep.labelling import measure
 
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+    with _loaded(job), tempfile.TemporaryDirectory(dir=scratch) as folder:
         try:
             run = scratch_run(job.scenario, folder)
         except (InputError, SimulatorError) as error:  # such as a grid that this seed cannot run
@@ -186,7 +191,7 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
         island.policy = island.policy and moved(island.policy)
     for event in scenario.events:
         event.attack = event.attack and moved(event.attack)
-    with plugins.afresh(job.inputs, keep=True):  # a worker outlives a sweep
+    with _loaded(job):
         figures = attempt(job._replace(scenario=scenario), scratch)
         for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
             if imports.digest(name) not in (digest, None):
@@ -197,7 +202,7 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
 def _copy(job: SweepJob, file: Path, scratch: Path) -> Path:
     """The plug-in that the job brought, among links to what this machine has in its folder."""
     content = job.plug_ins[str(file)]
-    key = hashlib.sha256(job.inputs.encode() + bytes(file) + content).hexdigest()
+    key = hashlib.sha256(job.call.encode() + bytes(file) + content).hexdigest()
     if not (copy := scratch / "plug-ins" / key / file.name).exists():
         copy.parent.mkdir(parents=True, exist_ok=True)
         for beside in set(file.parent.glob("*")) - {file}:
