@@ -7,4 +7,4 @@ A model that looked for chance failures found both by reading what passing runs 
 `test_slow_code_does_not_pass_for_the_thaw_after_a_freeze` needs a gap of over 10 rounds. Four controllers burned 4 rounds each, but one starts late, and the other three had gaps of 10 to 12. In one of six runs, only one gap was long enough. Each now burns 6 rounds, and the three gaps were 16 or 17 in six runs.
 
 The product is the same. Each test still fails at a099cb5, in four runs of four.
-A model that reviewed the change saw that the first had become less strict, so its limit is now 1.44. The second would now miss a witness that forgave five rounds too many.
+A model that reviewed the change saw that the first had become less strict, so its limit is now 1.44. The second would have missed a witness that forgave five rounds too many, so it now burns by the clock until 11 rounds are missed.

@@ -109,11 +109,11 @@ def test_rounds_are_stretched_before_a_gap_grows_too_long(start, write, tmp_path
 
 
 def test_slow_code_does_not_pass_for_the_thaw_after_a_freeze(start, write, tmp_path):
-    """Each burns 6 rounds of the one core that all share, and so waits for 18."""
+    """All burn the one core that they share, until each has missed 11 rounds: one too many."""
     write(scenario(200))
-    burn = "end = time.thread_time() + 0.12 * self.due * os.path.exists('slow')"
-    burn += "\n        self.due &= not os.path.exists('slow')"
-    burn += "\n        while time.thread_time() < end: pass"
+    burn = "due = self.due and os.path.exists('slow'); self.due &= not due"
+    burn += "\n        end, cpu = time.monotonic() + 0.241 * due, time.thread_time() + 0.03 * due"
+    burn += "\n        while time.monotonic() < end or time.thread_time() < cpu: pass"
     run = start("out", *FIXED, *policy(tmp_path, round=burn))
     run.reach(20)
     for process in run.controllers().values():
@@ -124,6 +124,22 @@ def test_slow_code_does_not_pass_for_the_thaw_after_a_freeze(start, write, tmp_p
     run.signal_all(signal.SIGCONT)
     run.ends(3)
     assert "no fault accounts for that" in run.text
+
+
+def test_nor_does_code_that_yields_its_core_pass_for_one_that_is_kept_from_it(
+    start, write, tmp_path
+):
+    write(scenario(150))
+    wait = "if own.round >= 80 and self.due and self.site.index == 1:"
+    wait += "\n            self.due, child = False, subprocess.Popen(BUSY)"
+    wait += "\n            while child.poll() is None: os.sched_yield()"
+    options = policy(tmp_path, "self.site = site", wait)
+    with (tmp_path / "mine.py").open("a") as file:
+        file.write("import subprocess\nBUSY = 'timeout', '0.7', 'sh', '-c', 'while :; do :; done'")
+    pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
+    run = start("out", *FIXED, *options, preexec_fn=pin)
+    run.ends(3)
+    assert f"rows of the controller {A} are missing" in run.text
 
 
 def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):

@@ -158,7 +158,7 @@ class ControllerLoop:
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
                 continue
-            asked_at = clock.now() if node.has_program() else 0.0
+            asked_at = clock.now() if node.has_users_code() else 0.0
             if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
             else:
@@ -183,7 +183,9 @@ class ControllerLoop:
                 pass  # an isolation may have waited behind that write
             spent_s = process_time() - cpu_s
             cpu_s += spent_s
-            used_s += spent_s + (now - asked_at if asked_at else 0.0)  # a program's time is its own
+            if asked_at:  # it may give its core away, or to a process of its own
+                spent_s = max(spent_s, now - asked_at)
+            used_s += spent_s
             self._page.set(0, USED, used_s)
             round += 1
             count += 1
