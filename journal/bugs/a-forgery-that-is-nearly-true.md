@@ -5,6 +5,6 @@ No screen can leave out the first and trust the last.
 
 The judge measured the forgery against the node's recorded estimate, which was still 0.936. That trails the sent one for some rounds after an overload.
 
-A voltage forgery of up to 50 rounds must now be far from the true mean as well. I first asked that of every forgery, but it let a baseline off a long one, and a lag of
-some rounds does not explain that. The test is the case `a-forgery-that-is-nearly-true` in `tests/fuzz/cases`, which is no longer expected to fail.
-Recorded estimates are still not the sent ones.
+At first a brief voltage forgery had to be far from the true mean as well. That only stood in for the estimate that was not on record, and no two worlds force it.
+Now `claims` has the estimates that a liar would have sent, and the judge measures from those. In an older folder it takes the recorded ones, so there such a run is called `broken`.
+The tests are `test_a_forgery_is_off_from_the_estimate_that_it_replaces`, and the case of this name in `tests/fuzz/cases`. Each row of `claims` costs 16 bytes more.

@@ -8,17 +8,21 @@ Its liars replay what their nodes did in the other world.
 | allowance | shown by | now |
 |---|---|---|
 | A neighbor that missed the first lie had twice the time, on a steady link only. | not forced | [Taken back](a-flapping-link-switches-caught-off.md). |
-| `range` rested for 20 rounds after the assumptions returned. | two worlds, for a cut | The time that news takes, and [none after an order](range-rests-too-long-after-the-assumptions-return.md). |
+| `range` rested for 20 rounds after the assumptions returned. | two worlds, for a cut | The time that news takes from its place to each node, and [none after an order](range-rests-too-long-after-the-assumptions-return.md). |
 | A silent node may stay `suspect` beside over `f` hijacked ones. | two worlds | Only beside attacks that can accuse. |
 | A lie is due only once it has arrived. | two worlds | As it was. |
 | A duty ends at its observer's reinstatement. | two worlds: its own malware can plant the lie | Only for lies from before the order. |
-| A slow disk adds two syncs, and a live run up to 20 rounds more. | `durable` forbids an earlier report, and a run takes just two | Only if two do not fit into the 20. Real syncs of up to 7 rounds add nothing. |
-| A dead ammeter in coarse steps on an idle converter. | two worlds, up to half a step | Less four times the noise. The part for `voltage_error` rests on arithmetic. |
+| A slow disk adds two syncs, and a live run up to 20 rounds more. | `durable` forbids an earlier report, and a run takes just two | Only if two do not fit into the 20. Real syncs of up to 7 rounds add nothing, except after a late lie. There a live run has 12, and the liar must now be left out meanwhile. |
+| A dead ammeter in coarse steps on an idle converter. | two worlds, with and without a voltmeter's error | Up to its own half step, and as far as the error that this voltmeter really had can hide. |
 | A fault that stated errors can hide need be named only once. | healthy sensors are as far off in a run | As it was. |
 | `faulty` outside the assumptions, and 20 rounds after, was not laid to lateness. | the same mark on perfect links | Only within a line of a compromised node, and 10 rounds after. |
-| Sensor steps widened `agreement`. | argument only | They replace the 0.01 if larger, and only if noise does not show what lies between them. |
-| A brief forgery must be far from the true mean too. | [one case](a-forgery-that-is-nearly-true.md); it says what "off" means, and is no proof | Only while the recorded estimate trails. |
+| Sensor steps widened `agreement`. | two worlds, if both sensors read in steps | Only then, and on a rig. [The rest was taken back](one-coarse-sensor-leaves-the-grid-wrong.md). |
+| A brief forgery must be far from the true mean too. | not forced | [Taken back](a-forgery-that-is-nearly-true.md). |
+| A reinstatement was due only on a working disk. | not forced | Taken back. |
+| A lasting spike of exactly 10 rounds counts as a cut. | `hold` forbids what `agreement` asks | As it was. |
 
 `must_hold` and a spike that splits a piece stay: there `hold` and `durable` forbid what `agreement` asks. A reinstated forger is honest, so nothing is due for it.
 
 The cost to the controller is the order in `range`. The same wide fuzz seeds that fail `caught` or true shares (11 of 400 from 77500000) failed them before.
+The last narrowing changed none of 832 stored verdicts (seeds from 24100000 of the outside check, 24200000 wide and 24300000 usual).
+Of 123 runs in which a majority of liars is cut off or crashes, 87 broke `range` before it and 98 after, [as those still count](liars-that-are-down-make-a-majority.md).

@@ -217,7 +217,9 @@ def test_claims_are_the_values_on_the_wire(tmp_path):
             sent.append((round, sender, receiver, 0, *values))
 
     out = run(five({**HIJACK, "every": 3}, rounds=105), tmp_path, tap=tap)
-    assert [tuple(row.values()) for row in rows(out, "claims")] == sent
+    assert [tuple(row.values())[:-2] for row in rows(out, "claims")] == sent
+    assert all(row["honest_voltage"] == row["est_voltage"] for row in rows(out, "claims"))
+    assert all(row["honest_share"] > 0.1 for row in rows(out, "claims"))
     assert [row["est_share"] for row in rows(out, "claims")] == [0.0] * 8
 
 

@@ -55,15 +55,20 @@ def test_a_scenario_without_steps_does_not_mention_them():
     assert "resolution" not in scenarios.dumps(gridsieve.load("overload"))
 
 
-def test_steps_widen_what_is_asked_of_the_grid_but_not_of_the_estimates():
-    result = run()
-    (island,) = result.scenario.islands
-    share_step, voltage_step = island.volts / 1000 / min(island.base_kw), 0.1 / island.volts
+def test_the_steps_of_one_kind_of_sensor_widen_nothing():
+    result = run(sensors={"resolution_a": 1})
     limits = {one.clause: one.limit for one in result.verdict.findings["agreement"].margins}
     assert limits["share estimates apart"] == pytest.approx(0.005)
     assert limits["voltage estimates apart"] == pytest.approx(0.005)
-    assert limits["true shares apart"] == pytest.approx(0.01 + share_step)  # the errors, and a step
-    assert limits["mean voltage off"] == pytest.approx(max(0.01, 0.001 + voltage_step / 2))
+    assert limits["true shares apart"] == pytest.approx(0.02)
+    assert limits["mean voltage off"] == pytest.approx(0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the law ignores its droop line")
+@pytest.mark.parametrize("sensors", [{"resolution_a": 4}, {"voltage_error": 0.04}], ids=str)
+def test_one_coarse_sensor_beside_a_fine_one_leaves_the_grid_right(sensors):
+    for seed in range(6):
+        assert run(sensors=sensors, seed=seed).verdict.promises["agreement"] == "held"
 
 
 def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
@@ -74,4 +79,5 @@ def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
         "sensors": {"resolution_a": 4},
         "island": [{"name": "isle", "controllers": 4, "degree": [2, 2]}],
     }
-    assert gridsieve.run(tables, engine="virtual").verdict.promises["agreement"] == "held"
+    (island,) = gridsieve.run(tables, engine="virtual").verdict.islands
+    assert island.estimate_spread <= 0.005

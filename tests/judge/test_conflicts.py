@@ -5,7 +5,7 @@ The converters' disks are full, so that no controller could make its own sample 
 
 from itertools import pairwise
 
-from judge_rigs import broken, event
+from judge_rigs import broken, calm, event
 from test_two_worlds import alike_until, mimics, world
 
 ROUNDS = 420
@@ -59,6 +59,18 @@ def test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority(t
     assert sensed(far, "sensed_share", "wcd").min() > most_at_l + 10 * APART
     honest.set("rounds", "node == 'i/d' and round > 400", est_share=lambda share: share + 2 * APART)
     assert ("agreement", "share estimates apart") in broken(honest.judge())
+
+
+def test_a_lasting_spike_of_10_rounds_makes_messages_late(tmp_path):
+    """They are read when they are 11 rounds old, so `hold` forbids what `agreement` asks."""
+    isle = grid({"a": 20, "b": 20}, [("a", "b", 0.03)], ["ab"])
+    network = {"spike_rate": 0.01, "spike_ms": 100, "spike_rounds": 40}
+    run = calm(tmp_path / "run", rounds=900, isle=isle, network=network)
+    assert broken(run.judge()) == set()
+    run.drop("faults", "kind == 'long_spike'")
+    assert broken(run.judge()) == {("agreement", "a connected node is ok")}
+    run.set("rounds", "status == 'degraded'", status="ok")
+    assert broken(run.judge()) == {("hold", "rounds until degraded")}
 
 
 def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):

@@ -104,7 +104,7 @@ def test_a_one_way_cut_connects_neither_way_and_silences_one():
 
 
 @pytest.mark.parametrize(
-    ("order", "loss", "binds"), [(False, 0.0, 408), (False, 0.2, 420), (True, 0.2, 400)]
+    ("order", "loss", "binds"), [(False, 0.0, 403), (False, 0.2, 415), (True, 0.2, 400)]
 )
 def test_range_binds_once_news_can_have_come_that_the_assumptions_are_back(
     still, order, loss, binds
@@ -295,6 +295,12 @@ def test_a_forgery_is_off_from_the_estimate_that_it_replaces(tmp_path, estimate,
     run = record(tmp_path / "run", {"rounds": 130, "island": [island("i")], "event": [forge]})
     run.write("verdicts", run.read("verdicts").query("subject != 'i/0'").reset_index(drop=True))
     run.set("plant", "node == 'i/0' and round >= 60", voltage=0.97)
+    run.set("rounds", "node == 'i/0' and round >= 60", est_voltage=1.99 - estimate)
+    run.set("claims", "node == 'i/0'", honest_voltage=estimate)
+    assert run.judge().promises["caught"] == caught
+
+    older = run.read("claims").drop(columns=["honest_voltage", "honest_share"])
+    run.write("claims", older)
     run.set("rounds", "node == 'i/0' and round >= 60", est_voltage=estimate)
     assert run.judge().promises["caught"] == caught
 

@@ -4,7 +4,7 @@ from collections import deque
 
 import numpy as np
 import pytest
-from judge_rigs import broken, calm, record
+from judge_rigs import broken, calm, event, record
 
 from gridsieve.control.controller import Controller
 
@@ -44,7 +44,7 @@ def late_setpoints(run):
         (late_setpoints, "inconclusive"),
         (old_samples("node == 'i/5'", [0]), "broken"),
         (old_samples("node == 'i/5'", [0] * 9 + [3]), "broken"),
-        (old_samples("node == 'i/5' and round < 300", [4]), "broken"),
+        (old_samples("node == 'i/5' and round < 50", [4]), "broken"),
         (old_samples("node == 'i/1'", [4]), "broken"),
     ],
     ids=["steady", "jitter", "a round", "one way", "quick", "seldom", "long ago", "at the plant"],
@@ -53,10 +53,46 @@ def test_a_slow_way_costs_a_verdict_only_if_the_grid_is_wrong(sound, tmp_path, s
     run = sound.copy(tmp_path / "run")
     spoil(run)
     assert run.judge().status == "held"
-    run.set("plant", "node == 'i/6' and round >= 600", share=lambda old: old + 0.1)
+    run.set("plant", "node == 'i/6' and 300 <= round < 350", share=lambda old: old + 0.1)
     verdict = run.judge()
     assert verdict.promises["agreement"] == status
     assert ("--slowdown" in str(verdict.inconclusive)) == (status == "inconclusive")
+
+
+@pytest.mark.parametrize(("wrong", "status"), [("< 390", "inconclusive"), ("< 410", "broken")])
+def test_the_doubt_ends_once_each_controller_has_had_200_turns(sound, tmp_path, wrong, status):
+    run = sound.copy(tmp_path / "run")
+    late_setpoints(run)
+    run.set("plant", f"node == 'i/6' and 200 <= round {wrong}", share=lambda old: old + 0.1)
+    assert run.judge().promises["agreement"] == status
+
+
+@pytest.mark.parametrize(
+    "change", [event(300, "load", "i/0", scale=1.1), event(299, "pause", "i/0", until=300)]
+)
+def test_and_begins_anew_with_each_change(tmp_path, change):
+    run = calm(tmp_path / "run", change, rounds=720)
+    run.info(hosts=HOSTS)
+    late_setpoints(run)
+    for rounds, status in (("550 <= round < 690", "inconclusive"), ("round > 710", "broken")):
+        run.set("plant", f"node == 'i/6' and {rounds}", share=lambda old: old + 0.1)
+        assert run.judge().promises["agreement"] == status
+
+
+@pytest.mark.parametrize(
+    ("spoil", "promise"),
+    [
+        (lambda run: run.mark(300, "i/5", "i/6", "suspect"), "agreement"),
+        (lambda run: run.set("rounds", "round == 300", status="degraded"), "agreement"),
+        (lambda run: run.set("plant", "round == 300", voltage=1.06), "safe"),
+    ],
+    ids=["a mark", "a status", "an unsafe bus"],
+)
+def test_it_explains_only_a_grid_that_settles_late(sound, tmp_path, spoil, promise):
+    run = sound.copy(tmp_path / "run")
+    old_samples("node == 'i/5'", [4])(run)
+    spoil(run)
+    assert run.judge().promises[promise] == "broken"
 
 
 def test_a_slow_way_casts_no_doubt_on_a_false_isolation(sound, tmp_path):

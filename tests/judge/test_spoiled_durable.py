@@ -45,7 +45,10 @@ def test_and_the_liar_is_not_trusted_meanwhile(run):
     holds(run)
 
 
-def test_an_order_lifts_it(run):
+@pytest.mark.parametrize("full_disk", [False, True])
+def test_an_order_lifts_it(run, full_disk):
+    if full_disk:
+        run.add_event(715, "disk", "holm/2", fault="full")
     run.drop("verdicts", f"{pair('holm/2', 'holm/3')} and round >= 720")
     fails(run, "durable", "rounds until a reinstatement", also=["caught"])
 

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 from judge_rigs import broken, calm, event, island, record
-from judge_spoiling import excuses, fails, holds, pair
+from judge_spoiling import excuses, fails, holds, pair, rows
 
 from gridsieve.control.controller import Controller
 from gridsieve.control.packet import sender_of
@@ -116,6 +116,31 @@ def test_an_isolation_that_meets_a_write_waits_for_two_syncs_and_no_longer(tmp_p
     fails(run, "caught", "rounds until a liar is isolated")
 
 
+def test_in_a_live_run_syncs_too_brief_to_measure_delay_only_the_isolation(tmp_path):
+    """The lie comes after the 20 rounds, and finds a write under way that no record shows."""
+    slow = event(0, "disk", "i/1", fault="slow", delay_ms=60)
+    same = {"isle": with_a_leaf(), "rounds": 200}
+    commits = calm(tmp_path / "calm", slow, **same).read("rounds")
+    commits = commits.query("node == 'i/1' and round < 120")
+    came = int(commits[commits.committed.diff().abs() > 0]["round"].max()) - 6
+    lost = {"at": came - 25, "until": came, "do": "link", "links": [["i/0", "i/1"]], "loss": 1.0}
+    run = calm(tmp_path / "run", lie(came - 25), slow, lost, **same)
+    run.forget(2)
+    run.forget(1)
+    run.info(engine="live")
+    marks = f"{pair('i/1', 'i/0')} and round >= {came}"
+    found = run.read("verdicts").query(marks)
+    assert list(zip(found.verdict, found["round"] - came, strict=True)) == [
+        ("suspect", 1),
+        ("hijacked", 12),
+    ]
+    assert run.judge().promises["caught"] == "held"
+    run.set("verdicts", f"{marks} and verdict == 'suspect'", round=came + 4)
+    assert ("caught", "rounds until a liar is left out") in broken(run.judge())
+    run.set("verdicts", f"{marks} and verdict == 'hijacked'", round=came + 16)
+    assert ("caught", "rounds until a liar is isolated") in broken(run.judge())
+
+
 def test_far_ends_that_outvote_a_node_have_it_marked_faulty_on_perfect_links_too(tmp_path):
     """So on a lossy link that mark does not show that lateness was blamed."""
     run = calm(tmp_path / "run", event(220, "hijack", "i/0", "i/2", attack="spoof", voltage=0.03))
@@ -150,14 +175,101 @@ def test_healthy_coarse_sensors_can_be_as_far_off_the_droop_line_as_a_broken_amm
     assert run.judge().false_alarms == 0
 
 
-def test_a_node_that_had_to_follow_liars_cannot_know_at_once_that_they_are_gone(tmp_path):
-    """Its converter cannot move, so its own share is not the one that `agreement` asks for."""
-    others = [f"i/{at}" for at in range(1, 8)]
-    frozen = event(0, "disk", "i/0", fault="full"), event(150, "load", *others, scale=1.3)
-    honest = world(tmp_path / "honest", *frozen, rounds=520, isle=with_a_leaf())
-    cut = event(500, "cut", "i/0")
-    events = *frozen, mimics(honest, 0, *others), cut
-    misled = world(tmp_path / "misled", *events, rounds=510, isle=with_a_leaf())
-    assert alike_until(honest, misled, 0) == 501
-    assert honest.judge().islands[0].estimate_spread <= 0.005
-    assert "just_inside" in excuses(misled, "range")
+def test_a_voltmeters_error_can_hide_a_dead_ammeter_up_to_the_judges_bound(tmp_path):
+    """The lines carry nothing, so no move of the setpoint would change the share."""
+    sensors = {"resolution_a": 1.0, "resolution_v": 1e-4, "current_noise": 0, "voltage_noise": 0}
+    amperes, droop, error = 50_000 / 380, 0.05, 0.001
+
+    def loaded(name, share, *events):
+        isle = island("i", 4, load_kw=0)
+        isle["buses"] = [{"name": str(at), "rating_kw": 50} for at in range(4)]
+        isle["buses"][2]["load_a"] = share * amperes
+        isle["lines"] = [line | {"ohm": 1e6} for line in isle["lines"]]
+        return world(tmp_path / name, *events, isle=isle, sensors=sensors, rounds=120)
+
+    first = loaded("idle", 0).read("plant").query("node == 'i/2'").iloc[0]
+    gain, half_a_step = first.sensed_voltage / first.voltage, 0.49 / amperes
+    hidden = 0.98 * (gain - 1 + error) / droop  # the other voltmeter is all but as low as may be
+    low = event(0, "sensor", "i/2", sensor="voltage", fault="bias", size=-gain * droop * hidden)
+    healthy = loaded("healthy", half_a_step, low)
+    plant = healthy.read("plant")
+    assert (plant.sensed_voltage / plant.voltage - 1).abs().max() < error
+
+    dead = event(0, "sensor", "i/2", sensor="current", fault="dead")
+    unnoticed = loaded("unnoticed", half_a_step + hidden, dead)
+    assert alike_until(healthy, unnoticed, 2) == 120
+    holds(unnoticed)
+    noticeable = loaded("noticeable", half_a_step + hidden + 0.002, dead)
+    noticeable.write("verdicts", noticeable.read("verdicts").query("verdict != 'faulty'"))
+    fails(noticeable, "caught", "rounds until a sensor is faulty")
+
+
+def two_converters(path, load_kw, **sensors):
+    isle = island("i", 2) | {"lines": [{"from": "0", "to": "1", "ohm": 3.0}]}
+    isle["links"] = [["0", "1"]]
+    isle["buses"][0]["load_kw"], isle["buses"][1]["load_kw"] = load_kw, -load_kw
+    quiet = {"voltage_noise": 0, "current_noise": 0, "voltage_error": 0}
+    return world(path, isle=isle, rounds=220, sensors=quiet | sensors)
+
+
+def test_shares_can_be_a_step_apart_either_way_if_both_sensors_read_in_steps(tmp_path):
+    """A move that closes the gap in one world widens it in the other, and so does any probing."""
+    steps = {"resolution_a": 10.0, "resolution_v": 2.0}  # 0.076 and 0.105 of a share
+    one, other = (two_converters(tmp_path / str(kw), kw, **steps) for kw in (2.05, -2.05))
+    assert alike_until(one, other, 0) == alike_until(one, other, 1) == 220
+    for run, sign in ((one, 1), (other, -1)):
+        first, second = run.read("plant").query("round == 219").share
+        assert 0.073 < sign * (first - second) < 0.076
+        holds(run)
+    one.set("plant", "node == 'i/0'", share=lambda share: share + 0.013)
+    fails(one, "agreement", "true shares apart")
+
+
+def test_but_not_if_the_voltmeters_tell_the_two_apart(tmp_path):
+    one, other = (two_converters(tmp_path / str(kw), kw, resolution_a=10.0) for kw in (2.05, -2.05))
+    assert alike_until(one, other, 0) == 0
+    one.write("plant", one.read("plant").assign(share=[0.02, -0.02] * 220))
+    fails(one, "agreement", "true shares apart")
+
+
+CHAIN = 4  # healthy nodes in a row, of which the last is linked to the others
+
+
+@pytest.fixture(scope="module")
+def misled(tmp_path_factory):
+    """In one world the others' messages are 10 rounds late from round 500, which is no fault.
+
+    In the other they are a majority of liars, who are cut off then. The chain's converters cannot
+    move, so their own shares are not the ones that `agreement` asks for.
+    """
+    path, isle = tmp_path_factory.mktemp("misled"), island("i", 11)
+    chain, others = ([f"i/{at}" for at in range(*ends)] for ends in ((CHAIN,), (CHAIN, 11)))
+    isle["links"] = [pair for pair in isle["links"] if min(map(int, pair)) >= CHAIN]
+    isle["links"] += [[str(at), str(at + 1)] for at in range(CHAIN)]
+    frozen = event(0, "disk", *chain, fault="full"), event(150, "load", *others, scale=1.3)
+    link = {"at": 500, "do": "link", "links": [[chain[-1], others[0]]]}
+    same = {"isle": isle, "rounds": 560}
+    honest = world(path / "honest", *frozen, link | {"delay_ms": 100}, **same)
+    run = world(path / "misled", *frozen, mimics(honest, 0, *others), link | {"loss": 1.0}, **same)
+    run.honest = honest
+    return run
+
+
+@pytest.mark.parametrize("hops", range(CHAIN))
+def test_a_node_that_had_to_follow_liars_learns_that_they_are_gone_a_hop_a_round(
+    misled, tmp_path, hops
+):
+    node, known = CHAIN - 1 - hops, 511 + hops
+    assert alike_until(misled.honest, misled, node) >= known
+    assert misled.honest.judge().islands[0].estimate_spread <= 0.005
+    run = misled.copy(tmp_path / "run")
+    sensed = run.read("plant").query("node == 'i/0' and round == 499").iloc[0]
+    run.set("rounds", "round >= 500", est_share=sensed.sensed_share)
+    run.set("rounds", rows(f"i/{node}", known - 1), est_share=0.9)
+    assert "just_inside" in excuses(run, "range")
+    run.set("rounds", rows(f"i/{node}", known), est_share=0.9)
+    fails(run, "range", "share estimate outside the range")
+
+
+def test_the_controller_is_back_in_range_by_then(misled):
+    assert misled.judge().promises["range"] == "held"

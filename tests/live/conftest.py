@@ -33,8 +33,9 @@ class Mishaps:
 
     def __init__(self, library, folder):
         self._library = library
-        self._flags = {name: folder / name for name in ("CUT", "LOSSY", "SLOW_DISK", "BAD_DISK")}
-        self.cut, self.lossy, self.slow_disk, self.bad_disk = self._flags.values()
+        names = "CUT", "LOSSY", "SLOW_WAY", "SLOW_DISK", "BAD_DISK"
+        self._flags = {name: folder / name for name in names}
+        self.cut, self.lossy, self.slow_way, self.slow_disk, self.bad_disk = self._flags.values()
 
     def env(self) -> dict:
         return {name: str(path) for name, path in self._flags.items()} | {

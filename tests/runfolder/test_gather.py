@@ -130,7 +130,7 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
         (23, "isle/a", "isle/b", "hijacked", 'a "lie"\n', 23),
     ]
     assert rows(tmp_path, "left_out") == [(24, *NODES, True)]
-    assert rows(tmp_path, "claims") == [(6, "isle/b", "isle/a", 0, None, None, None, None)]
+    assert rows(tmp_path, "claims") == [(6, "isle/b", "isle/a", 0, *[None] * 6)]
     assert rows(tmp_path, "lies") == [(0, "isle/b", "isle/a", 6, 22)]
     assert rows(tmp_path, "scores") == [
         (21, *NODES, "doubt", 0.1),

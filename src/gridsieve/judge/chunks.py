@@ -30,6 +30,7 @@ CELLS = 1 << 16  # rounds times buses in one chunk
 _AT_LIMIT = 1e-6
 _ROUND_COLUMNS = ("est_voltage", "est_share", "setpoint", "committed", "heard", "late_ms")
 _PLANT_COLUMNS = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
+_OPTIONAL = {"claims": ("honest_voltage", "honest_share")}
 
 
 class Chunk:
@@ -188,7 +189,7 @@ def read(setting: Setting, damage: list[str]) -> Iterator[Chunk]:
         "claims": (("event",), nodes | {"to": graph.index}),
     }
     cursors = {
-        table: Cursor(case.folder, case.groups.get(table, []), *columns)
+        table: Cursor(case.folder, case.groups.get(table, []), *columns, _OPTIONAL.get(table, ()))
         for table, columns in wanted.items()
     }
     held = np.full((1, graph.edges), TRUSTED, np.int8)

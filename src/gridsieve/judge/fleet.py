@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from gridsieve.errors import InputError
-from gridsieve.judge import case, gate, hosts, measured, steering
+from gridsieve.judge import case, gate, hosts, measured
 from gridsieve.judge import outside as outside_file
 from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import IslandOutcome, judge_island
@@ -201,19 +201,17 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
     for promise, finding in outcome.findings.items():
         grave = outcome.grave[promise]
         seen = earliest([*finding.violations, *grave])
-        held_up = outcome.held_up if promise in steering.PROMISES else set()
         finding.violations = [
-            one
-            for one in ([] if damaged else seen)
-            if (one.round < doubtful and one.round not in held_up) or one in grave
+            one for one in ([] if damaged else seen) if one.round < doubtful or one in grave
         ]
         if not finding.violations:
+            seen = earliest([*seen, *outcome.held_up[promise]])
             finding.violation_count = finding.unattacked_count = 0
             if is_open or outcome.problems or seen:
                 finding.status = "inconclusive"
             doubts += [
                 f"{promise} failed at {one.node or one.island} in round {one.round},"
-                f" but {_SLOW_WAY if one.round in held_up else _GAP} may explain that: {one.words}"
+                f" but {_SLOW_WAY if one.excuse else _GAP} may explain that: {one.words}"
                 for one in seen[: not damaged]
             ]
         outcome.verdict.promises[promise] = finding.status

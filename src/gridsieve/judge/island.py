@@ -16,7 +16,6 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.steering import Steering
 from gridsieve.judge.verdict import (
     Incident,
     IslandVerdict,
@@ -33,8 +32,8 @@ class IslandOutcome:
     verdict: IslandVerdict
     findings: dict[str, PromiseFinding]  # by promise
     grave: dict[str, list[Violation]]
+    held_up: dict[str, list[Violation]]
     first_gap: int  # the first round from which rows are missing for no known reason
-    held_up: set[int]  # the rounds in which a slow way to the plant may explain a wrong grid
     turnout: Turnout
     liars: list[Liar]
     idle_hijacks: list[CaseHit]
@@ -48,14 +47,14 @@ class IslandOutcome:
 
 def judge_island(case: Case) -> IslandOutcome:
     setting = Setting(case)
-    attendance, coverage, steering = Attendance(setting), Coverage(), Steering(setting)
+    attendance, coverage = Attendance(setting), Coverage()
     within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
     damage: list[str] = []
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, damage):
-            for reader in (attendance, coverage, steering, *checks):
+            for reader in (attendance, coverage, *checks):
                 reader.see(chunk)
         caught.close()
         durable.close(damage)
@@ -90,8 +89,8 @@ def judge_island(case: Case) -> IslandOutcome:
         verdict=verdict,
         findings=findings,
         grave={check.promise: check.ledger.grave for check in checks},
+        held_up={check.promise: check.ledger.held_up for check in checks},
         first_gap=attendance.first_gap,
-        held_up=steering.held_up,
         turnout=attendance.turnout,
         liars=liars,
         idle_hijacks=caught.liars.idle(),

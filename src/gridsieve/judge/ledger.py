@@ -10,6 +10,7 @@ import numpy as np
 from gridsieve.judge import assumptions
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.steering import SLOW_WAY
 from gridsieve.judge.terms import NEVER, Array
 from gridsieve.judge.verdict import Margin, PromiseFinding, Violation
 
@@ -50,6 +51,7 @@ class Ledger:
         self.exercised = False
         self.finding = PromiseFinding(status="not_exercised")
         self.grave: list[Violation] = []
+        self.held_up: list[Violation] = []  # that a slow way to the plant may explain
         self._promise = promise
         self._setting = setting
         self._firsts: dict[object, int] = {}  # only each kind's first is put into words
@@ -83,7 +85,9 @@ class Ledger:
             culprit=culprit,
             excuse=excuse,
         )
-        if excuse:
+        if excuse == SLOW_WAY:
+            self.held_up = earliest([*self.held_up, violation])
+        elif excuse:
             finding.excused = earliest([*finding.excused, violation])
         else:
             finding.violations = earliest([*finding.violations, violation])
@@ -177,7 +181,7 @@ class Ledger:
 
     def _count(self, round: int, excuse: str, times: int) -> None:
         if excuse:
-            self.finding.excused_count += times
+            self.finding.excused_count += times * (excuse != SLOW_WAY)
         else:
             self.finding.violation_count += times
             self.finding.unattacked_count += times * (not self._attacked(round))

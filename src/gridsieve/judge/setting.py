@@ -20,11 +20,6 @@ class Setting:
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
         self.start_up = START_UP * case.live
-        # The steps of voltage and share, where noise is too faint to show what lies between two.
-        sensors = case.settings.sensors
-        noises = sensors.voltage_noise, sensors.current_noise
-        steps = zip(sensors.steps(case.island), noises, strict=True)
-        self.blind_steps = [step * (noise <= step / 2) for step, noise in steps]
         attacks = (hit.start for hit in case.hits if hit.event.kind.compromises)
         self.first_attack = min(attacks, default=NEVER)
 

@@ -2,7 +2,8 @@
 
 A real controller sits at its converter, and steers in every round. One on another host steers once
 in each round trip, so the grid settles later. That is the simulator's doing. It excuses nothing,
-and a grid that is right nonetheless is right. But a grid that is wrong then proves nothing.
+and a grid that is right nonetheless is right. But a wrong grid proves nothing until each
+controller has had as many turns as the promise gives it rounds.
 """
 
 import numpy as np
@@ -10,22 +11,32 @@ import numpy as np
 from gridsieve.judge import hosts, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import QUIET
+from gridsieve.judge.terms import CALM, QUIET, Array
 
-PROMISES = ("agreement", "safe")  # that ask something of the grid
+SLOW_WAY = "slow_way"  # booked like an excuse, and then given as a doubt
 _MOST_LATE = QUIET // 4  # a way that costs one round in each round trip is late twice as often
 
 
 class Steering:
+    held_up: Array  # the rounds of the last chunk in which a wrong grid proves nothing
+
     def __init__(self, setting: Setting) -> None:
-        self.held_up: set[int] = set()  # the rounds in which a wrong grid proves nothing
         remote = hosts.remote_nodes(setting.case.run, setting.case.island.name)
         self._remote = np.isin(setting.graph.names, remote)
 
     def see(self, chunk: Chunk) -> None:
-        if self._remote.any():
-            late = chunk.sample_age > 0
-            late[1:] |= np.abs(chunk.followed[1:] - chunk.setpoint[:-1]) > 0
-            late &= self._remote & chunk.active & chunk.honest
-            slow = windows.count(late, QUIET).max(axis=1) > _MOST_LATE
-            self.held_up.update(chunk.rounds[chunk.new][slow[chunk.new]].tolist())
+        self.held_up = np.zeros(len(chunk.rounds), bool)
+        if not self._remote.any():
+            return
+        given = windows.previous(chunk.setpoint, np.nan)
+        late = (chunk.sample_age > 0) | (np.abs(chunk.followed - given) > 0)
+        late &= self._remote & chunk.active & chunk.honest
+        # It has a turn when its sample shows the converter at the setpoint that it last gave.
+        sampled = np.arange(len(late))[:, None] - np.nan_to_num(chunk.sample_age).astype(int)
+        shown = np.take_along_axis(chunk.followed, sampled.clip(0, len(late) - 1), axis=0)
+        changed = chunk.since(chunk.setting.timeline.marks) == 0
+        changed |= (chunk.loads.moved(1) > 0) & (chunk.loads.stir > CALM)
+        unchanged = np.broadcast_to(~changed[:, None], late.shape)
+        turns = chunk.accrued("turns", ~(np.abs(shown - given) > 0), unchanged)
+        slow = windows.count(late, QUIET) > _MOST_LATE
+        self.held_up = np.asarray((slow & (turns < QUIET)).any(axis=1))

@@ -92,17 +92,21 @@ class Cursor:
         groups: list[Group],
         numbers: Sequence[str],
         words: Mapping[str, Mapping[str, int]],
+        optional: Sequence[str] = (),
     ) -> None:
-        """``words`` gives each text column's codes. The first picks the island's rows."""
+        """``words`` gives each text column's codes. The first picks the island's rows.
+
+        The ``optional`` numbers are NaN in a file that is older than they are.
+        """
         self.problems: list[str] = []
         self._folder = folder
         self._waiting = sorted(groups, reverse=True)
         self._loaded: list[tuple[Group, Rows]] = []
-        self._numbers = numbers
+        self._numbers, self._optional = numbers, optional
         self._words = words
         self._file: tuple[Path, pq.ParquetFile] | None = None
         self._none = {name: np.empty(0, np.int32) for name in ("round", *words)} | {
-            name: np.empty(0) for name in numbers
+            name: np.empty(0) for name in (*numbers, *optional)
         }
 
     def between(self, start: int, stop: int) -> Rows:
@@ -128,6 +132,9 @@ class Cursor:
         table = self._file[1].read_row_group(group.number, list(self._none), use_threads=False)
         rows = {name: _codes(table.column(name), codes) for name, codes in self._words.items()}
         rows |= {name: _numbers(table.column(name)) for name in ("round", *self._numbers)}
+        for name in self._optional:
+            known = name in table.column_names
+            rows[name] = _numbers(table.column(name)) if known else np.full(len(table), np.nan)
         rows["round"] = np.fmin(np.fmax(rows["round"], -1), NEVER).astype(np.int32)
         return _select(rows, rows[next(iter(self._words))] != UNKNOWN)
 

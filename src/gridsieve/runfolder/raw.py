@@ -30,7 +30,9 @@ PLANT_COLUMNS: Final = ("voltage", "share", "sensed_voltage", "sensed_share", "s
 # Where a datagram has sensed_voltage, sensed_share, est_voltage and est_share.
 CLAIM_START: Final = 8
 CLAIM: Final = Struct("16s16s")
-CLAIM_ROW: Final = Struct("<qHHi?32s")  # round, liar, to, event, whether it has values, and those
+# Round, liar, to, event, whether it has values, those, and the honest datagram's two estimates.
+CLAIM_ROW: Final = Struct("<qHHi?32s16s")
+_UNKNOWN: Final = b"\xff" * (CLAIM_START + CLAIM.size)  # not numbers
 _pack_mark: Final = Struct("<d").pack
 _append: Final = memory.append
 
@@ -128,12 +130,15 @@ class Notes:
         """The first of an event's lies to a neighbor was ``sent``, or was ``delivered``."""
         self._add([round, liar, to, stage, event])
 
-    def claim(self, round: int, liar: int, to: int, event: int, datagram: bytes) -> None:
+    def claim(
+        self, round: int, liar: int, to: int, event: int, datagram: bytes, honest: bytes = b""
+    ) -> None:
         """The values in a datagram that carries a lie. They need not be numbers."""
-        row = CLAIM_ROW.pack(round, liar, to, event, False, b"")
+        true = CLAIM.unpack_from(honest + _UNKNOWN, CLAIM_START)[1]
+        row = CLAIM_ROW.pack(round, liar, to, event, False, b"", true)
         if len(datagram) >= CLAIM_START + CLAIM.size:
             values = b"".join(CLAIM.unpack_from(datagram, CLAIM_START))
-            row = CLAIM_ROW.pack(round, liar, to, event, True, values)
+            row = CLAIM_ROW.pack(round, liar, to, event, True, values, true)
         self._write(f"\n#{round},{row.hex()}".encode())
 
     def score(self, round: int, observer: int, subject: int, name: str, value: float) -> None:

@@ -30,13 +30,14 @@ _FILE_BLOCKS = 8  # a writer keeps 8 KiB for each row group until its file is cl
 
 _VALUES = ("est_voltage", "est_share", "asked_share", "setpoint", "committed", "late_ms")
 _CLAIMED = ("sensed_voltage", "sensed_share", "est_voltage", "est_share")
+_HONEST = ("honest_voltage", "honest_share")
 _ROW = np.dtype(
     [("round", "<u4"), ("heard", "<u2"), ("sample_age", "u1"), ("status", "u1")]
     + [(name, "<f8") for name in _VALUES]
 )
 _CLAIM = np.dtype(
     [("round", "<i8"), ("node", "<u2"), ("to", "<u2"), ("event", "<i4"), ("whole", "?")]
-    + [(name, "<f8") for name in _CLAIMED]
+    + [(name, "<f8") for name in (*_CLAIMED, *_HONEST)]
 )
 _COUNTING = ("left_out", "counted")  # said of any node of the island, and no verdicts
 _CLAIM_LINE = re.compile(rb"\n#\d+,(.*)")
@@ -55,7 +56,12 @@ _COLUMNS: dict[str, dict[str, pa.DataType]] = {
     },
     "plant": {"node": _TEXT, **dict.fromkeys(PLANT_COLUMNS, _FLOAT)},
     "buses": {"bus": _TEXT, "voltage": _FLOAT},
-    "claims": {"node": _TEXT, "to": _TEXT, "event": pa.int64(), **dict.fromkeys(_CLAIMED, _FLOAT)},
+    "claims": {
+        "node": _TEXT,
+        "to": _TEXT,
+        "event": pa.int64(),
+        **dict.fromkeys([*_CLAIMED, *_HONEST], _FLOAT),
+    },
     "scores": {"observer": _TEXT, "subject": _TEXT, "name": _TEXT, "value": _FLOAT},
 }
 _SCHEMAS = {name: pa.schema({"round": pa.int64(), **rest}) for name, rest in _COLUMNS.items()}
@@ -206,7 +212,9 @@ class IslandTables:
             start = end
 
     def _write_claims(self, notes: bytes, end: int) -> None:
-        found = bytes.fromhex(b"".join(_CLAIM_LINE.findall(notes)).decode())
+        # An older log's rows end before the honest estimates, and all ones is a NaN.
+        lines = (line.ljust(2 * _CLAIM.itemsize, b"f") for line in _CLAIM_LINE.findall(notes))
+        found = bytes.fromhex(b"".join(lines).decode())
         claims = np.frombuffer(self._pending_claims + found, _CLAIM)
         self._pending_claims = claims[claims["round"] >= end].tobytes()
         claims = claims[claims["round"] < end]
@@ -217,6 +225,7 @@ class IslandTables:
             words(claims["to"], self._nodes),
             numbers(claims["event"].astype(np.int64)),
             *(numbers(claims[name], ~claims["whole"]) for name in _CLAIMED),
+            *(numbers(claims[name], np.isnan(claims[name])) for name in _HONEST),
         )
 
     def _write_notes(self, text: bytes, end: int) -> None:

@@ -267,7 +267,7 @@ class Node:
             if before == 0:
                 self._notes.lie(round, place, neighbors[slot], "sent", event)
             if datagram != honest[slot]:  # else it only marks a driven converter
-                self._notes.claim(round, place, neighbors[slot], event, datagram)
+                self._notes.claim(round, place, neighbors[slot], event, datagram, honest[slot])
         for event, slot in self._weather.lies:
             if (event, slot) not in self._delivered:
                 self._delivered.add((event, slot))

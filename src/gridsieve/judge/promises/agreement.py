@@ -1,5 +1,7 @@
 """Promise 2: in a quiet island connected healthy nodes agree, and the grid is right."""
 
+from itertools import chain
+
 import numpy as np
 
 from gridsieve.judge import assumptions, windows
@@ -10,6 +12,7 @@ from gridsieve.judge.ledger import Describe, Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.settling import Stopwatch
+from gridsieve.judge.steering import SLOW_WAY, Steering
 from gridsieve.judge.terms import (
     CALM,
     FAULTY,
@@ -41,6 +44,21 @@ def above_lowest(chunk: Chunk, estimates: Array) -> Array:
     return above
 
 
+def _blind_steps(setting: Setting) -> tuple[float, float]:
+    """The steps of voltage and share within which the truth cannot be known.
+
+    A rig's records hold only readings. Elsewhere the droop line gives either value from the other,
+    and noise of over half a step shows what lies between two.
+    """
+    settings, island = setting.case.settings, setting.case.island
+    voltage, share = settings.sensors.steps(island)
+    if settings.rig:
+        return voltage, share
+    blind = settings.sensors.voltage_noise <= voltage / 2
+    blind &= settings.sensors.current_noise <= share / 2
+    return 0.0, blind * min(share, voltage / island.droop)
+
+
 class Agreement(Check):
     promise = "agreement"
 
@@ -48,15 +66,16 @@ class Agreement(Check):
         super().__init__(setting)
         self.stopwatch = Stopwatch(setting)
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
-        sensors = setting.case.settings.sensors
-        # No controller can steer the truth finer than its sensors read. Estimates can still agree.
-        voltage_step, share_step = setting.blind_steps
-        self._mean_limit = max(MEAN_VOLTAGE_LIMIT, sensors.voltage_error + voltage_step / 2)
-        self._share_limit = 2 * sensors.current_error + max(SHARE_BASE_LIMIT, share_step)
+        self._steering = Steering(setting)
+        voltage_step, share_step = _blind_steps(setting)
+        self._mean_limit = max(MEAN_VOLTAGE_LIMIT, voltage_step / 2)
+        self._share_limit = max(SHARE_BASE_LIMIT, share_step)
+        self._share_limit += 2 * setting.case.settings.sensors.current_error
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
 
     def see(self, chunk: Chunk) -> None:
+        self._steering.see(chunk)
         voltage = self._estimates(chunk, "voltage", chunk.est_voltage)
         share = self._estimates(chunk, "share", chunk.est_share)
         whole = self.timeline.whole[chunk.stretch]
@@ -179,6 +198,7 @@ class Agreement(Check):
         if worst >= 0:
             self.worst[figure] = finite(worst)
         widened = _widened(chunk, limit), "pu"
+        exceptions = chain(exceptions, [(SLOW_WAY, self._steering.held_up)])
         self.ledger.gauge(chunk, clause, judged, widened, describe, exceptions)
         # Moving loads can widen a tolerance until anything passes, which tests nothing.
         tested = assumptions.inside(chunk, self.promise) & (chunk.loads.stir <= CALM)

@@ -169,16 +169,23 @@ class Caught(Check):
         promised = SHARE_OFF + _PER_DROOP_ERROR * settings.converters.droop_error
         return max(promised, unhidable * (2 * voltmeter + ammeter + noise) / droop)
 
-    def _idle(self, event: Event) -> float:
-        """Up to this share, a dead ammeter gives the samples of a healthy one on an idle converter.
+    def _looks_idle(self, chunk: Chunk, node: int, event: Event) -> Array | bool:
+        """When a dead ammeter gives the samples of a healthy one on an all but idle converter.
 
         Any other sensor shows that it is dead by repeating itself, and so does one whose noise
-        is over half a step.
+        is over half a step. The droop line shows the share, but through the voltmeter's error.
         """
-        case, step = self.setting.case, self.setting.blind_steps[1]
-        if event.sensor == "voltage" or (case.settings.sensors.current_noise and not step):
-            return -math.inf
-        return step / 2 + case.settings.sensors.voltage_error / case.island.droop
+        case, sensors = self.setting.case, self.setting.case.settings.sensors
+        step = sensors.resolution_a * case.island.volts / (1000 * case.island.base_kw[node])
+        if event.sensor == "voltage" or sensors.current_noise > step / 2:
+            return False
+        error = np.nan_to_num(chunk.sensed_voltage[:, node] - chunk.voltage[:, node])
+        steady = np.convolve(error, np.ones(PHYSICS))[: len(error)]
+        steady /= np.minimum(chunk.rounds + 1, PHYSICS)
+        share, droop = chunk.share[:, node], case.island.droop
+        shown = np.abs(share - steady / droop) - sensors.voltage_error / droop
+        result: Array = np.minimum(np.abs(share), shown) <= step / 2
+        return result
 
     def _far_off(self, chunk: Chunk, *, unhidable: bool) -> Array:
         """The edges whose subject is honest, and has a sensor dead or far off."""
@@ -196,7 +203,7 @@ class Caught(Check):
             far = (error > limit) | (large and event.fault == "bias") & (error > limit / 2)
             far |= large and event.fault == "noise"
             if event.fault == "dead":
-                far |= ~(error <= self._idle(event))
+                far |= np.logical_not(self._looks_idle(chunk, node, event))
             off[:, node] |= far & (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
         result: Array = (off & chunk.honest)[:, self.graph.subject]
         return result

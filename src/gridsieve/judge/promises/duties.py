@@ -16,9 +16,9 @@ import numpy as np
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.liars import Hijack, Told
-from gridsieve.judge.promises.agreement import ESTIMATE_LIMIT
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import (
+    CONNECTS_DELAY,
     HIJACKED,
     LEFT_OUT,
     NEVER,
@@ -123,6 +123,7 @@ class Duties:
         if wait.start >= min(wait.until, self._timeline.rounds):
             return
         timeline, observer = self._timeline, self._setting.graph.observer[wait.edge]
+        ends = [observer, self._setting.graph.subject[wait.edge]]
         disk, key = timeline.disk[:, observer], f"lie in hand {len(self.all)}"
 
         def clock(writes: bool, chunk: Chunk) -> Time:
@@ -132,9 +133,13 @@ class Duties:
             if writes:  # two syncs, as one may be under way already
                 ticks &= np.isfinite(disk[chunk.stretch])
                 needed += np.ceil(2 * self._worst(timeline.sync[:, observer], wait.start, chunk))
-            return Time(ticks, limit, chunk.accrued(f"{key} {writes}", ticks, read) > needed)
+                counts = ticks
+            else:  # a lie is on its way while an end skips, and between hosts for longer
+                counts = ticks & chunk.present[:, ends].all(axis=1)
+                needed += CONNECTS_DELAY * (len(self._setting.case.run.hosts) > 1)
+            return Time(ticks, limit, chunk.accrued(f"{key} {writes}", counts, read) > needed)
 
-        if disk[timeline.during(wait.start - 1, wait.until - 1)].any():
+        if self._setting.case.live or disk[timeline.during(wait.start - 1, wait.until - 1)].any():
             self._add(
                 _LEFT_OUT, counted, replace(wait, wanted=LEFT_OUT, clock=partial(clock, False))
             )
@@ -264,25 +269,18 @@ def _within(ticks: _Ticks, limit: int) -> Clock:
 
 
 def _far_off(hijack: Hijack, chunk: Chunk) -> Array:
-    """The rounds in which a forgery is far from what its node could honestly have sent.
+    """The rounds in which a forgery is far from what its node would honestly have sent.
 
-    A recorded voltage estimate can briefly trail the one that is sent, which follows the true mean.
-    While it does, a brief forgery must be far from that too.
+    Where that is not on record, the estimate that the node reported stands for it.
     """
-    hit, node, off = hijack.hit, hijack.node, np.zeros(len(chunk.rounds), bool)
+    hit, node, claims = hijack.hit, hijack.node, chunk.claims
+    off = np.zeros(len(chunk.rounds), bool)
+    for what, limit in (("voltage", VOLTAGE_OFF), ("share", SHARE_OFF)):
+        if (forged := getattr(hit.event, what)) is not None:
+            reported, honest = getattr(chunk, f"est_{what}")[:, node], claims[f"honest_{what}"]
+            own, known = reported.copy(), (claims["node"] == node) & ~np.isnan(honest)
+            own[claims["round"][known] - chunk.first] = honest[known]
+            own = np.where(np.isnan(reported), getattr(chunk, what)[:, node], own)  # it is joining
+            off |= np.abs(forged - own) > limit
     since = hit.first_lie or hit.start
-
-    def apart(forged: float, estimate: Array, truth: Array) -> Array:
-        own = estimate[:, node]  # none while joining
-        result: Array = np.abs(forged - np.where(np.isnan(own), truth[:, node], own))
-        return result
-
-    if (voltage := hit.event.voltage) is not None:
-        off |= apart(voltage, chunk.est_voltage, chunk.voltage) > VOLTAGE_OFF
-        if hit.until - since <= PHYSICS:
-            mean = chunk.voltage[:, chunk.setting.grid.is_converter].mean(axis=1)
-            trails = np.abs(chunk.est_voltage[:, node] - mean) > ESTIMATE_LIMIT
-            off &= ~trails | (np.abs(voltage - mean) > VOLTAGE_OFF)
-    if (share := hit.event.share) is not None:
-        off |= apart(share, chunk.est_share, chunk.share) > SHARE_OFF
     return off & (chunk.rounds >= since) & (chunk.rounds < min(hit.until, hijack.cleaned))

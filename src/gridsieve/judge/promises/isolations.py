@@ -124,7 +124,7 @@ class Isolations:
         cleaned = np.logical_or.accumulate(~honest) & honest
         ordered = cleaned[:, graph.observer] | cleaned[:, graph.subject]
         clean = (ordered & honest[:, graph.subject])[chunk.stretch]
-        able = chunk.honest & chunk.active & (self._timeline.disk[chunk.stretch] == 0)
+        able = chunk.honest & chunk.active
         overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
         for edge in np.flatnonzero(overdue.any(axis=0)).tolist():
             for start, until in self._spells[edge]:

@@ -37,24 +37,38 @@ def _outside(estimates: Array, low: Array, high: Array) -> Array:
 
 
 def _news(setting: Setting) -> Array:
-    """By stretch: the round by which every node can know that the assumptions have returned.
+    """By stretch and node: the round by which it can know that the assumptions have returned."""
+    timeline = setting.timeline
+    known = np.zeros(timeline.healthy.shape, int)
+    for stretch in np.flatnonzero(setting.inside & ~windows.previous(setting.inside, True)):
+        grace = _travel(setting, int(stretch)) + TIMELY * setting.case.live
+        known[stretch] = timeline.starts[stretch] + np.minimum(grace, MENDING)
+    return np.maximum.accumulate(known)
 
-    An order reaches all at once. Any other news goes from link to link, and silence is none
-    until it has lasted for longer than a delay may.
+
+def _travel(setting: Setting, stretch: int) -> Array:
+    """The rounds until each node can have heard of all that changed as this stretch began.
+
+    An order reaches all at once. Other news goes from healthy node to healthy node, and silence
+    is none until it has lasted for longer than a delay may.
     """
     timeline, graph = setting.timeline, setting.graph
-    connects, hops = timeline.connects, min(graph.size - 1, HOPS)
-    flights = np.sort(timeline.flight * connects, axis=1)[:, graph.edges - hops :].sum(axis=1)
-    travel = hops + flights + tries((timeline.loss * connects).max(axis=1, initial=0))
-    silenced = (windows.previous(connects, False) & ~connects).any(axis=1)
-    told = np.isin(timeline.starts, np.concatenate(setting.faults.reinstated))
-    told &= (windows.previous(connects, False) == connects).all(axis=1)
-    told &= (windows.previous(timeline.sensing, True) == timeline.sensing).all(axis=1)
-    grace = np.where(told, 0, travel + TIMELY * silenced) + TIMELY * setting.case.live
-    grace = np.minimum(grace, NOTICE + flights).clip(max=MENDING)
-    returns = setting.inside & ~windows.previous(setting.inside, True)
-    known: Array = np.maximum.accumulate((timeline.starts + grace) * returns)
-    return known
+    before, now = timeline.connects[stretch - 1], timeline.connects[stretch]
+    places = timeline.sensing[stretch - 1] != timeline.sensing[stretch]
+    places[graph.observer[before != now]] = True
+    places &= timeline.healthy[stretch]
+    flight = timeline.flight[stretch] * (before | now)
+    hop = np.where(timeline.bonds[stretch], 1.0 + flight, np.inf)
+    ways = np.where(np.eye(graph.size, dtype=bool)[places], 0.0, np.inf)
+    for _ in range(HOPS):
+        ways = np.minimum(ways, graph.by_observer(np.minimum, ways[:, graph.subject] + hop, np.inf))
+    ways = np.minimum(ways, HOPS + np.sort(flight)[-HOPS:].sum())
+    first = np.where(before & ~now, TIMELY, flight * (before != now))  # at the place itself
+    ways += graph.by_observer(np.maximum, first[None], 0)[0, places, None]
+    ways += tries((timeline.loss[stretch] * now).max(initial=0))
+    pieces = graph.pieces(now[None])[0]
+    result: Array = (ways * (pieces[places, None] == pieces)).max(axis=0, initial=0)
+    return result
 
 
 class Range(Check):
@@ -111,7 +125,7 @@ class Range(Check):
     def _exceptions(
         self, chunk: Chunk, what: str, estimates: Array, low: Array, high: Array
     ) -> Exceptions:
-        yield "just_inside", chunk.rounds < self._news[chunk.stretch]
+        yield "just_inside", chunk.rounds[:, None] < self._news[chunk.stretch]
         if what != "voltage":
             return
         # With a compromised node about, one that lacks a majority may lean toward nominal.

@@ -1,0 +1,16 @@
+# Coarse ammeters part the true shares, and inexact voltmeters leave the mean off
+
+**Open.** A model that audited the judge found it. `agreement` allowed a step of the ammeter in the shares, and `voltage_error` plus half a step in the mean, so such runs were called `held`.
+
+I tried to show that forced by two worlds. It is only if both sensors read in steps. Otherwise the droop line gives each value from the other, and the worlds differ in their first sample.
+A controller could also calibrate its voltmeter at the edge of an ammeter's step while it starts. So the rest was taken back, and the law does neither.
+
+| sensors, on 4 to 12 generated nodes with no fault | broken, of 24 runs |
+|---|---|
+| steps of 1 A | 0 |
+| steps of 2 A | 15 |
+| steps of 4 A | 23 |
+| a `voltage_error` of 0.02 | 2 |
+
+By arithmetic, the droop line alone is not enough at the default data sheet: a `voltage_error` of 0.001 is 0.02 of a share either way. The calibration was not tried.
+The xfail is `test_one_coarse_sensor_beside_a_fine_one_leaves_the_grid_right`. A rig keeps its steps, since its records hold only readings.
