@@ -17,6 +17,7 @@ _NUMBERS = {
     ",": re.compile(r"[+-]?(?:(?:[1-9]\d{0,2}(?:[. ']\d{3})+|\d+)(?:,\d*)?|,\d+)(?:e[+-]?\d+)?"),
 }
 _UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
+_HUMP = re.compile(r"(?<=[a-z]{2})(?=k[WV]|(?!(?<=k)[WV])[A-Z])")
 _TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
 
 
@@ -52,6 +53,11 @@ def listed(words: Sequence[str]) -> str:
 def tidy(cell: str) -> str:
     text = cell.strip().translate(_TYPOGRAPHY).casefold()
     return text.replace("\N{GREEK SMALL LETTER OMEGA}", "ohm")
+
+
+def spaced(heading: str) -> str:
+    """A tidy heading with a space between its words, as for ``PowerMW`` or ``time_s``."""
+    return tidy(_HUMP.sub(" ", heading)).replace("_", " ")
 
 
 def without_index_name(headings: list[str]) -> list[str]:

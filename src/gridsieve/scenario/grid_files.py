@@ -331,10 +331,9 @@ class GridFiles:
         pandapower keeps them in a table of their own, beside that of the lines.
         """
         own, file = Path(lines.source.file), lines.source.switches
-        indexed = "" in lines.table.headings
         if file is None:
             file = str(own.with_name(own.name.replace("line", "switch")))
-            if not indexed or Path(file) == own or not os.path.isfile(self._base / file):
+            if Path(file) == own or not os.path.isfile(self._base / file):
                 return set(), []
         if not file:
             return set(), []
@@ -348,13 +347,17 @@ class GridFiles:
                 raise
             lines.table.note(f"{file} is not read, as it is no table of pandapower's switches")
             return set(), []
-        index = lines.table.texts(lines.table.column("")) if indexed else range(lines.table.rows)
-        rows = {str(name): row for row, name in enumerate(index)}
+        rows = {label: row for row, label in enumerate(lines.table.labels())}
         opened, couplers = set(), []
         for row in range(sheet.table.rows):
             bus, element, kind = (sheet.text(row, key) for key in ("bus", "element", "et"))
             place, closed = sheet.table.at(row), sheet.is_on(row, "closed")
             if kind == "l" and not closed:
+                if not rows:
+                    raise lines.table.place.error(
+                        f"{file} opens lines by their index, which this table lacks; save it with "
+                        'its index, or give switches = "" beside its name to leave them closed'
+                    )
                 opened.add(rows[place.choose("line", element, rows)])
             elif kind == "b" and closed and bus in names and element in names:
                 couplers.append((place, Line(start=bus, end=element, ohm=_COUPLER_OHM)))

@@ -7,12 +7,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.scenario import limits
-from gridsieve.scenario.cells import KW_IN, tidy
+from gridsieve.scenario.cells import KW_IN, spaced
 from gridsieve.scenario.model import Profile
 from gridsieve.scenario.place import shown
 from gridsieve.scenario.table import Table
 
-_STATED_UNIT = re.compile(r"%|(?<![^\W_])([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)")  # in a heading
+_SYMBOLS = {
+    r"\b(per ?cent(age)?|pct)\b": "%",
+    r"\bkilo ?watts?\b": "kw",
+    r"\bmega ?watts?\b": "mw",
+    r"\bwatts?\b": "w",
+    r"\bamp(ere)?s\b": "(a)",
+}
+# A lone letter may be part of a name, and after a number a unit is a rating, as in "5 kW pump".
+_STATED_UNIT = re.compile(
+    r"%|\b([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)|(?<=[(\[])w\b|(?<!\d )\b[km](wh?|va)\b"
+)
 # What loggers write for a reading that they missed.
 _GAP_MARKS = (-99, -99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -999999, -32768)
 _GAP_MARKS_ABOVE = (999, 999.9, 9999, 9999.9, 99999, 999999, 32767, 65535)
@@ -53,8 +63,10 @@ class Quantities:
     def _check_unit(self, column: int) -> None:
         """Do not take for the usual unit what the heading, or a row under it, gives in another."""
         table, profile, heading = self._table, self._profile, self._table.headings[column]
-        own = "" if self._is_name(heading) else tidy(heading)
-        stated = _STATED_UNIT.search(table.units.get(column, own))
+        words = table.units.get(column, "" if self._is_name(heading) else spaced(heading))
+        for spelled, symbol in _SYMBOLS.items():
+            words = re.sub(spelled, symbol, words)
+        stated = _STATED_UNIT.search(words)
         if not stated or stated[0] == self._unit or self._converts(stated[0]):
             return
         cause = f"the column {shown(heading)} is in {stated[0]}"

@@ -107,16 +107,16 @@ def resolve(
     driven = series.read(document.series, built, longest, base, place / "series")
     for number, profile in enumerate(document.profile):
         _check_start(profile.at or 0, longest, place / "profile" / number)
-    drawing: set[str] = set()
+    drawing = {node for one in driven if one.drives == "load_kw" for node in one.nodes}
     if document.profile:
         from gridsieve.scenario import profiles  # it loads NumPy and Arrow
 
         # Like events, rows are checked against the file's own length, and then cut to the run's.
         whole = structs.replace(document, rounds=longest)
-        read, drawing = profiles.read(
+        read, loaded = profiles.read(
             document.profile, built, whole, base, place / "profile", notify
         )
-        driven += read
+        driven, drawing = driven + read, drawing | loaded
     settled, driven = generation.settle(list(built.values()), driven, drawing, listed)
     if shortened := sum(series.changes_from(one, document.rounds) for one in driven):
         notify(f"dropped the changes of {shortened} profile columns after {document.rounds} rounds")

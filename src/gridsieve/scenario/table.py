@@ -47,7 +47,9 @@ _HEADER_WITHIN = 100  # rows
 _HEAD_CHARACTERS = 2**22  # hold those rows
 _BULK_BYTES = 2**18  # from here on, Arrow's reader is worth a try
 _SAMPLE_CELLS = 20_000  # looked at to learn the decimal mark
-_SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
+_SPREADSHEET_ERROR = re.compile(  # in each of its languages
+    r"#([^\W\d]/[^\W\d]|NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|[¡¿]?([^\W\d]|[/0])+[!?])", re.IGNORECASE
+)
 _UNIT_OF_ROW = re.compile(r"[km]?w|%|p\.?u\.?|m?ohms?(/km)?")
 _UNITS_OF_TIME = ("ms", "s", "min", "h", "hh:mm", "hh:mm:ss")
 _PER_SECOND = {"s": 1e0, "ms": 1e3, "us": 1e6, "ns": 1e9}
@@ -98,6 +100,7 @@ class Table:
         self.durations: set[int] = set()  # columns whose type says that they are seconds
         self.periods: set[int] = set()  # and those that count pandas' periods
         self._separator, self._row_word = ",", "line"
+        self._range: range | None = None  # pandas' index, where no column holds it
         self._columns: Sequence[Any]
         self._lines: Sequence[int]
         content = read_bytes(path)
@@ -129,6 +132,12 @@ class Table:
         if found[1:] and heading:
             raise self.place.error(f"the header has the column {shown(heading)} twice")
         return found[0]
+
+    def labels(self) -> list[str]:
+        """Each row's label in pandas' index. Empty if the table was saved without one."""
+        for column in (*find("", self.headings), *find("index", self.headings)):
+            return self.texts(column)
+        return list(map(str, self._range or ()))
 
     def require_rows(self) -> None:
         if not self.rows:
@@ -271,6 +280,9 @@ class Table:
             table = file.read()
         except (pa.ArrowException, OSError) as error:
             raise self.place.error(f"not a Parquet table: {error}") from None
+        match table.schema.pandas_metadata:
+            case {"index_columns": [{"start": int(start), "stop": int(stop), "step": int(step)}]}:
+                self._range = range(start, stop, step or 1)[: table.num_rows]
         headings = without_index_name(table.column_names)
         order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
         self.headings, columns = [headings[at] for at in order], table.select(order).columns

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
-from gridsieve.scenario.cells import plain, tidy
+from gridsieve.scenario.cells import plain, spaced
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.table import Table
 
@@ -31,6 +31,8 @@ _HEADING = re.compile(
 )
 # What has a unit's word in it, but gives no unit: "time of day", "day 1", an interval of "15 min".
 _NO_UNIT = re.compile(r"\btime|\bof (the )?day|\bday (\d+|time)|\d+[ -]?[^\W\d]+")
+_OTHER_UNIT = re.compile(r"half|quarter|[nuμ]s(ec)?|(micro|nano)\w*|(week|month|year)s?")
+_UNDER_AN_HOUR = ("min", "mins", "minute", "minutes", "sec", "second", "seconds", "times", "ms")
 _NUMBER = re.compile(r"[+-]?[\d ]*[.,]?\d+(?:[eE][+-]?\d+)?")
 _CLOCK = re.compile(r"(?:(\d{1,6}) days?,? )?(\d{1,6}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?")
 _MIDNIGHT = re.compile(r"(?<![^ T])24(?=:00(?::?00)?(?![:\d]))")  # the end of a day
@@ -89,7 +91,7 @@ class Times:
         self.kind = "count" if counted else "clock" if _CLOCK.fullmatch(first) else "date"
         self._moment = cache(partial(_parse, reading.format))
         self._counts, self._unit, self.assumed = np.zeros(0), 1.0, False
-        heading = tidy(f"{table.headings[self._column]} ({table.units.get(self._column, '')})")
+        heading = spaced(f"{table.headings[self._column]} ({table.units.get(self._column, '')})")
         if self.kind == "count":
             self._counts = table.numbers(self._column, "", (self._column, *quantities))
             for row in np.flatnonzero(~np.isfinite(self._counts))[:1]:
@@ -101,6 +103,8 @@ class Times:
         elif self.kind == "clock" and first.count(":") == 1 and re.search(r"\bmm?:ss", heading):
             raise self.doubt('minutes and seconds; give time_format = "%M:%S", or "%H:%M"')
         elif self.kind == "date" and not reading.format:
+            if plain(table.headings[own[-1]]).endswith(_UNDER_AN_HOUR) and parts[-1][0].isdigit():
+                raise self.doubt('hours, or not; give a time_format such as "%Y-%m-%d %M"')
             moments = filter(None, map(self._moment, self.texts[:_SAMPLE_TIMES]))
             if len({moment.utcoffset() for moment in moments} - {None, timedelta(0)}) > 2:
                 raise self.doubt("spans of time, as their offsets from UTC vary; keep their starts")
@@ -170,7 +174,8 @@ class Times:
 
     def _unit_name(self, heading: str) -> str:
         """The unit that the heading states, or else seconds."""
-        words = re.findall(r"[^\W\d_]+", _NO_UNIT.sub(" ", heading.replace("_", " ")))
+        words = re.findall(r"[^\W\d_]+", _NO_UNIT.sub(" ", heading))
+        odd = any(map(_OTHER_UNIT.fullmatch, words))
         stated = [
             unit
             for unit, spellings in _UNIT_WORDS.items()
@@ -182,7 +187,7 @@ class Times:
             return "s"
         if stated in ([], ["h"]) and self._like_dotted_clocks():
             raise self.doubt('clock times; give a time_format such as "%H.%M", or else time_unit')
-        if len(stated) == 1 and not (stated == ["h"] and self._like_bare_clocks()):
+        if len(stated) == 1 and not odd and not (stated == ["h"] and self._like_bare_clocks()):
             return stated[0]
         low, high = _SPREADSHEET_DAYS
         minutes = 1440 * steps[:1]  # if they are days
@@ -198,7 +203,7 @@ class Times:
             other = 'spreadsheet day numbers; give time_unit = "days"'
         elif not self._table.headings[self._column] and not self._reading.named:
             other = "row numbers; give step_s, the seconds between rows"
-        elif stated or re.search(r"[(\[](?!utc|gmt|local|unix|epoch)\w", heading):
+        elif stated or odd or re.search(r"[(\[](?!utc|gmt|local|unix|epoch)\w", heading):
             other = 'in the unit of their heading; give a time_unit such as "h"'
         else:
             self.assumed = True
