@@ -213,3 +213,9 @@ def test_a_rig_that_answers_slowly_gets_each_setpoint(shell, bench, gateway):
         waiting &= own.setpoint_x.diff() == 0
         assert waiting.rolling(15).sum().max() < 15
     assert len(bench.writes()) > 20
+
+
+@pytest.mark.serial
+def test_a_rig_that_refuses_every_write_passes_no_run(shell, gateway):
+    gateway.alter = refusing(lambda count: True)
+    assert "does not keep its setpoints" in shell(*gateway.drive, expect=3).stderr

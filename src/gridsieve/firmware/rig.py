@@ -8,7 +8,7 @@ from collections.abc import Callable
 from gridsieve.control.params import TIMELY_ROUNDS, clip
 from gridsieve.errors import SimulatorError
 from gridsieve.firmware.loan import Borrower
-from gridsieve.firmware.modbus import Codec, Device, Lost, Words, blocks
+from gridsieve.firmware.modbus import Codec, Device, Lost, Refused, Words, blocks
 from gridsieve.plant.grid import Plant
 from gridsieve.runfolder.segment import Observation
 from gridsieve.scenario import rigs
@@ -66,6 +66,7 @@ class RigPlant:
         return False
 
     def _exchange(self, round: int) -> None:
+        words: Words = {}
         try:
             words = self._device.read(self._reads)
             self._sense(words)
@@ -73,7 +74,8 @@ class RigPlant:
         except Lost as error:
             if self._trouble is None:
                 self._tell(Observation("note", round, detail=f"round {round}: lost {error}"))
-            self._apart_since.clear()
+            if not (words and isinstance(error, Refused)):  # else it answers, and takes no write
+                self._apart_since.clear()
             self._trouble, self._ready_at = str(error), time.monotonic() + _RETRY_S
         else:
             # The controllers count on this much time for a converter to follow its setpoint.
