@@ -10,6 +10,7 @@ from gridsieve.control.frame import Malformed
 from gridsieve.control.packet import Packet, decode_packet, encode_packet, sender_of
 from gridsieve.control.policy import Policy
 from gridsieve.control.seal import seal, unseal
+from gridsieve.control.site import Site
 from gridsieve.engine.node.seeds import derive
 
 if TYPE_CHECKING:
@@ -101,9 +102,11 @@ class Attack:
         """An authentic datagram for this neighbor, whatever the body is."""
         return seal(self.keys.links[slot], body if isinstance(body, bytes) else encode_packet(body))
 
-    def new_policy(self) -> Policy:
-        """Another instance of the node's policy, as at its start."""
-        return type(self.controller.policy)(self.site, deepcopy(self._policy_options))
+    def new_policy(self, node: int | None = None) -> Policy:
+        """Another instance of this node's policy, or of that node's, as at its start."""
+        grid = self.site.grid
+        site = self.site if node is None else Site(grid, node, grid.names[node])
+        return type(self.controller.policy)(site, deepcopy(self._policy_options))
 
     def shared(self, *purpose: str | int) -> Random:
         """A generator that gives the same draws at every accomplice. They have no side channel."""

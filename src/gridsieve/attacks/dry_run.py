@@ -8,20 +8,21 @@ from collections.abc import Callable
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
 from gridsieve.control.policy import Policy
+from gridsieve.control.sample import Sample
 
-_VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined receiver's estimates rest
+_VOLTAGE, _SHARE = 1.0, 0.5  # where the imagined grid rests, with no current on its lines
 _BISECTIONS = 8
 _LEAD_IN = 100  # truthful rounds, since a policy may judge nothing at first
 _LONG = 160  # rounds for which a lie must pass to count as one that can be kept up
 _CREEP = 40  # rounds over which it is brought in
 
 
-def forgives(new_policy: Callable[[], Policy], voltage: float, share: float) -> bool:
+def forgives(new_policy: Callable[..., Policy], voltage: float, share: float) -> bool:
     """Whether this lie passes once, out of the blue."""
     return _passes(new_policy, voltage, share, [1.0])
 
 
-def reach(new_policy: Callable[[], Policy], voltage: float, share: float) -> float:
+def reach(new_policy: Callable[..., Policy], voltage: float, share: float) -> float:
     """The greatest fraction of this lie that passes for good, if it is brought in slowly."""
     course = [1.0 - (1.0 - min(i / _CREEP, 1.0)) ** 2 for i in range(_LONG)]
     low, high = 0.0, 1.0
@@ -37,23 +38,42 @@ def reach(new_policy: Callable[[], Policy], voltage: float, share: float) -> flo
 
 
 def _passes(
-    new_policy: Callable[[], Policy], voltage: float, share: float, course: list[float]
+    new_policy: Callable[..., Policy], voltage: float, share: float, course: list[float]
 ) -> bool:
     judge = new_policy()
     if not judge.site.neighbors or type(judge).judge is Policy.judge:
         return True
     own = Own(judge.site, [])
-    liar, own.setpoint, own.joined, own.blind = own.neighbors[0], 1.0, True, False
+    liar = own.neighbors[0]
+    sender = new_policy(liar.index)
+    theirs = Own(sender.site, [])
     for round, part in enumerate([0.0] * _LEAD_IN + course):
-        own.round = round
-        own.say(_VOLTAGE, _SHARE)
+        _at_rest(judge, own, round)
+        message = _at_rest(sender, theirs, round)
+        sender.prepare(theirs, message)
         own.round = round + 1
-        message = Message(liar.index, 1, round, round)
         message.est_voltage = message.voltage = _VOLTAGE + part * voltage
         message.est_share = message.share = _SHARE + part * share
         message.reference = message.voltage + judge.site.grid.droop * message.share
-        message.name_fields(judge.fields())
         liar.note_previous(liar.adopt(message, own.round, True))
         if judge.judge(own, liar) is not None:
             return False
     return True
+
+
+def _at_rest(policy: Policy, own: Own, round: int) -> Message:
+    """Show a policy its node in the imagined grid. Gives the node's message, not yet prepared."""
+    site = policy.site
+    own.round, own.joined, own.blind = round, True, False
+    own.setpoint = setpoint = _VOLTAGE + site.grid.droop * _SHARE
+    lines = [0.0] * len(site.grid.feeders[site.index])
+    own.sample = Sample(round, _VOLTAGE, _SHARE, setpoint, setpoint, lines)
+    own.steady_voltage, own.steady_share = _VOLTAGE, _SHARE
+    own.say(_VOLTAGE, _SHARE)
+    m = Message(site.index, 1, round, round)
+    m.voltage = m.lowest_voltage = m.highest_voltage = _VOLTAGE
+    m.last_voltage = m.input_voltage = m.low_voltage = m.high_voltage = _VOLTAGE
+    m.share = m.last_share = m.input_share = m.aim_share = m.low_share = m.high_share = _SHARE
+    m.reference = m.setpoint_before = m.setpoint_after = setpoint
+    m.name_fields(policy.fields())
+    return m
