@@ -4,6 +4,7 @@ import ast
 import hashlib
 import os
 import sys
+from collections.abc import Container
 from contextlib import ExitStack, suppress
 from functools import cache
 from importlib.machinery import ModuleSpec, PathFinder
@@ -12,8 +13,12 @@ from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import ModuleType
 
+from gridsieve.errors import InputError
+
 _INSTALLED = {"site-packages", "dist-packages"}
 _STANDARD = Path(os.__file__).parent
+
+_kept: dict[str, str | None] = {}  # by module, the digest of its file when it was imported
 
 changes = ExitStack()  # that plug-ins have made to this process's modules; closing it undoes them
 
@@ -65,6 +70,23 @@ def local_modules() -> dict[str, ModuleType]:
 def _imported() -> list[tuple[str, ModuleType, object]]:
     modules = sys.modules.copy().items()
     return [(name, m, vars(m).get("__file__")) for name, m in modules if type(m) is ModuleType]
+
+
+def note_kept(file: Path, before: Container[str]) -> None:
+    """What a plug-in's file has imported stays, if its package has native code."""
+    again = local_modules()
+    for name in local_imports(file):
+        if name not in before and name in sys.modules and name not in again:
+            _kept[name] = digest(name)
+        require_current(name)
+
+
+def require_current(name: str) -> None:
+    if name in _kept and _kept[name] != digest(name):
+        raise InputError(
+            f"{name} has changed since it was imported, and a package with native code cannot be "
+            "imported twice. Start Python again, or the worker"
+        )
 
 
 def drop(name: str) -> None:

@@ -12,7 +12,7 @@ from ctypes import CDLL
 from enum import Enum
 from math import inf
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType, SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import cloudpickle  # type: ignore[import-untyped]
 import msgspec
@@ -21,6 +21,7 @@ import numpy as np
 from gridsieve import imports, views
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
+_ADDRESS = re.compile(" at 0x[0-9a-f]+")
 CACHED = type(functools.cache(print))
 _STRUCT_OPTIONS = (
     *("frozen", "eq", "order", "array_like", "omit_defaults", "forbid_unknown_fields"),
@@ -116,6 +117,8 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: object) -> Any:
         if not isinstance(value, _NAMED) and (name := self.library_name(value)):
             return getattr, (sys.modules[type(value).__module__], name)
+        if value is sys.stdout or value is sys.stderr:  # a notebook has its own kind
+            return getattr, (sys, "stdout" if value is sys.stdout else "stderr")
         if isinstance(value, np.ndarray) and (view := views.reduced(value, self._bases)):
             return view
         if isinstance(value, CDLL):  # cloudpickle takes it, but cannot load it again
@@ -140,6 +143,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(value, msgspec.Struct):
             return _reduce_struct(value)
         make, arguments, *state = reduced
+        for held, _ in state[:1]:  # the copy has no slots, and cloudpickle overlooks private ones
+            for slot in [key for key in held if inspect.ismemberdescriptor(held[key])]:
+                del held[slot]
         untracked = (
             None if isinstance(one, str) and _TRACKING_ID.fullmatch(one) else one
             for one in arguments
@@ -148,18 +154,24 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 class _Canonical(_Copier):
-    """Leaves out what differs between processes: a set's order, which equal strings are one
-    object, and the file and line of a notebook's cell."""
+    """Leaves out what differs between processes: a set's order, a TypeVar's id, which equal
+    strings are one object, and the file and line of a notebook's cell."""
 
     def persistent_id(self, value: object) -> object:
         if type(value) is str:
             return value.encode(errors="surrogatepass")
         if isinstance(value, set | frozenset):
-            return sorted(value, key=repr)
+            return sorted(value, key=_described)
+        if isinstance(value, TypeVar):
+            return value.__name__, value.__bound__, value.__constraints__
         if isinstance(value, CodeType):
             names = value.co_names, value.co_varnames, value.co_freevars
             return value.co_code, value.co_exceptiontable, value.co_consts, names
         return None
+
+
+def _described(value: object) -> str:
+    return _ADDRESS.sub("", repr((value, getattr(value, "__dict__", None))))
 
 
 def is_plug_in(kind: type) -> bool:

@@ -159,10 +159,11 @@ def _run(path: Path, source: bytes) -> dict[str, Any]:
     """Runs a file once for a run or a sweep, as a module in which annotations can be looked up."""
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
-    before, folders = imports.local_modules(), set(sys.path)
+    before, folders = set(sys.modules), set(sys.path)
     sys.modules[module.__name__] = module
     try:
         exec(compile(source, path, "exec"), vars(module))
+        imports.note_kept(path, before)
     finally:
         for name in imports.local_modules().keys() - before:
             imports.changes.callback(imports.drop, name)

@@ -1,8 +1,10 @@
 """A scenario as a gate: ``[expect]``, ``--junit`` and ``--timeout``."""
 
 import json
+import resource
 import time
 from contextlib import suppress
+from functools import partial
 from subprocess import TimeoutExpired
 from xml.etree import ElementTree
 
@@ -188,3 +190,11 @@ def test_a_sweep_holds_each_run_against_the_gate(shell):
     shell(*words, "whole")
     said = shell(*words, "both", "--vary", "rounds=205,420", expect=4).stdout
     assert "1 of 2 runs failed the gate" in said
+
+
+def test_a_job_that_is_refused_its_memory_leaves_no_green_file(shell):
+    (junit := shell.folder / "j.xml").write_text("<testsuites/>")
+    limit = partial(resource.setrlimit, resource.RLIMIT_AS, (1500 << 20,) * 2)
+    with shell.start("run", "small.toml", "--out=out", "--junit=j.xml", preexec_fn=limit) as job:
+        job.communicate()
+    assert (job.returncode, 'errors="1"' in junit.read_text()) == (2, True)

@@ -303,3 +303,17 @@ def test_an_edited_module_of_a_package_that_the_caller_has_is_run_afresh(script,
         print(first, used("detector.py:Mine"))
     """
     assert script(body) == "[2.0] [3.0]"
+
+
+def test_an_edited_module_beside_native_code_is_not_run_as_it_was(script, tmp_path):
+    shutil.copytree(find_spec("markupsafe").submodule_search_locations[0], tmp_path / "library")
+    (tmp_path / "library/settings.py").write_text("LIMIT = 1")
+    (tmp_path / "detector.py").write_text(f"import library._speedups, library.settings{DETECTOR}")
+    body = """
+        used("detector.py:Mine"), used("detector.py:Mine"), edit("library/settings.py", "1", "22")
+        try:
+            used("detector.py:Mine")
+        except gridsieve.InputError as error:
+            print(error)
+    """
+    assert "library.settings has changed since it was imported" in script(body)

@@ -388,3 +388,28 @@ def test_a_module_is_the_users_beside_native_code_or_under_a_standard_name(
     (tmp_path / "detector.py").write_text(imports + DETECTOR.replace("* L", "* settings.L"))
     body = "import detector; detector.settings.LIMIT = 7; print(elsewhere(detector.Mine))"
     assert script(ELSEWHERE, body) == "7"
+
+
+def test_a_notebooks_own_stream_is_no_change(script, tmp_path):
+    log = "import sys\ndef log(file=sys.stderr): return 7\n"
+    (tmp_path / "detector.py").write_text(log + DETECTOR.replace("* LIMIT", "* log()"))
+    body = """
+        import io
+        class Stream(io.TextIOWrapper): pass
+        sys.stderr = Stream(sys.stderr.buffer)
+        import detector
+        print(elsewhere(detector.Mine))
+    """
+    assert script(ELSEWHERE, body) == "7"
+
+
+def test_a_cells_class_may_have_a_private_slot(script):
+    gain = """
+        class Gain:
+            __slots__ = ("__value",)
+            def __init__(self): self.__value = 7
+            def value(self): return self.__value
+        GAIN = Gain()
+    """
+    cell = DETECTOR.replace("* LIMIT", "* GAIN.value()")
+    assert script(ELSEWHERE, gain, cell, "print(elsewhere(Mine))") == "7"

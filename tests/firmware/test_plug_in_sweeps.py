@@ -144,3 +144,17 @@ def test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name(script, tmp_pat
         print(Path("out/sweep.csv").read_text().count("inconclusive"))
     """
     assert script(SWEEP, body) == "0"
+
+
+@pytest.mark.parametrize(
+    "helper",
+    [
+        "class Helper(typing.Generic[typing.TypeVar('T')]): pass",
+        "class Helper:\n    def __init__(self, x=0): self.x = x\n"
+        "ALL = [Helper(x) for x in random.sample(range(50), 50)]; Helper.ALL = set(ALL); del ALL",
+    ],
+    ids=["TypeVar", "set"],
+)
+def test_a_sweep_resumes_whatever_ids_and_addresses_its_class_has(script, helper):
+    parts = "import random, typing", helper, DETECTOR.replace("* LIMIT", "* bool(Helper())")
+    assert [script(*parts, SWEEP, "print(swept(Mine, 1))") for _ in range(2)] == ["0", "1"]

@@ -240,3 +240,10 @@ def test_a_worker_forgets_the_module_that_it_was_refused_for(shell, cluster, mon
     assert seen_by(shell, cluster, "out", expect=2) == "old"
     (cluster.folder / "tuning.py").write_text("VALUE = 'newer'")
     assert seen_by(shell, cluster, "out") == "newer"
+
+
+def test_a_plug_in_on_a_worker_finds_the_folders_above_it(shell, cluster):
+    cluster.worker()
+    check = f"assert (Path(__file__).parents[1] / {cluster.folder.name!r}).is_dir()"
+    (shell.folder / "mine.py").write_text(SAYING.format(f"{check}; VALUE = 'found'"))
+    assert seen_by(shell, cluster, "out") == "found"

@@ -12,13 +12,8 @@ from gridsieve.cli import junit, operator, records, runs, scenarios, searches, s
 
 class _Commands(click.Group):
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
-        ctx.meta["words"] = list(args)
-        with junit.cleared_by_bad_usage(ctx.meta["words"]):
-            return super().parse_args(ctx, args)
-
-    def invoke(self, ctx: click.Context) -> object:
-        with junit.cleared_by_bad_usage(ctx.meta["words"]):
-            return super().invoke(ctx)
+        junit.clear_named(args)
+        return super().parse_args(ctx, args)
 
 
 @click.group(

@@ -4,7 +4,7 @@ import functools
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from xml.etree import ElementTree
@@ -60,19 +60,14 @@ def option(body: Callable[..., Answer]) -> Callable[..., Answer]:
     return reporting
 
 
-@contextmanager
-def cleared_by_bad_usage(words: list[str]) -> Iterator[None]:
-    """A command that cannot even be parsed must not leave an earlier job's result either."""
-    try:
-        yield
-    except click.UsageError:
-        lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
-        lenient.ignore_unknown_options = True
-        parsed = lenient.make_context(None, words, resilient_parsing=True)
-        if isinstance(path := parsed.params.get("junit"), Path):
-            with suppress(OSError):
-                _clear(path)
-        raise
+def clear_named(words: list[str]) -> None:
+    """A command that is refused, or cannot even be parsed, leaves no earlier job's result."""
+    lenient = click.Command(None, params=[click.Option(["--junit"], type=shell.PATH)])
+    lenient.ignore_unknown_options = True
+    parsed = lenient.make_context(None, list(words), resilient_parsing=True)
+    if isinstance(path := parsed.params.get("junit"), Path):
+        with suppress(OSError):
+            _clear(path)
 
 
 def _clear(path: Path) -> bool:

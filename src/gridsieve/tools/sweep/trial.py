@@ -194,19 +194,22 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
     with _loaded(job):
         figures = attempt(job._replace(scenario=scenario), scratch)
         for name, digest in job.imports.items():  # only now, as a plug-in may add to the path
+            imports.require_current(name)
             if imports.digest(name) not in (digest, None):
                 raise InputError(f"a worker has another version of {name}, which a plug-in imports")
     return figures
 
 
 def _copy(job: SweepJob, file: Path, scratch: Path) -> Path:
-    """The plug-in that the job brought, among links to what this machine has in its folder."""
-    content = job.plug_ins[str(file)]
+    """The plug-in that the job brought, among links to what this machine has around its path."""
+    content, file = job.plug_ins[str(file)], file.resolve()
     key = hashlib.sha256(job.call.encode() + bytes(file) + content).hexdigest()
-    if not (copy := scratch / "plug-ins" / key / file.name).exists():
+    root = scratch / "plug-ins" / key
+    if not (copy := root / file.relative_to(file.anchor)).exists():
         copy.parent.mkdir(parents=True, exist_ok=True)
-        for beside in set(file.parent.glob("*")) - {file}:
-            with suppress(FileExistsError):  # another thread was first
-                copy.with_name(beside.name).symlink_to(beside)
+        for own in (file, *file.parents[:-1]):
+            for beside in set(own.parent.glob("*")) - {own}:
+                with suppress(FileExistsError):  # another thread was first
+                    (root / beside.relative_to(file.anchor)).symlink_to(beside)
         folders.publish(copy, content)
     return copy

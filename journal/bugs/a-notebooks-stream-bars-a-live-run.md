@@ -1,0 +1,9 @@
+# From a notebook, a default of `file=sys.stderr` barred a live run
+
+Found by a model that tested the connectors. It was a regression of the comparison of modules.
+
+**Cause.** A kernel's stream has another type than a controller's, so the default seemed changed, and could not be sent.
+
+**Fix.** The standard streams go by name.
+
+**Test.** `tests/firmware/test_plug_in_globals.py::test_a_notebooks_own_stream_is_no_change`.
