@@ -4,10 +4,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from judge_rigs import Folder, broken
+from judge_rigs import Folder, broken, calm, event
 from judge_spoiling import ISOLATION, fails, holds, inconclusive, pair, rows
 
 from gridsieve import judge
+from gridsieve.engine.live.recorder import survey
+from gridsieve.scenario.model import Event
 
 ISLE = [f"isle/{at}" for at in range(8)]
 APART = ("agreement", "true shares apart")
@@ -190,12 +192,63 @@ def test_and_it_must_hold_every_logged_isolation(powerless):
     fails(powerless, "durable", "a restart reloads isolations", also=["caught"])
 
 
-def test_a_host_may_come_back_on_an_empty_disk(run):
+@pytest.mark.parametrize(("ends", "excused"), [(403, True), (640, False), (700, False)])
+def test_a_crash_may_have_wiped_the_disk_in_a_hosts_last_moments(run, ends, excused):
     run.forget(3)
-    run.measure("restart", 620, 660, "isle/2", detail="disk=empty")
+    run.measure("restart", 400, 660, "isle/2", detail="disk=keep")
+    wipe = Event(at=401, until=ends, do="crash", nodes=["isle/2"], disk="empty")
+    run.plan(lambda plan: plan.events.append(wipe))
+    assert (("durable", "a restart reloads isolations") in broken(run.judge())) != excused
+
+
+@pytest.mark.parametrize(("age", "excused"), [(5, True), (60, False)])
+def test_a_restart_may_begin_from_the_last_sample_of_a_plant_that_has_died(tmp_path, age, excused):
+    run = calm(tmp_path / "run", event(60, "crash", "i/1", until=62), rounds=70)
+    run.info(engine="live")
+    run.drop("plant", "round >= 57")
+    run.measure("no_plant", 57, None, *(f"i/{at}" for at in range(8)), detail="rows")
+    (earlier,) = run.read("rounds").query(rows("i/1", 62 - age)).setpoint
+    run.set("rounds", rows("i/1", 62), setpoint=earlier + 1e-3 * (not excused))
+    found = ("durable", "a restart begins from the last setpoint") in broken(run.judge())
+    assert found != excused
+
+
+@pytest.mark.parametrize(
+    ("lossy", "lies", "status"),
+    [([], 1, "broken"), ([(0, 1)], 1, "broken"), ([(1, 0)], 12, "held"), ([(1, 0)], 13, "broken")],
+)
+def test_a_real_network_that_loses_heartbeats_may_have_lost_a_few_lies(
+    tmp_path, lossy, lies, status
+):
+    lie = event(50, "hijack", "i/0", until=50 + lies, attack="offset", share=0.001)
+    run = calm(tmp_path / "run", lie, rounds=120)
+    hosts = [{"name": "a", "nodes": ["i/0"], "islands": ["i"]}, {"name": "b", "nodes": ["i/1"]}]
+    run.info(engine="live", hosts=hosts, lossy=lossy)
+    run.set("verdicts", f"{pair('i/1', 'i/0')} and verdict == 'hijacked'", verdict="suspect")
+    assert run.judge().promises["caught"] == status
+
+
+@pytest.mark.parametrize("disk", ["empty", "damaged"])
+def test_a_host_may_come_back_on_a_disk_that_is_not_whole(run, disk):
+    run.forget(3)
+    run.measure("restart", 620, 660, "isle/2", detail=f"disk={disk}")
     holds(run)
     run.set("faults", "round == 620", detail="disk=keep")
     assert ("durable", "a restart reloads isolations") in broken(run.judge())
+
+
+def test_a_host_that_rejoins_says_which_stores_are_damaged(run):
+    data = bytearray(run.store("isle/6").read_bytes())
+    data[8230] ^= 1
+    run.store("isle/6").write_bytes(data)
+    seen = survey(run.path, ["isle/6", "isle/7"], 0)
+    assert [one.node for one in seen if "disk=damaged" in one.detail] == ["isle/6"]
+
+
+def test_agreement_is_not_judged_while_a_measured_fault_stops_every_node(still):
+    still.measure("no_plant", 0, None, *(f"i/{at}" for at in range(8)))
+    verdict = still.judge()
+    assert (verdict.promises["agreement"], verdict.judged["agreement"]) == ("not_exercised", 0)
 
 
 def test_an_event_due_on_a_lost_node_is_not_exercised(run):

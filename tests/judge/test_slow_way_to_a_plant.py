@@ -92,7 +92,9 @@ def test_it_explains_only_a_grid_that_settles_late(sound, tmp_path, spoil, promi
     run = sound.copy(tmp_path / "run")
     old_samples("node == 'i/5'", [4])(run)
     spoil(run)
-    assert run.judge().promises[promise] == "broken"
+    verdict = run.judge()
+    assert verdict.promises[promise] == "broken"
+    assert ("--slowdown" in str(verdict.notes)) == (promise == "safe")
 
 
 def test_a_slow_way_casts_no_doubt_on_a_false_isolation(sound, tmp_path):

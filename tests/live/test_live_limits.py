@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from live_rigs import scenario
 
 from gridsieve.cli.shell import diagnose
 from gridsieve.engine.live import limits
@@ -21,6 +22,15 @@ def test_too_little_address_space_is_refused(shell, engine):
         _, said = process.communicate()
     assert (process.returncode, "ulimit -v" in said) == (2, True)
     assert not (shell.folder / "out").exists()
+
+
+@pytest.mark.parametrize(("islands", "status"), [(13, 0), (14, 2)])
+def test_a_plant_of_many_islands_needs_more(start, write, islands, status):
+    write(scenario(20, islands=islands))
+    limit = partial(resource.setrlimit, resource.RLIMIT_AS, (4 << 30,) * 2)
+    run = start("out", "--slowdown", 10, preexec_fn=limit)
+    run.ends(status)
+    assert ("ulimit -v" in run.text) == bool(status)
 
 
 def test_a_users_other_threads_count_toward_the_limit_on_processes(monkeypatch, tmp_path):

@@ -300,6 +300,34 @@ def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
     assert spans(found, "slow_sync") == [(900, None)] * (until == ROUNDS)
 
 
+def test_a_pause_that_outlasts_a_crash_begins_with_the_kill_of_a_host_that_rejoins():
+    pause = {"at": 120, "until": 450, "do": "pause", "nodes": [B]}
+    steps = [
+        Observation("step", real, node=B, detail=str(at)) for at, real in ((130, 220), (450, 450))
+    ]
+    lives = life(1, rounds=80, end=None, successor=220), life(1, *steps, first=220)
+    found = derive(*lives, events=[pause, pause | {"do": "crash", "at": 130, "until": 140}])
+    assert rounds_of(found)[0] == (0, 220, 450)
+
+
+@pytest.mark.parametrize(("injected", "faults"), [([0], [(200, None)]), ([], [])])
+def test_a_crash_whose_order_never_came_is_accounted_for(injected, faults):
+    crash = {"at": 200, "until": 230, "do": "crash", "nodes": [B]}
+    found = derive(events=[crash], injected=injected)
+    assert (found.hits, spans(found, "silence")) == ([], faults)
+
+
+def test_a_node_that_is_killed_before_its_hosts_first_round_stays_down():
+    after = life(1, Observation("killed", 495, node=B), first=500)
+    found = derive(life(1, rounds=300, end=None, successor=500), after, rows={B: [(300, ROUNDS)]})
+    assert [until for _, until in spans(found, "lost")] == [None]
+
+
+@pytest.mark.parametrize(("rounds", "lossy"), [((100, 101), [(1, 0)]), ((100, 150), [])])
+def test_heartbeats_that_are_too_few_for_a_fault_still_show_a_lossy_way(rounds, lossy):
+    assert derive(life(1, *missed(0, rounds))).lossy == lossy
+
+
 def used(share, start=0, until=ROUNDS):
     """The host's controllers used this share of a core."""
     looks = " ".join(f"{at + 2}:{2 * share}" for at in range(start, until, 2))

@@ -142,6 +142,24 @@ def test_nor_does_code_that_yields_its_core_pass_for_one_that_is_kept_from_it(
     assert f"rows of the controller {A} are missing" in run.text
 
 
+def test_a_program_that_hangs_in_the_last_rounds_is_waited_for(start, write):
+    script = "read _; echo ready; while read r _ u _; do [ $r -lt 52 ] && echo $r $u; done"
+    program = f'[[program]]\nnodes = ["{A}"]\ncommand = ["sh", "-c", "{script}"]\ntimeout_s = 1\n'
+    write(scenario(60) + program)
+    run = start("out", "--slowdown", 2)
+    run.ends(3)
+    assert "gave no answer in 1 s" in run.text
+
+
+def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        launcher.run(scenarios.loads(scenario(20)), tmp_path, slowdown=1)
+    finally:
+        signal.signal(signal.SIGCHLD, before)
+    assert "Traceback" not in capfd.readouterr().err
+
+
 def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
     """Each needs under half of the one core. What both burn takes a slowdown of 1.44 by itself."""
     write(scenario(40, islands=2).replace("round_ms = 20", "round_ms = 10"))

@@ -10,6 +10,7 @@ import numpy as np
 from gridsieve.judge.case import Case, CaseHit
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import LATE_ORDER, NO_CORE, FaultSpan
+from gridsieve.judge.stores import wiped_between
 from gridsieve.judge.terms import (
     LINGERING,
     MENDING,
@@ -21,10 +22,11 @@ from gridsieve.judge.terms import (
     UNSEEN_SYNC,
     Array,
 )
+from gridsieve.runfolder.info import LAST_MOMENTS_S
 
 _SLOW_DISK_MS = 500.0
 _ACCUSE_NOBODY = (*PLAIN, "forge", "stealth", "probe", "spoof", "drive")
-_LOST_DISK = re.compile(r"\b(empty|old)\b")
+_LOST_DISK = re.compile(r"\b(empty|old|damaged)\b")
 
 
 class Effect(NamedTuple):
@@ -177,7 +179,8 @@ class Faults:
             case "restart":
                 self._add("away", start, until, node)
                 self._add("unrecorded", start, until, node)
-                self.restarts.append(Restart(until, node, not _LOST_DISK.search(fault.detail)))
+                lost = _LOST_DISK.search(fault.detail) or self._may_have_been_wiped(fault)
+                self.restarts.append(Restart(until, node, not lost))
             case "lost":
                 # Verdicts were lost with its rows, so what it holds is unknown until it restarts.
                 later = (one for one in self._case.faults if one.node == fault.node)
@@ -198,6 +201,14 @@ class Faults:
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:
                     self._add("unfit", start, until, edge)
+
+    def _may_have_been_wiped(self, outage: FaultSpan) -> bool:
+        """By a crash that was due to end in its host's last moments, of which no log tells."""
+        case = self._case
+        moments = 1000 * LAST_MOMENTS_S / (case.settings.round_ms * case.run.slowdown)
+        last = int(min(outage.start + moments + TIMELY, outage.until))
+        ended = (event for event in case.settings.events if (event.until or NEVER) <= last)
+        return wiped_between(ended, outage.node, outage.start, last) is not None
 
     def _briefly_spiked(self, fault: FaultSpan, node: int) -> int:
         """The edge, if it has a delay of its own and the spike alone is timely; or else -1."""

@@ -113,6 +113,8 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         if (least := min(cases, key=lambda one: one.rounds)).rounds < run.rounds_run:
             notes.append(f"Not all islands got that far: {least.island.name} ran {least.rounds}.")
     notes += [f"Just before it failed, {line}." for line in hosts.gone(run, last_moments=True)]
+    if slow := [outcome.verdict.name for outcome in outcomes if outcome.unsafe_while_held_up]:
+        notes.append(f"On {_some(slow)}, {_SLOW_WAY} may be why the grid was unsafe.")
     if idle := [hijack for outcome in outcomes for hijack in outcome.idle_hijacks]:
         named = _some([f"event {hit.number} ({hit.node})" for hit in idle])
         notes.append(f"These hijacks never came to tell a lie, and tested nothing: {named}.")

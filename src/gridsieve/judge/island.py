@@ -16,6 +16,7 @@ from gridsieve.judge.promises.range import Range
 from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
+from gridsieve.judge.steering import Steering
 from gridsieve.judge.verdict import (
     Incident,
     IslandVerdict,
@@ -33,6 +34,7 @@ class IslandOutcome:
     findings: dict[str, PromiseFinding]  # by promise
     grave: dict[str, list[Violation]]
     held_up: dict[str, list[Violation]]
+    unsafe_while_held_up: bool
     first_gap: int  # the first round from which rows are missing for no known reason
     turnout: Turnout
     liars: list[Liar]
@@ -47,14 +49,14 @@ class IslandOutcome:
 
 def judge_island(case: Case) -> IslandOutcome:
     setting = Setting(case)
-    attendance, coverage = Attendance(setting), Coverage()
-    within, agreement, stale = Range(setting), Agreement(setting), Stale(setting)
+    attendance, coverage, steering = Attendance(setting), Coverage(), Steering(setting)
+    within, agreement, stale = Range(setting), Agreement(setting, steering), Stale(setting)
     durable, caught, safe = Durable(setting), Caught(setting), Safe(setting)
     checks = within, agreement, Hold(setting), stale, durable, caught, safe
     damage: list[str] = []
     with np.errstate(all="ignore"):  # records may hold anything, infinities included
         for chunk in chunks.read(setting, damage):
-            for reader in (attendance, coverage, *checks):
+            for reader in (attendance, coverage, steering, *checks):
                 reader.see(chunk)
         caught.close()
         durable.close(damage)
@@ -90,6 +92,7 @@ def judge_island(case: Case) -> IslandOutcome:
         findings=findings,
         grave={check.promise: check.ledger.grave for check in checks},
         held_up={check.promise: check.ledger.held_up for check in checks},
+        unsafe_while_held_up=any(one.round in steering.rounds for one in safe.ledger.grave),
         first_gap=attendance.first_gap,
         turnout=attendance.turnout,
         liars=liars,

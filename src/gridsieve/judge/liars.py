@@ -14,6 +14,7 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import Rows
 from gridsieve.judge.terms import (
+    CONNECTS_LOSS,
     DEGRADED,
     HIJACKED,
     LEFT_OUT,
@@ -25,6 +26,7 @@ from gridsieve.judge.terms import (
     TIMELY,
     Array,
 )
+from gridsieve.judge.timeline import tries
 from gridsieve.judge.verdict import Fate, Liar
 from gridsieve.judge.watch import Wait, Watch
 from gridsieve.scenario.model import Event
@@ -196,6 +198,9 @@ class Liars:
                     group = hijack.untold
                 else:
                     delay += lie.delivered - min(other.sent for other in lies.values())
+            if group is hijack.told and self._setting.timeline.unsure[edge]:
+                delay += (int(tries(CONNECTS_LOSS)) - 1) * hit.event.every
+                group = hijack.told if hit.first_lie + delay <= hit.until else hijack.untold
             until = min(cleaned, max(renewed, self._written(edge, hit.first_lie, limit)))
             forgotten = self._setting.faults.forgets(graph.observer[edge], hit.first_lie)
             lapses = min(forgotten, max(hit.until, hit.first_lie + 1))  # unlike an isolation

@@ -21,6 +21,7 @@ class Steering:
     held_up: Array  # the rounds of the last chunk in which a wrong grid proves nothing
 
     def __init__(self, setting: Setting) -> None:
+        self.rounds: set[int] = set()  # and all of those so far
         remote = hosts.remote_nodes(setting.case.run, setting.case.island.name)
         self._remote = np.isin(setting.graph.names, remote)
 
@@ -40,3 +41,4 @@ class Steering:
         turns = chunk.accrued("turns", ~(np.abs(shown - given) > 0), unchanged)
         slow = windows.count(late, QUIET) > _MOST_LATE
         self.held_up = np.asarray((slow & (turns < QUIET)).any(axis=1))
+        self.rounds.update(chunk.rounds[chunk.new][self.held_up[chunk.new]].tolist())

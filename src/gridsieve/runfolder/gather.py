@@ -244,7 +244,9 @@ def _write_tables(
         whole.gaps.plant |= remainder.gaps.plant
     hits, faults = tables.hits(scenario, rounds), list(long_spikes(scenario, rounds))
     if live:
-        hits, measured_faults, failures = measured.measure(scenario, history, whole.gaps, hits)
+        hits, measured_faults, failures, info.lossy = measured.measure(
+            scenario, history, whole.gaps, hits
+        )
         faults += measured_faults
         for round, text in failures:
             info.failures.append(text)

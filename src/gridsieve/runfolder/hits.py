@@ -69,7 +69,10 @@ class Signals:
             taken = steps[bisect_right(steps, round, key=lambda step: step[0]) - 1][1]
             return None if taken is None else max(round, taken)
 
-        if (start := real(event.at)) is None:
+        # A host that rejoins takes only the last of the steps that it missed.
+        later = (taken for at, taken in steps if event.at < at < (event.until or self._rounds))
+        start = next((at for at in (real(event.at), *later) if at is not None), None)
+        if start is None:
             return False
         hit.round = start
         if event.until is not None:
@@ -155,8 +158,7 @@ class Deliveries:
         hit.round = self._obeyed(order, island if event.kind.target == "plant" else hit.node)
         happened = hit.round < end
         if not happened and event.at < end:
-            until = hit.round if hit.round < self._rounds else None
-            self._faults.add(Fault(event.at, until, hit.node, None, "silence", "order"))
+            self._too_late(event, hit.node, hit.round)
         if event.kind.target in ("operator", "network"):
             links = list(self._links(event, island))
             nodes = [node for link in links for node in link]
@@ -168,6 +170,16 @@ class Deliveries:
                 for ends in ((a, b), (b, a)):
                     self._faults.add(Fault(first, hit.round, *ends, "silence", "order"))
         return happened
+
+    def miss(self, hit: Hit) -> None:
+        """A crash or a pause did not happen. That is no mystery if its order was not there."""
+        event = self._events[hit.event]
+        if hit.event in self._injected and (came := self._obeyed(hit.event, hit.node)) > event.at:
+            self._too_late(event, hit.node, came)
+
+    def _too_late(self, event: Event, node: str, came: int) -> None:
+        until = came if came < self._rounds else None
+        self._faults.add(Fault(event.at, until, node, None, "silence", "order"))
 
     def faults(self) -> list[Fault]:
         """The events that came too late, and the links on which one was in force only in part."""

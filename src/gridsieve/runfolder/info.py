@@ -12,6 +12,7 @@ from gridsieve.runfolder import folders
 from gridsieve.runfolder.mark import Mark
 
 FORMAT = 2
+LAST_MOMENTS_S = 2.0  # a failure takes so much of a log at most, if the backup keeps up
 
 
 class Pace(msgspec.Struct, frozen=True, order=True):
@@ -47,6 +48,8 @@ class RunInfo(msgspec.Struct, kw_only=True):
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
     segments: list[tuple[int, int, int, int]] = []  # else, those that were: see ``to_spans``
     gone: list[Gone] = []
+    # The receiving and the sending host of each way that lost heartbeats, if too few for a fault.
+    lossy: list[tuple[int, int]] = []
     failures: list[str] = []
     failed_round: int | None = None  # the first that any of them may have affected
     hosts: list[dict[str, Any]] = []

@@ -8,10 +8,9 @@ import math
 from collections.abc import Iterator
 
 from gridsieve.runfolder.history import History, Incarnation
-from gridsieve.runfolder.info import Gone
+from gridsieve.runfolder.info import LAST_MOMENTS_S, Gone
 from gridsieve.runfolder.series import TIMELY_ROUNDS
 
-LAST_MOMENTS_S = 2.0  # a failure takes so much of a log at most, if the backup keeps up
 REJOINING_LEAD_S = 0.3  # a host that rejoins beats so long before its first round
 _UNTOLD_ROUNDS = 2 * TIMELY_ROUNDS  # from a heartbeat's round until a log says that it was missed
 

@@ -8,7 +8,7 @@ docs/verify.md lists the kinds. Spans of rounds are masks here, with an entry fo
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from itertools import chain, permutations
 from operator import lt
 from typing import NamedTuple
 
@@ -37,6 +37,7 @@ class Measured(NamedTuple):
     hits: list[Hit]
     faults: list[Fault]
     failures: list[tuple[int, str]]  # of the simulator, each with its first round
+    lossy: list[tuple[int, int]]  # see ``RunInfo``
 
 
 def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hit]) -> Measured:
@@ -49,7 +50,7 @@ def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hi
     faults = [fault for host in run.hosts for fault in host.faults(ordered)]
     faults += [*run.silences(), *run.deliveries.faults(), *run.missing_plants()]
     faults += run.signals.faults()
-    return Measured(hits, faults, sorted(run.failures.values()))
+    return Measured(hits, faults, sorted(run.failures.values()), run.lossy())
 
 
 class _Stall(NamedTuple):
@@ -125,11 +126,12 @@ class _Host:
     def faults(self, ordered: dict[str, list[tuple[int, int | None]]]) -> Iterator[Fault]:
         """``ordered`` has the rounds in which events had each node crashed or paused."""
         rounds, killed = self._rounds, defaultdict(list)
-        for seen in self.seen["killed"]:
-            node = seen.node or ""
-            back = min((first for first in self.firsts if first > seen.round), default=None)
-            start = self._after_last_row(node, seen.round, back)
-            killed[node].append(Fault(start, self._within(back), node, None, "lost", "killed"))
+        for life in self._lives:
+            for seen in (seen for seen in life.observations if seen.what == "killed"):
+                node, at = seen.node or "", max(seen.round, life.first_round)
+                back = min((first for first in self.firsts if first > at), default=None)
+                start = self._after_last_row(node, at, back)
+                killed[node].append(Fault(start, self._within(back), node, None, "lost", "killed"))
         skipped: list[Fault] = []
         for node in self.nodes:
             outages = [*self._outages(node), *killed[node]]
@@ -269,6 +271,11 @@ class _Run:
                         spans = self._silence(self._host_of[node], self._host_of[peer]).spans
                         yield from _from_spans(spans, self._rounds, node, peer, "silence", "")
 
+    def lossy(self) -> list[tuple[int, int]]:
+        pairs = permutations(range(len(self.hosts)), 2)
+        missing = (pair for pair in pairs if self.hosts[pair[0]].missed(pair[1]).any())
+        return [pair for pair in missing if self._silence(*pair).is_lossy]
+
     def missing_plants(self) -> Iterator[Fault]:
         for island in self._scenario.islands if self.hosts else []:
             plant = self._plant_of[island.name]
@@ -326,6 +333,8 @@ class _Run:
             if target == "process":
                 if self.signals.correct(hit):
                     yield hit
+                else:
+                    self.deliveries.miss(hit)
             elif self.deliveries.correct(hit) and (target != "malware" or self._may_have_run(hit)):
                 yield hit
 
@@ -366,6 +375,7 @@ class _Silence:
 
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
+        self.is_lossy = len(lost) > 0
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
 
 

@@ -399,7 +399,7 @@ class ForkServer:
 def _failure(name: str, error: BaseException) -> Observation:
     text = str(error)
     if not isinstance(error, InputError | SimulatorError):
-        text = f"{name} failed:\n{''.join(traceback.format_exception(error))}"
+        text = f"{name} failed: {error!r}\n{''.join(traceback.format_exception(error))}"
     what = "superseded" if isinstance(error, Superseded) else "failed"
     return Observation(what, 0, detail=text.encode(errors="replace").decode())
 
@@ -424,6 +424,7 @@ def main() -> None:
     gc.disable()
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)  # the launcher decides how a run ends
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # a caller may have it ignored
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
     with open(int(sys.argv[2]), "rb") as file:
         plan: Plan = pickle.load(file)

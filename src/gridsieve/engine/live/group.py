@@ -1,10 +1,12 @@
 """The launcher's handle on this host's processes, and on the memory that they share."""
 
+import math
 import os
 import pickle
 import socket
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -18,11 +20,12 @@ from gridsieve.engine.live.keytables import KeyTables
 from gridsieve.engine.live.orders import Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool, memory_file
-from gridsieve.engine.live.status import DONE, STAGE, WRITTEN, StatusPages
+from gridsieve.engine.live.status import DONE, EXPECTED, STAGE, WRITTEN, StatusPages
 from gridsieve.engine.live.worker import WARM_UP_ROUNDS, ControllerConfig, Shared
 from gridsieve.workers import cores
 
 ENDING_S = 10.0
+_TELLING_S = 1.0  # for a node to say that its program hangs
 WORKERS_PER_SERVER = 32  # as long as there are cores for more fork servers
 # Workers compute little at a time, and a plug-in's NumPy would start a thread for each core.
 _ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
@@ -41,6 +44,7 @@ class ProcessGroup:
         self._gates = [os.eventfd(0) for _ in range(3)]
         self._warm_up_gate, self._start_gate, self._end_gate = self._gates
         self._crowded = True  # as far as is known without a warm-up
+        self._started = False
         self._orders = memory_file("gridsieve-orders")
         with ExitStack() as handed:
             key_tables = KeyTables.create(configs.checked_keys())
@@ -75,6 +79,12 @@ class ProcessGroup:
                     events = [one for one in config.kit.events() if one.kind.target == "process"]
                     holds.append(Holds(config.island, config.kit.place, events))
             self._names = [child.name for child in children]
+            self._patience_s = {
+                self._names.index(node): program.timeout_s + _TELLING_S
+                for program in part.scenario.programs
+                for node in program.nodes
+                if node in self._names
+            }
             plan = Plan(
                 scenarios=configs.policies(),
                 children=children,
@@ -137,6 +147,7 @@ class ProcessGroup:
         self.clock.set_end(end)
 
     def start(self) -> None:
+        self._started = True
         os.eventfd_write(self._start_gate, 1)
 
     def post(self, order: Order) -> None:
@@ -145,13 +156,21 @@ class ProcessGroup:
         self.clock.set_orders(os.fstat(self._orders).st_size)
 
     def end(self) -> None:
-        """End every process."""
+        """End every process, once each program has given its last answer or had its time."""
+        began = time.monotonic()
+        for worker, wait_s in self._patience_s.items():
+            while self._is_running(worker) and time.monotonic() < began + wait_s:
+                time.sleep(0.005)
         os.eventfd_write(self._end_gate, 1)
         try:
             self._server.wait(ENDING_S)
         except subprocess.TimeoutExpired:
             self._server.kill()
             self._server.wait()
+
+    def _is_running(self, controller: int) -> bool:
+        expected = self.pages.get(controller, EXPECTED) < math.inf
+        return self._started and expected and self._server.poll() is None
 
     def close(self) -> None:
         self.end()

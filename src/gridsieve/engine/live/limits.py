@@ -59,6 +59,16 @@ def check(workers: int, descriptors: int, folder: Path, disk_bytes: int) -> None
         )
 
 
+def check_address_space(islands: int) -> None:
+    """A plant's process maps a ring for each of its islands, and one of its own."""
+    limit, needed = resource.getrlimit(resource.RLIMIT_AS)[0], (islands + 3) * RING_BYTES
+    if limit != resource.RLIM_INFINITY and limit < needed:
+        raise InputError(
+            f"this run needs {_size(needed)} of address space, though far less memory, and the "
+            f"limit is {_size(limit)}. Give `ulimit -v unlimited`, or use --engine virtual"
+        )
+
+
 def idle_cores() -> float:
     """How many of this process's cores other programs leave alone just now."""
     cores = os.sched_getaffinity(0)

@@ -101,6 +101,8 @@ class Part:
             disk += fleet * rounds * limits.TABLE_ROW_BYTES
         descriptors = workers + (0 if self.alone else 64 + 3 * len(self.names))
         limits.check(workers, descriptors, self.folder, 0 if rejoining else disk)
+        plants = self.layout.plants_on(self.host)
+        limits.check_address_space(max((len(plant.islands) for plant in plants), default=0))
 
     def bind(self, exits: ExitStack, ports: list[int] | None) -> list[socket.socket]:
         """A socket for each worker: on these ports, else on the first free ones.

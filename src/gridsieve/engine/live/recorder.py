@@ -113,8 +113,9 @@ def survey(folder: Path, nodes: list[str], last_start: int | None) -> list[Obser
         except InputError:
             continue
         dates[node] = store.date(*store.last_write(image))
-        if found.setpoint is not None or found.notices:
+        if found.setpoint is not None or found.notices or found.damaged:
             detail = f"setpoint={found.setpoint!r} notices={len(found.notices)}"
+            detail += " disk=damaged" * found.damaged
             seen.append(Observation("found", 0, node=node, detail=detail))
     if last_start is not None:
         seen.append(Observation("resumed", last_start, detail=" ".join(map(str, dates.values()))))

@@ -178,6 +178,7 @@ class ControllerConfig(NamedTuple):
             obey(clock.orders, max(first, math.floor(clock.position() - self.phase)))
             page.set(0, EXPECTED, float(tell_restart("ready")))
         loop.run(node, writer, obey, first, kit.scenario.rounds)
+        page.set(0, EXPECTED, math.inf)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
 
     def _obey(

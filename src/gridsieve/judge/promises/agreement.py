@@ -62,11 +62,11 @@ def _blind_steps(setting: Setting) -> tuple[float, float]:
 class Agreement(Check):
     promise = "agreement"
 
-    def __init__(self, setting: Setting) -> None:
+    def __init__(self, setting: Setting, steering: Steering) -> None:
         super().__init__(setting)
         self.stopwatch = Stopwatch(setting)
         self.worst: dict[str, float] = {}  # in any quiet round, inside the assumptions or not
-        self._steering = Steering(setting)
+        self._steering = steering
         voltage_step, share_step = _blind_steps(setting)
         self._mean_limit = max(MEAN_VOLTAGE_LIMIT, voltage_step / 2)
         self._share_limit = max(SHARE_BASE_LIMIT, share_step)
@@ -75,7 +75,6 @@ class Agreement(Check):
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
 
     def see(self, chunk: Chunk) -> None:
-        self._steering.see(chunk)
         voltage = self._estimates(chunk, "voltage", chunk.est_voltage)
         share = self._estimates(chunk, "share", chunk.est_share)
         whole = self.timeline.whole[chunk.stretch]

@@ -11,7 +11,7 @@ from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import COMMIT, JOINING, QUIET, STATUS_NAMES, Array
+from gridsieve.judge.terms import COMMIT, JOINING, QUIET, STATUS_NAMES, TIMELY, Array
 
 ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
 
@@ -144,7 +144,11 @@ class CommitCheck:
                 "a lost disk means joining", f"it is {STATUS_NAMES[status]} at once on a lost disk"
             )
 
-        known = [memory.setpoint, chunk.followed[row, node], committed if intact else math.nan]
+        # A timely sample shows what the converter followed, or would have if its rows are lost.
+        timely = slice(max(row - TIMELY, 0), row + 1)
+        known = [memory.setpoint, committed if intact else math.nan, *chunk.followed[timely, node]]
+        if not chunk.plant_present[timely, node].all():
+            known += list(chunk.setpoint[max(row - 2 * TIMELY, 0) : row, node])
         setpoint = chunk.setpoint[row, node]
         distance = np.fmin.reduce(np.abs(setpoint - np.array(known)))
         if (memory.final or chunk.plant_present[row, node]) and distance > (
