@@ -113,8 +113,8 @@ def tally(isle: Island, figures: dict[str, list]) -> None:
     for what, out in outside_limits(isle).items():
         for k in np.flatnonzero(out.any(axis=0)):
             figures["incidents"] += [(isle.buses[k], what, a) for a, _ in spans(out[:, k])]
-    calm = agreement_binds(isle) & (isle.grid.stir <= 0.01)
-    figures["rounds"].append([isle.rounds, calm.sum(), isle.assumed.sum()])
+    calm = agreement_binds(isle) & (isle.grid.stir <= 0.01) & isle.running.any(axis=1)
+    figures["rounds"].append([isle.rounds, calm.sum(), isle.unsure_rounds, isle.assumed.sum()])
     late_ms = isle.column["late_ms"]
     slowdown = np.full((isle.rounds, 1), float(isle.folder.summary["slowdown"]))
     for pace in isle.folder.run["paces"]:
@@ -129,7 +129,7 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
     said = summary | {f"late_ms {key}": value for key, value in summary["late_ms"].items()}
     said |= {f"judged {key}": value for key, value in summary["judged"].items()}
     said["isolation_rounds max"] = summary["isolation_rounds"]["max"] or 0
-    rounds, calm, assumed = np.sum(figures["rounds"], axis=0)
+    rounds, calm, unsure, assumed = np.sum(figures["rounds"], axis=0)
     missed = np.sort([count / max(due, 1) for count, due in np.sum(figures["missed"], axis=0)])
     bounds = {
         "controllers": [len(folder.nodes)] * 2,
@@ -138,7 +138,7 @@ def compare(folder: Folder, figures: dict[str, list]) -> Iterator[str]:
         "false_alarms": [sum(figures["alarms"]), len(figures["alarms"])],
         "uncaught": [len(set(figures[key])) for key in ("uncaught", "maybe uncaught")],
         "isolation_rounds max": np.max([[0, 0], *figures["took"]], axis=0),
-        "judged agreement": calm / rounds + np.array([-0.02, 0.002]),
+        "judged agreement": calm / rounds + np.array([-0.02 - unsure / rounds, 0.002]),
         "judged range": [0, assumed / rounds + 0.002],
         "missed_round_fraction": missed * [0.9, 1.1] + [-0.0005, 0.0005],
         "late_ms p50": np.quantile(late, [0.48, 0.52]) * [0.98, 1.02] + [-0.01, 0.01],

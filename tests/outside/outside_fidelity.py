@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from outside_folder import JOINING, OK, Island, lately, spans
 from outside_grid import window
-from outside_promises import first, moved
+from outside_masks import first, moved
 
 
 def rows(isle: Island) -> Iterator[str]:
@@ -48,12 +48,13 @@ def circuit(isle: Island) -> Iterator[str]:
     beyond = np.maximum(grid.floor - share, share - grid.ceiling)
     yield from first(isle, beyond > 1e-9, "a converter is beyond its own limit", beyond)
     droop, sheet = grid.spec["droop"], isle.scenario["converters"]
-    followed = window(np.clip(isle.column["followed"], 0, 2), 20)
+    settles = max(20, int(12 * sheet["lag_ms"] / isle.scenario["round_ms"]))
+    followed = window(np.clip(isle.column["followed"], 0, 2), settles)
     reference = isle.column["voltage"] + droop * share
     off = np.maximum(followed.min() - reference, reference - followed.max()).to_numpy()
     off = off - droop * sheet["droop_error"] * abs(share)
     limited = np.any(grid.at_limit(share), axis=0)
-    known = ~lately(np.isnan(share), 20)
+    known = ~lately(np.isnan(share), settles)
     yield from first(isle, known & ~limited & (off > 1e-4), "off the droop line", off)
     asked = ~np.isnan(isle.column["asked_share"]) & isle.honest & isle.running & known
     yield from first(isle, asked & ~lately(limited, 20), "asked_share away from a limit")
@@ -62,9 +63,11 @@ def circuit(isle: Island) -> Iterator[str]:
 def sensors(isle: Island) -> Iterator[str]:
     """A sound sensor keeps to its data sheet, and a broken one is as its event says."""
     sheet = isle.scenario["sensors"]
+    steps = dict(zip(("voltage", "share"), isle.grid.steps(sheet), strict=True))
     for name, sensor in (("voltage", "voltage"), ("share", "current")):
         truth, sensed = isle.column[name], isle.column[f"sensed_{name}"]
         slack = sheet[f"{sensor}_error"] * abs(truth) + 4 * sheet[f"{sensor}_noise"] + 1e-9
+        slack += steps[name] / 2
         off = isle.sound & (abs(sensed - truth) > slack)
         yield from first(isle, off, f"a sound {sensor} sensor is out of bounds")
         for event in isle.of("sensor"):

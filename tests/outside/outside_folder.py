@@ -149,6 +149,7 @@ class Island:
         self._follow_nodes()
         self._follow_links()
         self._find_pieces()
+        self.quiet = ~lately(np.isin(np.arange(self.rounds), [*self.edges - {None}]), SETTLE - 1)
 
     def _read(self, name: str, names: list[str]) -> None:
         """Each column of a long table by round and node, with NaN where there is none."""
@@ -180,11 +181,14 @@ class Island:
         self.honest, self.alive, self.commits, self.prompt = np.ones((4, *self.ran.shape), bool)
         self.breaks = np.zeros(self.ran.shape, int)  # how many sensor faults are on
         self.crashes = []  # the node, the first round down, and the disk
-        edges = {0}
+        live = 6 * (not self.folder.virtual)  # the rounds that a real sync can take unmeasured
+        self.sync = np.full(self.ran.shape, float(live))  # the most that one takes
+        self.unsure_rounds = 0  # by which the schedule alone may put the quiet later
+        self.edges = {0}  # the rounds that end the quiet
         for event in self.events:
             do, start, end, i = event["do"], event["round"], event["until"], event["i"]
             if do not in ("load", "limit"):
-                edges |= {start, end}
+                self.edges |= {start, end}
             if do in ("hijack", "reinstate"):
                 self.honest[start:, i] = do == "reinstate"
             elif do == "sensor":
@@ -192,33 +196,43 @@ class Island:
             elif do == "disk":
                 lag = int(np.ceil(event["spec"].get("delay_ms", 0) / self.scenario["round_ms"]))
                 self.prompt[start : end and end + lag, i] = False
-                self.commits[start : end and end + lag, i] &= event["kind"] == "slow" and lag <= 50
-                edges |= {end and end + lag * (lag > 50)}
+                sync = self.sync[start : end and end + lag, i]
+                sync[:] = np.maximum(sync, lag + live if event["kind"] == "slow" else np.inf)
+                if lag > 50 and end:
+                    self.unsure_rounds += lag
+                    self.edges.add(end := self._last_write(i, end, lag))
+                self.commits[start:end, i] &= event["kind"] == "slow" and lag <= 50
             elif do in ("crash", "pause"):
                 self.alive[start:end, i] = False
                 self.crashes += [(i, start, event["kind"])] * (do == "crash")
         self.running = self.alive.copy()
         self.on_record = self.ran.copy()  # and no earlier verdict of that life is lost
-        self.brief_sync = np.zeros(self.ran.shape, int)  # its length, if up to 10 rounds
         for fault in self.faults:
             kind, start, end, i = fault["kind"], fault["round"], fault["until"], fault["i"]
-            if kind != "slow_sync" or (end or self.rounds) - start > 10:
-                edges |= {start, end}
-            else:
-                self.brief_sync[start:end, i] = (end or self.rounds) - start
+            if kind != "long_spike" and (kind != "slow_sync" or (end or self.rounds) - start > 10):
+                self.edges |= {start, end}
             if kind == "slow_sync":
                 self.prompt[start:end, i] = False
+                self.sync[start:end, i] = self.sync[start:end, i].clip(
+                    (end or self.rounds) - start + 1
+                )
                 self.commits[start:end, i] &= (end or self.rounds) - start <= 50
             elif kind in ("restart", "lost", "skipped", "no_plant"):
                 self.running[start:end, i] = False
             if kind in ("restart", "lost"):
                 self.on_record[start:end, i] = False
-                empty = "empty" in (fault["detail"] or "")
+                empty = any(disk in (fault["detail"] or "") for disk in ("empty", "old", "damaged"))
                 lived = np.append(self.ran[start:end, i], False).argmin()  # rows of the old life
                 self.crashes.append((i, start + lived, "empty" if empty else "measured"))
         self.sound = self.breaks == 0
         self.healthy = self.honest & self.sound
-        self.quiet = ~lately(np.isin(np.arange(self.rounds), list(edges - {None})), SETTLE - 1)
+
+    def _last_write(self, i: int, end: int, lag: int) -> int:
+        """When the first write landed after a slow disk's end. It may have begun just before."""
+        committed = np.nan_to_num(self.column["committed"][end - 1 : end + lag, i], nan=-1)
+        ran = self.ran[end - 1 : end + lag, i]
+        landed = np.flatnonzero((np.diff(committed) != 0) & ran[1:] & ran[:-1])
+        return end + int(landed.min(initial=lag))
 
     def _follow_links(self) -> None:
         """By round, sender and receiver."""
@@ -240,12 +254,27 @@ class Island:
             self.delay[when, hit] += spec.get("delay_ms", 0) / self.scenario["round_ms"]
         loss[loss < 0] = self.scenario["network"]["loss"]
         self.lossless = loss == 0
+        network, run = self.scenario["network"], self.folder.run
+        spike = network["spike_ms"] / self.scenario["round_ms"] * (network["spike_rate"] > 0)
+        self.flight = np.ceil(self.delay + np.float32(spike) - 1e-6)  # the most that is added
+        self.unsure = np.zeros_like(self.linked)  # the real network lost some
+        for pair in run.get("lossy", []):
+            receives, sends = (np.isin(self.nodes, run["hosts"][host]["nodes"]) for host in pair)
+            self.unsure |= np.outer(sends, receives)
+        self.loss = np.maximum(loss, np.float32(0.2) * self.unsure)
         good = self.linked & self.running[:, :, None] & (loss <= np.float32(0.2))
         good &= self.delay <= 5
+        spared = np.ones_like(good)  # by the spikes that only a link's own delay makes long
         for fault in self.faults:
             if fault["kind"] in ("silence", "long_spike"):
-                good[fault["round"] : fault["until"], fault["i"], fault["j"]] = False
-        self.connects = good & good.transpose(0, 2, 1)
+                link = slice(fault["round"], fault["until"]), fault["i"], fault["j"]
+                if fault["kind"] == "long_spike" and spike <= 10 and self.delay[link].any():
+                    spared[link] = False
+                else:
+                    good[link] = False
+                    self.edges |= {fault["round"], fault["until"]}
+        self.unspiked = good & good.transpose(0, 2, 1)
+        self.connects = self.unspiked & spared & spared.transpose(0, 2, 1)
         timely = (self.delay <= 10) | ~self.honest[:, :, None]  # a liar can date its messages
         self.audible = self.linked & self.alive[:, :, None] & (loss < 1) & timely
 
@@ -256,11 +285,13 @@ class Island:
         self.assumed, self.assumed_mended, self.whole = np.zeros((3, self.rounds), bool)
         settled = self.honest & ~lately(~self.sound, 260)
         state = np.c_[self.connects[:, self.linked], self.healthy, self.running, settled]
-        state = np.c_[state, self.honest]
+        state = np.c_[state, self.honest, self.unspiked[:, self.linked]]
         starts = [0, *(np.flatnonzero((state[1:] != state[:-1]).any(axis=1)) + 1)]
         for r, end in zip(starts, [*starts[1:], self.rounds], strict=True):
             up = self.healthy[r] & self.running[r]
-            piece = connected_components(self.connects[r] & np.outer(up, up))[1]
+            count, piece = connected_components(self.connects[r] & np.outer(up, up))
+            if count > connected_components(self.unspiked[r] & np.outer(up, up))[0]:
+                self.edges |= {r, end}
             group = connected_components(self.connects[r])[1]
             self.piece[r:end] = np.where(up, piece, -1)
             self.size[r:end] = np.bincount(piece)[piece] * up
@@ -272,6 +303,11 @@ class Island:
                 flags[r:end] = few and most and good.any()
         self.majority = 2 * self.size > len(self.nodes)
         self.covered = len(self.nodes) <= 64 and shortest_path(self.linked).max() <= 8
+
+    def claims(self, hijack: dict) -> pa.Table:
+        wanted = (pc.field("event") == hijack["event"]) & (pc.field("node") == hijack["node"])
+        wanted &= pc.field("round") < self.rounds
+        return ds.dataset(self.folder.path / "claims.parquet").to_table(filter=wanted)
 
     @cached_property
     def holds(self) -> np.ndarray:

@@ -106,6 +106,12 @@ class Grid:
         row = np.searchsorted(at[new], np.arange(self.rounds), "right") - 1
         return at[new][row], values[new][row]
 
+    def steps(self, sheet: dict) -> tuple[float, np.ndarray]:
+        """In which the voltmeters read, and each converter's ammeter; per unit."""
+        volts, rating = self.spec["volts"], np.where(self.converts, self.rating, self.rating.max())
+        share = sheet.get("resolution_a", 0) * volts / 1000 / rating
+        return sheet.get("resolution_v", 0) / volts, share
+
     def drawn(self, voltage) -> np.ndarray:
         """The loads' currents by round and bus, at these voltages."""
         return self.parts[0] / voltage + self.parts[1] + self.parts[2] * voltage

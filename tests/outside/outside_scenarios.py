@@ -37,6 +37,7 @@ def event(do, nodes, at=300, **keys):
 LIAR = event("hijack", [0], 220, attack="offset", share=0.1, until=260)
 STEP = event("load", [1, 2, 5], 355, scale=1.8)
 add("one-liar", LIAR, rounds=600)
+add("interrupted-liar", LIAR, event("pause", [0], 225, until=255), rounds=320, network={})
 METERED = written([*band(6, 1, 2), (0, "m"), (1, "m"), (5, "m")], LOADS[:7], [50] * 6 + [0])
 METERED["meters"] = [{"name": "m", "bus": "6"}]
 add("lying-meter", LIAR | {"nodes": ["w/m"]}, STEP, island=METERED)

@@ -5,6 +5,7 @@ import re
 import shutil
 from hashlib import sha256
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -79,6 +80,23 @@ def test_both_checkers_notice_a_spoiled_record(shell, sound, spoil):
     assert any(text.startswith(f"{promise} (called held)") for text in check(folder, 0))
     verdict = json.loads(shell("verify", "run", "--json", expect=1).stdout)
     assert verdict["promises"][promise] == "broken"
+
+
+@pytest.mark.parametrize(("rounds", "status"), [(20, "held"), (21, "broken")])
+def test_both_checkers_stop_a_deadline_for_a_gap_and_go_on(shell, rounds, status):
+    with running(shell, "interrupted-liar", *VIRTUAL) as run:
+        assert run.wrong() == []
+
+    def late(frame):
+        rows = frame.eval(f"{ISOLATED} and observer == 'w/2'")
+        moved = frame[rows].assign(round=250 + rounds, synced_round=250 + rounds)
+        frame.loc[rows, "verdict"] = "suspect"
+        return pd.concat([frame, moved])
+
+    rewrite(run.path, "verdicts", late)
+    assert any(text.startswith("caught") for text in check(run.path)) == (status == "broken")
+    verdict = json.loads(shell("verify", run.path, "--json", expect=int(rounds > 20)).stdout)
+    assert verdict["promises"]["caught"] == status
 
 
 def test_a_run_that_says_it_dropped_a_stream_of_lies_is_not_believed(shell, sound):

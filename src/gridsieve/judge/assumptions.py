@@ -47,13 +47,12 @@ class Coverage:
         self._latest: dict[str, Departure] = {}
 
     def see(self, chunk: Chunk) -> None:
-        away = chunk.setting.timeline.away[chunk.stretch]
         further = {
-            "agreement": chunk.quiet & (chunk.loads.stir <= CALM) & ~away.all(axis=1),
+            "agreement": chunk.quiet & (chunk.loads.stir <= CALM) & chunk.running.any(axis=1),
             "safe": chunk.rounds >= QUIET,
         }
         # The other promises are about each controller, so a round counts by those on record.
-        recorded = 1 - away.mean(axis=1)
+        recorded = 1 - chunk.setting.timeline.away[chunk.stretch].mean(axis=1)
         for promise in PROMISES:
             judged = inside(chunk, promise) * further.get(promise, recorded)
             self.judged[promise] += float(judged[chunk.new].sum())

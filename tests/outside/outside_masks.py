@@ -1,0 +1,44 @@
+"""What several promises ask of values by round."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pandas as pd
+from outside_folder import Island, lately
+
+FAR = {"voltage": 0.02, "share": 0.15}
+
+
+def tries(loss: float) -> int:
+    """So many messages in a row are lost less than once in a billion."""
+    return int(np.ceil(-9 / np.log10(loss))) if loss else 1
+
+
+def first(isle: Island, wrong: np.ndarray, what: str, size=None) -> Iterator[str]:
+    """Name the first round, and the bus or pair, at which a mask is up."""
+    if wrong.any():
+        r, *who = np.argwhere(wrong)[0]
+        names = " of ".join(isle.buses[i] for i in who) or isle.name
+        worst = "" if size is None else f", worst {size[wrong].max():.5f}"
+        yield f"{what}: {names}, round {r} ({wrong.sum()} rows{worst})"
+
+
+def spread(values: np.ndarray, high: np.ndarray, low: np.ndarray | None = None) -> np.ndarray:
+    """The greatest value among some nodes, less the least among others."""
+    least = np.fmin.reduce(np.where(high if low is None else low, values, np.nan), axis=1)
+    return np.fmax.reduce(np.where(high, values, np.nan), axis=1) - least
+
+
+def moved(values: np.ndarray) -> np.ndarray:
+    """Whether a value differs from its node's latest earlier one."""
+    return abs(values - pd.DataFrame(values).ffill().shift().to_numpy()) > 0
+
+
+def stirs(isle: Island, still: np.ndarray, what: str) -> Iterator[str]:
+    """A node that keeps still moves no setpoint. Its converter may yet take up the last one."""
+    setpoint, followed = isle.column["setpoint"], isle.column["followed"]
+    changed = abs(np.diff(setpoint, axis=0, prepend=np.nan)) > 0
+    yield from first(isle, ~lately(~still, 1) & changed, f"{what} setpoint moves")
+    settled = ~lately(~still, 3 if isle.folder.virtual else 10)
+    late = (followed == setpoint) & (not isle.folder.virtual)
+    yield from first(isle, settled & moved(followed) & ~late, f"{what} converter moves")
