@@ -19,10 +19,7 @@ def isolations(folder, events, rounds, **top):
     return run.verdict, {(row["observer"][2:], row["subject"][2:], row["reason"]) for row in rows}
 
 
-UNHEARD = miss("after its first `age` rounds, it plays messages that nobody has heard")
-
-
-@pytest.mark.parametrize("age", [pytest.param(1, marks=UNHEARD), 30, 300])
+@pytest.mark.parametrize("age", [1, 30, 300])
 def test_a_replay_is_isolated_by_a_neighbor_that_did_not_see_it_begin(age, tmp_path):
     replay = hijack("L", 350, "replay", plays="message") | {"age": age}
     deaf = {"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}
@@ -62,7 +59,6 @@ def test_a_replayers_own_controller_isolates_no_neighbor_that_quotes_it(tmp_path
     assert {subject for _, subject, _ in found} == {"L"}
 
 
-@miss("a neighbor at rest whose sensors read in steps repeats itself to the bit")
 def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_path):
     replay = hijack("L", 2500, "replay", plays="message") | {"age": 2}
     step = {"at": 2520, "do": "load", "nodes": "L", "scale": 1.1}

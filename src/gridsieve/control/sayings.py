@@ -1,8 +1,15 @@
 """What a node has said and heard, so that it knows a neighbor's old message under a new date.
 
-A message that is played again whole follows from itself. But its working quotes the receiver,
-and no honest node misquotes. That alone is left unpunished, as malware on the receiver's own host
-may have sent what is quoted. The sender must also have said the very same before.
+A message that is played again whole follows from itself. But its working gives old words of the
+receiver a new date, and no honest node misquotes. That is the proof, if the receiver is honest.
+
+If it is the receiver's own host that replays, honest neighbors quote just such words. So a node
+acts only on a sign that the fault is not its own, and none of these can come from an honest node
+that has heard what all the others heard:
+
+- the message does not continue from the sender's last;
+- it repeats a noisy sample, which the sender gave for another round;
+- another message quotes that very round truly.
 """
 
 from math import nan
@@ -11,12 +18,39 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.message import Message
+from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import NEVER
 from gridsieve.control.site import Site, place_of
 
-_HEARD_ROUNDS: Final = 1024
-_SAID_ROUNDS: Final = 64  # over the age of any quote in a timely message
+_KEPT_ROUNDS: Final = 1024
+_QUOTED_ROUNDS: Final = 64  # over the age of any quote in a timely message
+
+
+@final
+class Speaker:
+    """One neighbor's own words."""
+
+    def __init__(self, noisy: bool) -> None:
+        self._samples = vec[float]([nan] * (_KEPT_ROUNDS if noisy else 0))
+        self._incarnation: i64 = 0
+        self._round: i64 = NEVER
+        self._estimates = 0.0
+
+    def note(self, message: Message) -> None:
+        if self._samples:
+            self._samples[message.sensed_at % _KEPT_ROUNDS] = _words(message)
+        if not message.flags & JOINING:
+            self._incarnation, self._round = message.incarnation, message.round
+            self._estimates = message.est_voltage + message.est_share
+
+    def contradicts_itself(self, message: Message) -> bool:
+        follows = message.incarnation == self._incarnation and message.round == self._round + 1
+        if follows and message.last_voltage + message.last_share != self._estimates:
+            return True
+        words, own_place = _words(message), message.sensed_at % _KEPT_ROUNDS
+        return not message.flags and any(
+            each == words and place != own_place for place, each in enumerate(self._samples)
+        )
 
 
 @final
@@ -25,23 +59,58 @@ class Sayings:
 
     def __init__(self, site: Site) -> None:
         self._me, self._neighbors = site.index, site.neighbors
-        self._rounds = vec[i64]([NEVER] * _SAID_ROUNDS)
-        self._said = vec[float]([nan] * _SAID_ROUNDS)
-        self._heard = [vec[float]([nan] * _HEARD_ROUNDS) for _ in site.neighbors]
+        self._speakers = [Speaker(site.grid.accuracy.voltage_jitters) for _ in site.neighbors]
+        self._said = vec[float]([nan] * _KEPT_ROUNDS)
+        # Of the last few rounds:
+        self._rounds = vec[i64]([NEVER] * _QUOTED_ROUNDS)
+        self._quoted = vec[bool]([False] * _QUOTED_ROUNDS)  # truly, by anybody
+        self._misquoted = vec[i64]([0] * _QUOTED_ROUNDS)  # with old words; a bit for each slot
 
     def say(self, sent: Message) -> None:
-        at = sent.round % _SAID_ROUNDS
-        self._rounds[at], self._said[at] = sent.round, sent.est_voltage + sent.est_share
+        at = sent.round % _QUOTED_ROUNDS
+        self._rounds[at], self._quoted[at], self._misquoted[at] = sent.round, False, 0
+        self._said[sent.round % _KEPT_ROUNDS] = sent.est_voltage + sent.est_share
 
     def hear(self, message: Message) -> bool:
-        """Note a message that quotes this node truly. True if it is one of those, dated anew."""
-        for at in range(i64(len(message.quoted))):
-            round = message.round - message.quoted_ages[at]
-            if message.quoted[at] == self._me and self._rounds[round % _SAID_ROUNDS] == round:
-                heard = self._heard[place_of(message.sender, self._neighbors)]
-                quote = message.quoted_voltages[at] + message.quoted_shares[at]
-                words = quote + message.est_voltage + message.est_share + message.setpoint_after
-                if quote != self._said[round % _SAID_ROUNDS]:
-                    return words in heard
-                heard[message.round % _HEARD_ROUNDS] = words
+        """Note a message. True if it is an old one, dated anew."""
+        slot = place_of(message.sender, self._neighbors)
+        speaker = self._speakers[slot]
+        if self._misquotes(slot, message) and (
+            speaker.contradicts_itself(message) or self._is_contradicted(slot)
+        ):
+            return True
+        speaker.note(message)
         return False
+
+    def _misquotes(self, slot: i64, message: Message) -> bool:
+        """Whether it quotes this node's words of another round."""
+        for place in range(i64(len(message.quoted))):
+            round = message.round - message.quoted_ages[place]
+            at = round % _QUOTED_ROUNDS
+            if message.quoted[place] == self._me and self._rounds[at] == round:
+                quote = message.quoted_voltages[place] + message.quoted_shares[place]
+                if quote == self._said[round % _KEPT_ROUNDS]:
+                    self._quoted[at] = True
+                elif self._times_said(quote):
+                    self._misquoted[at] |= 1 << slot
+                    return True
+        return False
+
+    def _is_contradicted(self, slot: i64) -> bool:
+        """If this node has said the same twice, even a replayer may quote it truly."""
+        for at in range(i64(_QUOTED_ROUNDS)):
+            disputed = self._quoted[at] and self._misquoted[at] >> slot & 1 != 0
+            if disputed and self._times_said(self._said[self._rounds[at] % _KEPT_ROUNDS]) == 1:
+                return True
+        return False
+
+    def _times_said(self, words: float) -> i64:
+        times: i64 = 0
+        for each in self._said:
+            times += i64(each == words)
+        return times
+
+
+def _words(message: Message) -> float:
+    estimates = message.est_voltage + message.est_share
+    return message.voltage + message.share + estimates + message.setpoint_after

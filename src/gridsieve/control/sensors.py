@@ -33,7 +33,6 @@ _KEPT_ROUNDS: Final = 256  # a power of two, and over a reading's life
 _FULL_SCALE: Final = LARGEST / 2.0
 _UNSEEN_SETPOINT: Final = 1.0  # either side of nominal: all that a converter accepts
 _UNSETTLED_VOLTAGE: Final = NEWS_VOLTAGE  # a reference less sure than this would blur a mean
-_FAINTEST_NOISE: Final = 1e-9  # that is not lost in rounding
 _BY_CHANCE: Final = 1e-12
 _SETPOINT_SIGMAS: Final = NOISE_SIGMAS / 2.0  # at a limit, it has under half the voltmeter's noise
 
@@ -98,13 +97,6 @@ class Sensors:
         self._ammeter = Steady(accuracy.current_noise, accuracy.current_rounding, WANDER_SHARE)
         noise = accuracy.voltage_noise + grid.droop * accuracy.current_noise
         self._noise_room = NOISE_SIGMAS * noise
-        # A sensor that reads in steps repeats itself in good health.
-        self._voltage_jitters = (
-            accuracy.voltage_noise > _FAINTEST_NOISE and not accuracy.voltage_rounding
-        )
-        self._current_jitters = (
-            accuracy.current_noise > _FAINTEST_NOISE and not accuracy.current_rounding
-        )
         self._dates = vec[i64]([NEVER] * _KEPT_ROUNDS)
         self._voltages = vec[float]([1.0] * _KEPT_ROUNDS)
         self._steady_voltages = vec[float]([1.0] * _KEPT_ROUNDS)
@@ -173,8 +165,8 @@ class Sensors:
     def _passes(self, sample: Sample) -> bool:
         grid, voltage, current = self._grid, sample.voltage, sample.share
         accuracy = grid.accuracy
-        repeated = (voltage == self._raw_voltage and self._voltage_jitters) or (
-            current == self._raw_current and self._current_jitters
+        repeated = (voltage == self._raw_voltage and accuracy.voltage_jitters) or (
+            current == self._raw_current and accuracy.current_jitters
         )
         self._repeats = self._repeats + 1 if repeated else i64(0)
         self._raw_voltage, self._raw_current = voltage, current
@@ -212,7 +204,7 @@ class Sensors:
         """Whether a healthy voltmeter could read exactly 0: in steps, where nothing flows."""
         idle = self._grid.accuracy.current_tolerance(0.0)
         flows = any(abs(current) > idle for current in [sample.share, *sample.lines])
-        return not (self._voltage_jitters or flows)
+        return not (self._grid.accuracy.voltage_jitters or flows)
 
     def _adopt(self, sample: Sample, move: float) -> None:
         grid = self._grid

@@ -70,6 +70,9 @@ class Accuracy:
         # What a sensor that reads in steps can round away. Unlike noise, it does not average out.
         self.voltage_rounding = voltage_step / 2.0
         self.current_rounding = current_step / 2.0
+        # Whether it never reads the same twice. One that reads in steps does, in good health.
+        self.voltage_jitters = voltage_noise > _ROUNDING and not voltage_step
+        self.current_jitters = current_noise > _ROUNDING and not current_step
 
     def voltage_tolerance(self, voltage: float) -> float:
         """How far from the truth a healthy voltmeter that reads ``voltage`` can be."""
