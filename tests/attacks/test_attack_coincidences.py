@@ -139,7 +139,7 @@ def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other
 STEERED = miss("the filter assumes that other converters move slowly, and liars steer them")
 
 
-@pytest.mark.parametrize("large_kw", [100, pytest.param(300, marks=STEERED)])
+@pytest.mark.parametrize("large_kw", [100, 300, pytest.param(600, marks=STEERED)])
 def test_a_false_majority_overloads_no_honest_converter(large_kw):
     up, down = ({"voltage": way, "share": 100 * way, "relay": "none"} for way in (1, -1))
     events = [hijack("XYZ", 0, "byzantine", first=up, second=down, switch="clock", period=60)]
@@ -169,8 +169,8 @@ def test_a_hub_that_has_isolated_over_f_liars_gets_that_back_over_full_links():
     assert attempt(case).promises["durable"] == "held"
 
 
-@miss("the mended far end has no turn in which to take back its false reading")
-def test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node(tmp_path):
+@pytest.mark.parametrize("links", ["wa wb ac cd de eb wd", "ac cd de eb wd ad"])
+def test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node(links, tmp_path):
     noise = {"do": "sensor", "sensor": "voltage", "fault": "noise", "size": 0.03}
     events = [
         {"at": 5, "do": "load", "nodes": "b", "scale": 0.3},
@@ -178,8 +178,22 @@ def test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node(tmp_path):
         {"at": 250, "until": 300, "nodes": "a"} | noise,
         hijack("b", 301, "spoof") | {"voltage": 0.02},
     ]
-    for seed in range(3):
-        case = island("cawbde", "wa wb ac cd de eb wd", events, 340, seed=seed)
+    for seed in range(12):
+        case = island("cawbde", links, events, 340, seed=seed)
+        rows = verdicts(case, tmp_path / str(seed))
+        assert ("i/w", "faulty") not in {(row["subject"], row["verdict"]) for row in rows}
+
+
+@miss("the mended far end's true reading is still on its way, and the false one may hold yet")
+def test_a_repair_and_a_new_liar_do_not_outvote_a_node_that_hears_of_the_repair_late(tmp_path):
+    events = [
+        {"at": 0, "do": "link", "nodes": "a", "delay_ms": 50},
+        {"at": 100, "do": "trip", "nodes": "a"},
+        bias("a", "voltage", 0.01) | {"until": 303},
+        hijack("b", 304, "spoof") | {"voltage": 0.02},
+    ]
+    for seed in range(4):
+        case = island("cawbde", "ac ce de db wd", events, 340, seed=seed)
         rows = verdicts(case, tmp_path / str(seed))
         assert ("i/w", "faulty") not in {(row["subject"], row["verdict"]) for row in rows}
 
@@ -195,3 +209,39 @@ def test_a_dead_ammeter_in_coarse_steps_is_marked_in_time_at_a_light_load():
     tables = {"rounds": 600, "sensors": sensors, "island": [isle], "event": events}
     for seed in range(10):
         assert attempt(api.build(tables | {"seed": seed})).promises["caught"] != "broken"
+
+
+@miss("it was the change that showed the fault, and a restart takes the memory of that")
+def test_a_drift_that_the_data_sheet_hides_is_marked_in_time_across_a_restart():
+    drift = bias("w", "current", 0.0006) | {"fault": "drift"}
+    restart = {"at": 440, "until": 445, "do": "crash", "nodes": "w"}
+    for seed in range(6):
+        coarse = {"voltage_error": 0.005}
+        unbroken(island("wabc", "wa ab bc cw", [drift, restart], 650, sensors=coarse, seed=seed))
+
+
+@miss("each sample is within the data sheet, and the noise leaves the mean as it was")
+def test_a_noisy_ammeter_is_marked_in_time_at_the_smallest_droop():
+    isle = {"name": "i", "controllers": 5, "degree": [3, 4], "droop": 0.01}
+    noise = bias(["i/0"], "current", 0.16) | {"fault": "noise"}
+    sensors = {"voltage_noise": 0.001, "voltage_error": 0.005}
+    tables = {"rounds": 400, "sensors": sensors, "island": [isle], "event": [noise]}
+    for seed in range(4):
+        assert attempt(api.build(tables | {"seed": seed})).promises["caught"] == "held"
+
+
+@miss("the far end and all who could bear it out may be liars")
+def test_two_faults_that_cancel_are_noticed_where_all_witnesses_could_lie():
+    events = [bias("w", "voltage", 0.021), bias("w", "current", -0.42)]
+    unbroken(island("wabcd", "wa wb ab bc cd", events, 360, control={"f": 2}))
+
+
+def short_forgery(*events):
+    step = {"at": 300, "do": "load", "nodes": "Labcd", "scale": 0.1}
+    forge = hijack("L", 304, "forge", until=305, readings="true") | {"share": 0.05}
+    return attempt(island("Labcd", "La Lb ab bc cd da", [step, forge, *events], 380))
+
+
+def test_a_forgery_of_one_round_is_marked_although_it_passes_the_gate():
+    trial = short_forgery()
+    assert (trial.failures, trial.promises["caught"]) == ([], "held")

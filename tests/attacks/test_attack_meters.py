@@ -7,18 +7,22 @@ from gridsieve import api
 from gridsieve.tools.fuzz.trial import attempt
 
 
-def metered(*events, behind=False, **top):
+def metered(*events, behind=False, beside="a", load_kw=15, ohm=0.04, **top):
     """The meter's one line leads to a, whose own lines lead to buses without a node."""
-    lines = ["ap", "pb", "bc", "cd", "px" if behind else "ax"]
+    lines = ["ap", "pb", "bc", "cd"]
     isle = {
         "name": "i",
         "buses": [
             *({"name": name, "rating_kw": 50, "load_kw": 15} for name in "abcd"),
-            *({"name": name, "load_kw": 15} for name in "px"),
+            {"name": "p", "load_kw": 15},
+            {"name": "x", "load_kw": load_kw},
         ],
-        "lines": [{"from": one, "to": other, "ohm": 0.04} for one, other in lines],
+        "lines": [
+            *({"from": one, "to": other, "ohm": 0.04} for one, other in lines),
+            {"from": "p" if behind else "a", "to": "x", "ohm": ohm},
+        ],
         "meters": [{"name": "m", "bus": "x"}],
-        "links": [list(pair) for pair in ("ab", "bc", "cd", "da", "ma", "mc")],
+        "links": [list(pair) for pair in ("ab", "bc", "cd", "da", f"m{beside}", "mc")],
     }
     network = {"loss": 0.05, "spike_rate": 0.01}
     tables = {"rounds": 600, "island": [isle], "event": list(events), "network": network}
@@ -34,6 +38,29 @@ def broken(node, fault, size=None, **keys):
 def test_a_meter_that_moves_alone_is_faulty_until_it_is_mended(fault, size):
     trial = metered(broken("m", fault, size, until=380))
     assert (trial.failures, trial.false_alarms, trial.promises["caught"]) == ([], 0, "held")
+
+
+@pytest.mark.parametrize(
+    ("fault", "size", "site"),
+    [
+        ("noise", 0.025, {}),
+        ("noise", 0.025, {"beside": "b"}),
+        ("drift", 0.0001, {"ohm": 0.15}),
+        ("bias", 0.025, {"load_kw": 0}),
+    ],
+    ids=["noise", "noise, far end no neighbor", "slow drift, long line", "no current"],
+)
+def test_a_broken_meter_is_faulty_in_time_and_stays_so(fault, size, site):
+    for seed in range(4):
+        trial = metered(broken("m", fault, size), seed=seed, rounds=900, **site)
+        assert (trial.failures, trial.promises["caught"]) == ([], "held")
+
+
+@pytest.mark.parametrize("bus", "xpa")
+def test_a_load_that_leaps_in_every_round_makes_no_meter_faulty(bus):
+    load = {"do": "load", "nodes": [f"i/{bus}"]}
+    leaps = [load | {"at": at, "scale": 4.0 * (at % 2)} for at in range(250, 350)]
+    assert metered(*leaps, rounds=400, ohm=0.15).false_alarms == 0
 
 
 HIJACK = {"at": 250, "do": "hijack", "nodes": ["i/a"]}
@@ -55,9 +82,31 @@ def test_a_healthy_meter_is_not_blamed_for_its_far_end_through_a_load_step(wrong
     assert metered(wrong, step).false_alarms == 0
 
 
+def test_a_few_true_leaps_beside_a_small_lie_are_no_noise():
+    trips = [{"at": at, "until": at + 1, "do": "trip", "nodes": ["i/a"]} for at in (300, 302, 304)]
+    assert metered(HIJACK | {"attack": "spoof", "voltage": 0.01}, *trips).false_alarms == 0
+
+
 @miss("no node measures a bus next to it, so the fault looks like a load that has moved")
 def test_a_meter_with_no_line_to_a_node_is_faulty():
     assert metered(broken("m", "bias", 0.025), behind=True).failures == []
+
+
+@miss("it has forgotten which end moved, and a healthy meter beside a liar sees the same")
+def test_a_broken_meter_is_faulty_again_after_a_restart():
+    restart = {"at": 350, "until": 355, "do": "crash", "nodes": ["i/m"]}
+    assert metered(broken("m", "bias", 0.025), restart).failures == []
+
+
+@miss("the meter reads just what it would if its own voltmeter had broken")
+def test_a_healthy_meter_is_not_blamed_for_a_lasting_sag_that_its_far_end_hides():
+    trip = {"at": 250, "do": "trip", "nodes": ["i/a"]}
+    assert metered(trip, HIJACK | {"attack": "spoof", "voltage": 0.02}).false_alarms == 0
+
+
+def test_a_healthy_meter_that_restarts_beside_a_liar_is_not_faulty():
+    restart = {"at": 350, "until": 355, "do": "crash", "nodes": ["i/m"]}
+    assert metered(HIJACK | {"attack": "spoof", "voltage": -0.025}, restart).false_alarms == 0
 
 
 def test_messages_that_waited_through_a_long_pause_are_not_held_against_the_newest_sample():

@@ -10,10 +10,12 @@ from gridsieve.tools.explain import explain
 
 PLUG_INS = Path(__file__).with_name("dated_plug_ins.py")
 LOSSY = {"network": {"loss": 0.2, "spike_rate": 0.02, "duplicate": 0.1}}
+EXACT = {"voltage_noise": 0, "current_noise": 0, "resolution_v": 0.2, "resolution_a": 0.2}
+LEAF = "La Lb bc cd"  # a hears nobody but L
 
 
-def isolations(folder, events, rounds, **top):
-    case = island("Labcd", "La Lb ab bc cd da", events, rounds, **top)
+def isolations(folder, events, rounds, links="La Lb ab bc cd da", **top):
+    case = island("Labcd", links, events, rounds, **top)
     run = api.run(case, folder, engine="virtual", workers=1, report=False)
     rows = [row for row in run.table("verdicts").to_pylist() if row["verdict"] == "hijacked"]
     return run.verdict, {(row["observer"][2:], row["subject"][2:], row["reason"]) for row in rows}
@@ -62,6 +64,33 @@ def test_a_replayers_own_controller_isolates_no_neighbor_that_quotes_it(tmp_path
 def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_path):
     replay = hijack("L", 2500, "replay", plays="message") | {"age": 2}
     step = {"at": 2520, "do": "load", "nodes": "L", "scale": 1.1}
-    exact = {"voltage_noise": 0, "current_noise": 0, "resolution_v": 0.2, "resolution_a": 0.2}
-    found = isolations(tmp_path, [replay, step], 2700, sensors=exact, seed=19)[1]
+    found = isolations(tmp_path, [replay, step], 2700, sensors=EXACT, seed=19)[1]
     assert {subject for _, subject, _ in found} <= {"L"}
+
+
+def seen_by_a_leaf(folder, age, unheard, **top):
+    events = [
+        {"at": 349, "do": "load", "nodes": "L", "scale": 1.1},
+        hijack("L", 350, "replay", plays="message") | {"age": age},
+        *[{"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}] * unheard,
+    ]
+    return isolations(folder, events, 420, LEAF, **top)[1]
+
+
+@pytest.mark.parametrize(
+    ("age", "unheard", "sensors"),
+    [(30, True, {}), (1, True, {}), (30, False, EXACT)],
+    ids=["it repeats a sample", "it misses its gate", "it breaks with its last message"],
+)
+def test_a_replay_is_isolated_by_a_node_with_no_other_neighbor(age, unheard, sensors, tmp_path):
+    found = seen_by_a_leaf(tmp_path, age, unheard, sensors=sensors)
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+
+
+@miss("its messages fit each other and their gates, as an honest neighbor of a replayer's do")
+def test_a_node_with_no_other_neighbor_isolates_a_replay_that_began_unheard_at_rest(tmp_path):
+    replay = hijack("L", 350, "replay", plays="message") | {"age": 1}
+    deaf = {"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}
+    faint = {"voltage_noise": 1e-6, "current_noise": 1e-6}
+    verdict = isolations(tmp_path, [replay, deaf], 420, LEAF, sensors=faint)[0]
+    assert verdict.promises["caught"] == "held"

@@ -1,13 +1,14 @@
 """A node's check of its own sensors, its doubts of others, and whom those name."""
 
 import random
-from itertools import combinations, product
+from itertools import combinations, groupby, product
 
 import pytest
 from control_rig import NAMES, Rig, false_share
 
 from gridsieve.control.doubts import refuted
 from gridsieve.control.params import FLOOD_ROUNDS, READING_LIFE_ROUNDS
+from gridsieve.control.reading import sign_reading, with_drop
 from gridsieve.control.sample import Sample
 from gridsieve.control.sensors import Sensors
 
@@ -380,3 +381,30 @@ def test_a_mended_node_is_counted_again_after_a_turn_though_it_is_still_faulty()
     rig = Rig(6, None, RING, [fault("current", "dead", until=120)]).settle()
     assert "a" not in rig.run(80).board("d")
     assert "a" in rig.run(15).board("d") and rig.story("d", "a").endswith("faulty")
+
+
+def test_a_mended_node_doubts_a_liar_while_it_is_still_faulty():
+    rig = Rig(6, None, RING, [fault("current", "dead", until=120, node="b")]).settle()
+    signing(rig.run(60), "a", voltage=0.03)
+    assert "d" in naming(rig.run(95), "a") and rig.story("d", "b").endswith("faulty")
+
+
+def test_a_mended_node_signs_no_doubt_that_its_own_fault_caused():
+    hidden = [fault("voltage", "bias", 0.03, until=120), fault("current", "bias", -0.6, until=110)]
+    rig = Rig(2, events=hidden).settle()
+    doubts = rig["a"].controller.links.doubts
+    signed = [doubts.mine(rig.round) for _ in rig.each(130)]
+    assert [each for each, _ in groupby(signed)] == [(), (1,), (0,), ()]
+
+
+def test_a_node_stays_outvoted_when_a_witnesss_line_falls_idle():
+    rig = Rig(5, "ab ac bc cd de").settle()
+    doubts, truth = rig["a"].controller.links.doubts, rig.plant.voltage
+    key = rig["c"].controller.keyring.signing
+    rig.cut("ba ca")
+    for turn in range(4):
+        date, drop = rig.run(20).round - 1, truth[2] - truth[1] - 0.04
+        doubts.watch_reading(1, date, truth[1] + 0.04, ())
+        drops = with_drop(0, 0, drop, flows=turn == 0)
+        doubts.hear_witness(sign_reading(key, rig.grid, 2, 0, 0, date, truth[2], 0.5, (), drops))
+        assert {doubts.mine(rig.round) for _ in rig.each(60)} == {(0,)}

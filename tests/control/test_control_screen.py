@@ -176,7 +176,8 @@ def test_a_gate_contains_what_it_was_made_around():
         message = Message(0, round=round)
         values = [draw.choice([-1, 1]) * 10 ** draw.uniform(-4, 3) for _ in range(4)]
         message.est_voltage, message.est_share = values[:2]
-        own.follow(message, *values[2:])
+        message.input_voltage, message.aim_share = values[2:]
+        own.follow(message)
         assert gate.admits(own.bounds, own.stamp, message) and gate.contains(
             own.bounds, *values[2:]
         )

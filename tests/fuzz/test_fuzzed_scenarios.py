@@ -14,7 +14,6 @@ STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
     "coarse-voltmeters-part-the-estimates": "the mean hunts about the edge between two steps",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
-    "healthy-meter-blames-itself-after-a-load-drop": "the meter moved, and the liar did not",
     "overdue-readings-part-the-voltage-estimates": "not traced",
     "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
 }

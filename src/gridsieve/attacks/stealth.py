@@ -7,8 +7,9 @@ from msgspec import structs
 from gridsieve.attacks import dry_run
 from gridsieve.attacks.attack import Pair
 from gridsieve.attacks.byzantine import Byzantine, Strategy, Tactic
-from gridsieve.control.doubts import ohm_room, refuted
+from gridsieve.control.doubts import refuted
 from gridsieve.control.message import JOINING, Message
+from gridsieve.control.ohm import ohm_room
 from gridsieve.control.params import NOISE_SIGMAS, RANGE_WINDOW_ROUNDS
 from gridsieve.control.reading import Reading
 

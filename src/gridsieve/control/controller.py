@@ -137,7 +137,7 @@ class Controller:
             self._estimate(message)
         self._drive(mode, message)
         if self._screens:
-            links.screen.issue(round, message, message.input_voltage, message.aim_share)
+            links.screen.issue(message)
         links.send(message)
         return self._report()
 

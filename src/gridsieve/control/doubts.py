@@ -14,12 +14,14 @@ from mypy_extensions import i64
 
 from gridsieve.control.isolation import Isolation
 from gridsieve.control.keys import Keyring
-from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
+from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.meter import MeterCheck
+from gridsieve.control.ohm import drop_room, flows, ohm_room
 from gridsieve.control.params import (
     DOUBT_ROUNDS,
     FLOOD_ROUNDS,
     NEVER,
+    NEWS_VOLTAGE,
     READING_LIFE_ROUNDS,
     SHORTEST_TURN_ROUNDS,
 )
@@ -30,22 +32,6 @@ from gridsieve.control.site import Feeder, Grid, Site, place_of
 _NOT_YET: Final = 1 << 60
 
 
-def ohm_room(grid: Grid, resistance: float, current: float, near: float, far: float) -> float:
-    """By how much healthy readings at a line's two ends can miss Ohm's law."""
-    accuracy, drop = grid.accuracy, _drop_room(grid, resistance, current)
-    return accuracy.voltage_tolerance(near) + accuracy.voltage_tolerance(far) + drop
-
-
-def _drop_room(grid: Grid, resistance: float, current: float) -> float:
-    blur = grid.accuracy.current_tolerance(current)
-    return resistance * (blur + grid.accuracy.line_error * (abs(current) + blur))
-
-
-def flows(grid: Grid, current: float) -> bool:
-    """A line without current may be open, and shows nothing."""
-    return abs(current) > grid.accuracy.current_tolerance(current)
-
-
 def _seen_by(grid: Grid, witness: Reading, node: i64) -> tuple[float, float]:
     """The voltage that a reading's drop gives a far end, and what its line may add to the error."""
     place = place_of(node, grid.wired[witness.origin])
@@ -53,7 +39,7 @@ def _seen_by(grid: Grid, witness: Reading, node: i64) -> tuple[float, float]:
         return witness.voltage, inf
     drop, rounding = drop_at(witness.drops, place), DROP_STEP_VOLTAGE / 2.0
     ohms = max([line.resistance for line in grid.feeders[witness.origin] if node in line.ends])
-    return witness.voltage - drop, rounding + _drop_room(grid, ohms, (abs(drop) + rounding) / ohms)
+    return witness.voltage - drop, rounding + drop_room(grid, ohms, (abs(drop) + rounding) / ohms)
 
 
 @final
@@ -107,7 +93,7 @@ class Doubts:
         self.disputed = [False] * size  # it has an opponent along a line, who is not named
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
         self.summoned_at: i64 = NEVER  # a far end's dispute calls for a reading of this date
-        self._grid, self._me = site.grid, site.index
+        self._site, self._grid, self._me = site, site.grid, site.index
         self._sensors, self._keyring, self._isolation = sensors, keyring, isolation
         self._lines_to: list[list[tuple[int, Feeder]]] = [[] for _ in range(size)]  # with places
         for place, line in enumerate(site.grid.feeders[site.index]):
@@ -118,11 +104,13 @@ class Doubts:
         self._mine_until: i64 = _NOT_YET
         self._at_odds: dict[int, int] = {}  # far ends that break Ohm's law, and since which date
         self._agreed_at = vec[i64]([NEVER] * size)  # the date of a newest reading that keeps it
+        self._missed_at = vec[i64]([NEVER] * size)  # of the newest that broke it
+        self._sided_at = vec[i64]([NEVER] * size)  # of the newest reading or message that kept it
         self._witnesses: dict[int, Reading] = {}  # that side with one, from a line beyond it
         self._unheard: list[Reading] = []  # that may do so, until this node has their date's sample
         self._quarrels: set[tuple[int, int]] = set()  # in which this node has been one
         self._outvoted = False  # more of them did so at once than can be wrong
-        self._meter = MeterCheck(self._grid) if site.index >= site.grid.converters else None
+        self._meter = MeterCheck(site, sensors) if site.index >= site.grid.converters else None
         self._myself = (int(site.index),)
         self._early: dict[int, tuple[int, float]] = {}  # readings ahead of this node's samples
         self._signed: dict[int, tuple[int, tuple[int, ...]]] = {}  # by origin, with the date
@@ -131,12 +119,7 @@ class Doubts:
 
     def watch_setpoint(self, round: i64, earlier: Message, later: Message) -> None:
         """A neighbor whose setpoint jumps is steering by other readings than it shows."""
-        if (
-            later.setpoint_before != earlier.setpoint_after
-            and later.round == earlier.round + 1
-            and later.incarnation == earlier.incarnation
-            and not (earlier.flags | later.flags) & JOINING
-        ):
+        if later.setpoint_before != earlier.setpoint_after and later.continues(earlier):
             self._doubt(round, later.sender)
 
     def watch_message(self, message: Message, stands_in: bool) -> None:
@@ -149,8 +132,11 @@ class Doubts:
                 self._meter.forget(far)
         elif stands_in:
             self._watch_lines(far, date, voltage)
-        elif self._meter is not None:
-            self._check_meter(self._meter, far, date, voltage)
+        else:
+            if self._meter is not None:
+                self._meter.compare(far, date, voltage)
+            if self._at_odds and -inf < self._miss(far, date, voltage, voltage) <= 0.0:
+                self._sided_at[far] = date
 
     def watch_reading(
         self, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
@@ -163,6 +149,8 @@ class Doubts:
             self.disregard(origin)
         if not doubts or origin not in doubts:
             self._watch_lines(origin, date, voltage)
+            if self._meter is not None and self._me in doubts and self._lines_to[origin]:
+                self._meter.note_doubt(date)
         else:
             self._clear(origin)
             if self._meter is not None:
@@ -188,7 +176,7 @@ class Doubts:
         if node == self._me:
             self._witnesses.clear()
         if self._meter is not None and (node == self._me or self._lines_to[node]):
-            self._meter = MeterCheck(self._grid)
+            self._meter = MeterCheck(self._site, self._sensors)
         self._witnesses.pop(node, None)
         self._unheard.clear()
         self._mine_until = self._signed_until = NEVER
@@ -207,20 +195,18 @@ class Doubts:
         sensors = self._sensors
         while self._unheard and self._unheard[0].date <= sensors.round:
             self._watch_beyond(self._unheard.pop(0))
+        if not sensors.sound and self._until:  # its doubts may come of its own fault
+            self._until, self._mine_until = {}, NEVER
         if round >= self._mine_until:
             self._take_stock(round)
         if self._outvoted or sensors.round - sensors.unsound_at < SHORTEST_TURN_ROUNDS:
             return self._myself
-        return () if sensors.faulty else self._mine
+        return self._mine
 
     def doubts_itself(self) -> bool:
         """Two faults may cancel on the droop line, but not on the lines as well."""
-        sensors, meter = self._sensors, self._meter
-        return (
-            sensors.faulty
-            or self._outvoted
-            or (meter is not None and meter.fails(sensors.round, sensors.voltage))
-        )
+        guessed = self._meter is not None and self._meter.fails()
+        return self._sensors.faulty or self._outvoted or guessed
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed.
@@ -288,12 +274,18 @@ class Doubts:
         ends = [*self._until.values(), *[signed[node] for node in self._mine]]
         ends += [each.date + READING_LIFE_ROUNDS for each in self._witnesses.values()]
         self._mine_until = min(ends, default=_NOT_YET)
-        # A doubt outlasts its cause, so two of them need not mean two faults at one time.
-        opponents = self._far_ends() if self._outvoted else set(self._at_odds)
-        since = NEVER if self._outvoted else max(self._at_odds.values(), default=_NOT_YET)
-        opponents.update([node for node, each in self._witnesses.items() if each.date >= since])
-        self._outvoted = refuted(self._grid, self._me, opponents)
+        if self._outvoted:
+            self._outvoted = refuted(self._grid, self._me, self._far_ends().union(self._witnesses))
+        else:
+            self._outvoted = any(self._is_outvoted(self._missed_at[far]) for far in self._at_odds)
         self._distrust_lines(self._far_ends())
+
+    def _is_outvoted(self, date: i64) -> bool:
+        """A reading outlasts its fault, so only those count that may all have been at odds then."""
+        voters = {n for n in self._at_odds if self._sided_at[n] < date <= self._missed_at[n]}
+        since = max([self._at_odds[node] for node in voters], default=_NOT_YET)
+        voters.update([node for node, each in self._witnesses.items() if each.date >= since])
+        return refuted(self._grid, self._me, voters)
 
     def _far_ends(self) -> set[int]:
         """Those that this node doubts."""
@@ -329,30 +321,31 @@ class Doubts:
         miss = self._miss(origin, date, voltage, voltage)
         self._agreed_at[origin] = date if -inf < miss <= 0.0 else NEVER
         if self._meter is not None:
-            self._check_meter(self._meter, origin, date, voltage)
+            self._meter.compare(origin, date, voltage)
         if miss > 0.0:
             self._doubt(date, origin)
             self._at_odds.setdefault(origin, date)
+            self._missed_at[origin] = date
         else:
+            self._sided_at[origin] = max(self._sided_at[origin], self._agreed_at[origin])
             self._clear(origin)
 
-    def _check_meter(self, meter: MeterCheck, far: i64, date: i64, voltage: float) -> None:
-        miss = self._miss(far, date, voltage, voltage)
-        if miss > 0.0:
-            meter.disagree(far, date, self._sensors.voltage_at(date), voltage)
-        elif miss > -inf:
-            meter.agree(far, date, self._sensors.voltage_at(date), voltage)
-
     def _watch_beyond(self, witness: Reading) -> None:
-        """While another far end bears this node's voltage out, only a line's sensor can be off."""
+        """While another far end bears this node's voltage out, only a line's sensor can be off.
+
+        A witness whose line has fallen idle takes nothing back, unless this voltage has moved.
+        """
         if not self._outvoted:
             self._witnesses.pop(witness.origin, None)
         if max(self._agreed_at) > witness.date - READING_LIFE_ROUNDS:
             return
+        earlier, at = self._witnesses.get(witness.origin), self._sensors.voltage_at
+        stands = earlier is not None and abs(at(witness.date) - at(earlier.date)) <= NEWS_VOLTAGE
         for far in self._grid.wired[witness.origin]:
             if far in self._at_odds:
                 voltage, room = _seen_by(self._grid, witness, far)
-                if self._miss(far, witness.date, voltage, witness.voltage) > room:
+                miss = self._miss(far, witness.date, voltage, witness.voltage)
+                if miss > room or (stands and room == inf):
                     self._witnesses[witness.origin] = witness
                     self._mine_until = NEVER
 

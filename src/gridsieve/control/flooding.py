@@ -14,8 +14,9 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve.control.board import Board
-from gridsieve.control.doubts import Doubts, flows
+from gridsieve.control.doubts import Doubts
 from gridsieve.control.keys import Keyring
+from gridsieve.control.ohm import flows
 from gridsieve.control.packet import Packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,

@@ -72,8 +72,9 @@ class Gate:
         self._stamped_with = keyring.signing
         self._low_voltage = self._high_voltage = self._low_share = self._high_share = 0.0
 
-    def follow(self, message: Message, aim_voltage: float, aim_share: float) -> None:
+    def follow(self, message: Message) -> None:
         """Span the message's estimates and where they are being drawn."""
+        aim_voltage, aim_share = message.input_voltage, message.aim_share
         low_voltage = min(message.est_voltage, aim_voltage)
         high_voltage = max(message.est_voltage, aim_voltage)
         low_share, high_share = min(message.est_share, aim_share), max(message.est_share, aim_share)
@@ -89,13 +90,22 @@ class Gate:
         self._issued_at, self._stamped_with = message.round, self._keyring.signing
         self._low_voltage, self._high_voltage = low_voltage, high_voltage
         self._low_share, self._high_share = low_share, high_share
-        voltages = _span(low_voltage - self._voltage_slack, high_voltage + self._voltage_slack)
-        shares = _span(low_share - self._share_slack, high_share + self._share_slack)
-        self.bounds = voltages | shares << 2 * _BITS
+        self.bounds = self._around(message)
         self.stamp = self._stamp(self.bounds, message.round)
+
+    def misfits(self, message: Message) -> bool:
+        """Whether a neighbor's message has a new gate, and not the one that its figures give."""
+        new = issued_in(message.gate_stamp) == message.round
+        return new and message.gate != self._around(message)
 
     def issued(self, gate: i64, stamp: i64) -> bool:
         return stamp == self._stamp(gate, issued_in(stamp))
+
+    def _around(self, message: Message) -> i64:
+        voltages = _span(message.est_voltage, message.input_voltage, self._voltage_slack)
+        return (
+            voltages | _span(message.est_share, message.aim_share, self._share_slack) << 2 * _BITS
+        )
 
     def _stamp(self, gate: i64, round: i64) -> i64:
         frame = self._stamped
@@ -105,7 +115,8 @@ class Gate:
         return stamp_of(round, frame.tag(self._keyring.private))
 
 
-def _span(low: float, high: float) -> i64:
+def _span(one: float, other: float, slack: float) -> i64:
+    low, high = min(one, other) - slack, max(one, other) + slack
     least: i64 = floor(clip(low * _STEPS_PER_UNIT + _ZERO, 0.0, float(_TOP)))
     most: i64 = ceil(clip(high * _STEPS_PER_UNIT + _ZERO, 0.0, float(_TOP)))
     return least | most << _BITS

@@ -191,6 +191,8 @@ class Links:
         if self._screens:
             if not neighbor.accused:
                 self.doubts.watch_setpoint(round, neighbor.message, message)
+                if self._policy.quotes_truly:  # or a plug-in may edit its working
+                    neighbor.watch_estimates(round, message)
                 starting = round < self._site.grid.patience_rounds
                 unsigned = starting and self.flooding.standing[message.sender] is None
                 self.doubts.watch_message(message, unsigned)

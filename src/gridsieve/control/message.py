@@ -82,6 +82,14 @@ class Message:
     def __setitem__(self, name: str, value: float) -> None:
         self.fields[self.field_places[name]] = value
 
+    def continues(self, earlier: "Message") -> bool:
+        """Whether its working must begin where that message's ended."""
+        return (
+            self.round == earlier.round + 1
+            and self.incarnation == earlier.incarnation
+            and not (self.flags | earlier.flags) & JOINING
+        )
+
     def name_fields(self, names: tuple[str, ...]) -> None:
         if len(names) > MOST_FIELDS:
             raise ValueError(f"a message has room for {MOST_FIELDS} fields, not {len(names)}")

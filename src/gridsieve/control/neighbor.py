@@ -12,6 +12,7 @@ match wins, so no sequence of losses and restarts can leave a wrong one standing
     its newest message is over 17 rounds old    stale      a timely one arrives
     others' doubts have named it                suspect    those have run out
     it is catching up                           stale      it has
+    its estimates leapt between two messages    suspect    20 rounds have passed
     the policy doubts its values                suspect    the policy is content
     none of these                               trusted
 
@@ -24,7 +25,10 @@ from mypy_extensions import i64
 
 from gridsieve.control.message import JOINING, SENSOR_FAULT, Message
 from gridsieve.control.params import (
+    FAULT_SHARE,
+    FAULT_VOLTAGE,
     GRACE_ROUNDS,
+    HOLD_ROUNDS,
     MOST_AHEAD_ROUNDS,
     NEVER,
     STALE_ROUNDS,
@@ -53,6 +57,8 @@ BROKEN: Final = Finding(FAULTY, "its readings break the converter equation")
 _TRUSTED: Final = Finding(TRUSTED, "in order")
 _SILENT: Final = Finding(STALE, "late or missing")
 _JOINING: Final = Finding(STALE, "catching up")
+_LEAPT: Final = Finding(SUSPECT, "its estimates did not go on from its last message")
+_LEAP: Final = 0.75  # of the least forgery that must be caught; the truth moves meanwhile
 
 
 @final
@@ -66,6 +72,7 @@ class Neighbor:
         self.timely_at: i64 = NEVER  # the last round in which it counted as heard
         self.relayed_at: i64 = NEVER  # the same, unless it was joining
         self.judged_at: i64 = NEVER
+        self.leapt_at: i64 = NEVER
         self.hears_us = False
         self.on_record: Finding | None = None  # what the isolation records hold of it
         self.on_board: Finding | None = None  # what the signed doubts hold of it
@@ -86,6 +93,14 @@ class Neighbor:
             self.timely_at = round
         return last
 
+    def watch_estimates(self, round: i64, later: Message) -> None:
+        """A gate can be wide enough for a forgery, but no honest node's working skips a step."""
+        earlier = self.message
+        voltage = abs(later.last_voltage - earlier.est_voltage) / FAULT_VOLTAGE
+        share = abs(later.last_share - earlier.est_share) / FAULT_SHARE
+        if max(voltage, share) > _LEAP and later.continues(earlier):
+            self.leapt_at = round
+
     def note_previous(self, message: Message) -> None:
         if message.round == NEVER:  # none came before, so it offers no estimates
             message.flags = JOINING
@@ -95,7 +110,7 @@ class Neighbor:
     def forget(self) -> None:
         """Nothing that it said under its old key counts. If it was in use, it keeps its grace."""
         self.message, self.previous = Message(self.index), Message(self.index)
-        self.dated = self.timely_at = NEVER
+        self.dated = self.timely_at = self.leapt_at = NEVER
         if not self.relays:
             self.relayed_at = NEVER
         self.hears_us = False
@@ -126,6 +141,8 @@ class Neighbor:
             return self.on_board
         if self.message.flags & JOINING:
             return _JOINING
+        if round - self.leapt_at < HOLD_ROUNDS:
+            return _LEAPT
         return _TRUSTED if self.doubt is None else self.doubt
 
     def review(self, round: i64, starting: bool) -> bool:

@@ -22,6 +22,8 @@ MOST_AHEAD_ROUNDS: Final = 5
 """By which a neighbor's clock may lead."""
 FAULT_SHARE: Final = 0.15
 """An ammeter or a forgery that is off by more must be named."""
+FAULT_VOLTAGE: Final = 0.02
+"""The same for a voltmeter."""
 NOISE_SIGMAS: Final = 4.0
 """A healthy sensor's noise is cut off here."""
 
@@ -80,7 +82,7 @@ GATE_DRIFT: Final = 0.5
 
 # Derived.
 
-GATE_VOLTAGE: Final = 0.4 * 0.02
+GATE_VOLTAGE: Final = 0.4 * FAULT_VOLTAGE
 """The slack of a gate: under half of the least forgery that must be caught."""
 GATE_SHARE: Final = 0.4 * FAULT_SHARE
 """The same for the share."""

@@ -7,7 +7,7 @@ If it is the receiver's own host that replays, honest neighbors quote just such 
 acts only on a sign that the fault is not its own, and none of these can come from an honest node
 that has heard what all the others heard:
 
-- the message does not continue from the sender's last;
+- the message does not fit its own gate, or does not continue from the sender's last;
 - it repeats a noisy sample, which the sender gave for another round;
 - another message quotes that very round truly.
 """
@@ -18,6 +18,7 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.control.gate import Gate
 from gridsieve.control.message import JOINING, Message
 from gridsieve.control.params import NEVER
 from gridsieve.control.site import Site, place_of
@@ -57,8 +58,8 @@ class Speaker:
 class Sayings:
     """A sum of estimates stands for them."""
 
-    def __init__(self, site: Site) -> None:
-        self._me, self._neighbors = site.index, site.neighbors
+    def __init__(self, site: Site, gate: Gate) -> None:
+        self._me, self._neighbors, self._gate = site.index, site.neighbors, gate
         self._speakers = [Speaker(site.grid.accuracy.voltage_jitters) for _ in site.neighbors]
         self._said = vec[float]([nan] * _KEPT_ROUNDS)
         # Of the last few rounds:
@@ -76,7 +77,9 @@ class Sayings:
         slot = place_of(message.sender, self._neighbors)
         speaker = self._speakers[slot]
         if self._misquotes(slot, message) and (
-            speaker.contradicts_itself(message) or self._is_contradicted(slot)
+            self._gate.misfits(message)
+            or speaker.contradicts_itself(message)
+            or self._is_contradicted(slot)
         ):
             return True
         speaker.note(message)

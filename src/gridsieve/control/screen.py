@@ -103,19 +103,19 @@ class Screen:
     def __init__(self, site: Site, keyring: Keyring, policy: Policy) -> None:
         self._grid = site.grid
         self._policy = policy
-        self._sayings = Sayings(site)
         self._incarnation: i64 = -1
         voltage_slack, share_slack = policy.gate_slack()
         self._gate = Gate(keyring, voltage_slack, share_slack)
+        self._sayings = Sayings(site, self._gate)
 
-    def issue(self, round: i64, message: Message, aim_voltage: float, aim_share: float) -> None:
+    def issue(self, message: Message) -> None:
         """Put this node's gate into its message. While it joins, it takes no estimates."""
         if message.flags & JOINING:
             message.gate = message.gate_stamp = 0
             return
         self._incarnation = message.incarnation
         self._sayings.say(message)
-        self._gate.follow(message, aim_voltage, aim_share)
+        self._gate.follow(message)
         message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
 
     def check(self, packet: Packet) -> str:
