@@ -1,7 +1,10 @@
 # A healthy node calls itself `faulty` if one far end begins to lie just as another is mended
 
-**Open.** Directed runs found it, as [the earlier entry](../self-doubt.md) tells. The mended node has no turn in which to sign a true reading, so two newest readings contradict the healthy one.
-It happened in 9 of 150 fresh runs. None broke a promise, as the case is `just_mended`.
+**Open** in part. Directed runs found it, as [the earlier entry](../self-doubt.md) tells. The mended node has no turn in which to sign a true reading, so two newest readings contradict the healthy one.
+It breaks no promise, as the case is `just_mended`.
 
-No mend was tried. Waiting for each far end to repeat itself would make a broken meter miss its 50 rounds.
-The xfail is `test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node`.
+Far ends now outvote a node only if they may all have been at odds with it at one time. A message or reading in which one of them agreed later than another's last false reading rules that out.
+In 500 directed runs, that took it from 32 to 4. The test is `test_a_repair_and_a_new_liar_do_not_outvote_a_healthy_node`.
+
+It fails where no such word has come yet. The node then holds just what two faults of its own would give, and waiting for each far end to repeat itself takes 80 rounds, where `caught` allows 50.
+The xfail is `test_a_repair_and_a_new_liar_do_not_outvote_a_node_that_hears_of_the_repair_late`.

@@ -1,9 +1,11 @@
 # A replay of whole messages was only `suspect`
 
-**Open.** It is mended unless the neighbor misses all of its first `age` rounds. A model that reviewed the controller found it; the first release isolated it. An old message under new dates follows from itself, so redoing it proves nothing.
+**Open** in part. A model that reviewed the controller found it; the first release isolated it. An old message under new dates follows from itself, so redoing it proves nothing.
 
-But its working quotes the receiver. A node now isolates a neighbor that misquotes it in a message that it has [heard before](replayer-isolates-its-honest-neighbors.md).
+But its working quotes the receiver. A node isolates a neighbor that gives its old words a new date, once it has [a sign](replayer-isolates-its-honest-neighbors.md) that its own host is not the replayer.
 The tests are in `tests/attacks/test_attack_replay.py`. It costs 8 kB for each neighbor. `explain` has only the observer's word for this proof.
+
+While the only sign was a message heard twice, a neighbor that missed the first `age` rounds never isolated the replayer. Of 600 replays, many of them made to be hard, 171 broke `caught` then, and 47 with the other signs but the gate.
 
 I considered three other proofs:
 
@@ -13,6 +15,8 @@ I considered three other proofs:
 | A break with the sender's last message | It is lost with one datagram, and would isolate a `spoof` at its end. |
 | A checksum that covers the round | The attacker holds the key. It would pass the test only because the attack did not know of the field. |
 
-The proof is not used across the observer's restart, nor under a plug-in with a `prepare` of its own, which may edit quotes.
-So a replay of what is over 1,024 rounds old, or that the observer never heard, is still only doubted. After its first `age` rounds a replayer plays only such messages; the xfail is `test_a_replay_is_isolated_by_a_neighbor_that_did_not_see_it_begin[1]`.
-The first form of the proof caught those too, but could not tell the replayer from its honest neighbor. A replayer that drops its quotes is a `forge`.
+A node with no other neighbor that missed the start has only the sender's gate to go by. I tried that, and it fails where the estimates move by less than the gate's step of 1/4096.
+The xfail is `test_a_node_with_no_other_neighbor_isolates_a_replay_that_began_unheard_at_rest`.
+
+Nor is the proof used for words from before the observer's restart or over 1,024 rounds old, or under a plug-in with a `prepare` of its own, which may edit quotes.
+A replayer that drops its quotes is a `forge`.

@@ -193,7 +193,7 @@ def test_a_repair_and_a_new_liar_do_not_outvote_a_node_that_hears_of_the_repair_
         hijack("b", 304, "spoof") | {"voltage": 0.02},
     ]
     for seed in range(4):
-        case = island("cawbde", "ac ce de db wd", events, 340, seed=seed)
+        case = island("cawbde", "ad bd cd de wd", events, 340, seed=seed)
         rows = verdicts(case, tmp_path / str(seed))
         assert ("i/w", "faulty") not in {(row["subject"], row["verdict"]) for row in rows}
 
