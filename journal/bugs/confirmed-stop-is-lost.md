@@ -3,7 +3,7 @@
 A model that tested the hosts found it. `stop` on host 1, in a partition of 3 s, said when the run would end. The other hosts ran on for ever.
 
 Only the host that gave an order repeated it, and only until its own last round, 50 rounds later. Now every host offers its orders to its peers until they answer, for as long as
-its command lasts, and each answer carries the peer's orders back (`engine/cluster/relay.py`). `stop` is confirmed only once another host has it, or every other machine has said that it takes no part.
+its command lasts, and each answer carries the peer's orders back (`engine/cluster/relay.py`). `stop` is confirmed only once another host has it, or every other host has said that it takes no part.
 
 A host that is cut off until all the others have exited cannot be reached by any rule: it sees just what it would see had they died, and must then run on.
 To demand every host's answer would make `stop` fail after any host is destroyed, so one answer is enough.

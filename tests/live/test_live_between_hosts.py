@@ -9,6 +9,7 @@ from live_rigs import ENDLESS, NAMES, scenario, wait_for
 from machine_share import free_port
 from processes import alive
 
+from gridsieve import scenario as scenarios
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
 from gridsieve.runfolder import log
@@ -27,6 +28,23 @@ def or_lose(self, message):
         raise ConnectionError("cut off")
     send(self, message)
 Channel.send = or_lose
+"""
+REJECTED = CUT_OFF.replace("ConnectionError", "ConnectionRefusedError")
+SLOW_SAVE = """
+from gridsieve.engine.cluster.saved import PartFile
+change = PartFile.change
+def slowly(self, **changes):
+    time.sleep(os.path.exists("amiss"))
+    change(self, **changes)
+PartFile.change = slowly
+"""
+SLOW_ORDERS = """
+from gridsieve.engine.cluster import channel, messages
+send = channel.Channel.send
+def slowly(self, message):
+    time.sleep(0.3 * isinstance(message, messages.Obey))
+    send(self, message)
+channel.Channel.send = slowly
 """
 SLOW_DISK = """
 from gridsieve.runfolder.log import Log
@@ -100,8 +118,9 @@ def logged(command, host: int) -> int:
     return index[whole[-1]].outline().rounds if whole else 0
 
 
-def test_a_stop_that_no_host_has_heard_is_not_confirmed_and_still_ends_the_run(three, amiss):
-    hosts = three(1, CUT_OFF)
+@pytest.mark.parametrize("cut", [CUT_OFF, REJECTED], ids=["lost", "rejected"])
+def test_a_stop_that_no_host_has_heard_is_not_confirmed_and_still_ends_the_run(three, amiss, cut):
+    hosts = three(1, cut)
     amiss.touch()
     with pytest.raises(InputError, match="no other has answered"):
         operator.stop(hosts[1].out)
@@ -119,6 +138,22 @@ def test_a_stop_is_passed_on_when_the_host_that_gave_it_has_died(three, amiss):
     second.kill(first)
     amiss.unlink()
     wait_for(lambda: not first.family(), 15)
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
+    first, *others = three(0, SLOW_DISK + (CUT_OFF + SLOW_SAVE if disk == "kept" else SLOW_ORDERS))
+    amiss.touch()
+    event = operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1}).event
+    first.kill()
+    if disk == "lost":
+        shutil.rmtree(first.out)
+    first = part(0, 3, *PACE)
+    first.says("started")
+    operator.stop(first.out)
+    for command in (first, *others):
+        command.ends(0)
+    assert scenarios.read_resolved(first.out / "scenario.toml").events == [event]
 
 
 def test_a_replacement_for_host_0_gives_no_number_twice(three, part, amiss):

@@ -261,6 +261,18 @@ def test_a_host_rejoins_after_a_gather(part, start, write, victim, source):
     run_on_and_stop(clock, part(victim, 2, *SPREAD), *hosts)
 
 
+def test_a_guest_rejoins_after_a_gather_in_its_own_part(part, start, write, tmp_path):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(50)
+    second.kill(first)
+    (tmp_path / "mine").symlink_to(second.out / "host-1")
+    start("mine", verb=["gather"]).ends(0, 3)
+    assert (second.out / "host-1/summary.json").exists()
+    run_on_and_stop(first, part(1, 2, *SPREAD), first)
+    assert not first.summary["damage"]
+
+
 def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
     write(scenario(ENDLESS))
     hosts = [part(index, 2, *SPREAD) for index in range(2)]

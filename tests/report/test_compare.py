@@ -8,6 +8,7 @@ from report_rigs import HIJACK, LIAR, copy, island, run
 
 import gridsieve
 from gridsieve.engine.progress import Silent
+from gridsieve.runfolder import manifest
 from gridsieve.tools.charts import pages
 
 LIE = HIJACK | {"at": 210, "attack": "offset", "share": 0.3}
@@ -207,3 +208,15 @@ def test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark(tmp_path, monkeypat
         (tmp_path / "mine_tuning.py").write_text(f"LIMIT = {limit}")
         marks.append(plug_in_digests([f"{tmp_path}/mine.py:Mine"]))
     assert marks[0] != marks[1]
+
+
+@pytest.mark.parametrize("source", ["the folder", "its file"])
+def test_an_old_baseline_run_may_hold_a_plug_ins_options(tmp_path, source):
+    tables = FLEET | {"control": {"policy": "threshold", "options": {"pull": 0.25}}}
+    folder = gridsieve.run(tables, tmp_path / "o", engine="virtual", workers=1, report=False).folder
+    file = folder / "scenario.toml"
+    file.write_text(file.read_text().replace("pull = 0.25", "slack = 0.25"))
+    manifest.write(folder, sync=False)
+    assert "slack" in file.read_text()
+    compared = gridsieve.compare(folder if source == "the folder" else file, workers=1)
+    assert compared.current.real

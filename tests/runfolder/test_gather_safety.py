@@ -13,7 +13,7 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 from gather_rigs import SCENARIO, everything, flip, holdings, host
-from log_rigs import gathered, image, life, put_store, records, rows, save
+from log_rigs import gathered, image, life, pair, put_store, records, rows, save
 
 from gridsieve import scenario as scenarios
 from gridsieve import workers
@@ -25,6 +25,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import PublicKeys
+from gridsieve.runfolder.segment import Injected
 
 KILLED = 9
 DONE = Answer(None, "")
@@ -308,3 +309,50 @@ def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path
         held = holdings(own)
         assert not [key for key in held if "another" in repr(key)]
     assert everything(others) == outside
+
+
+def test_a_kill_at_any_step_costs_no_store_that_a_rejoin_writes_afterwards(tmp_path):
+    start, isolated = save(tmp_path / "start", host(0, range(50), end=None)), image(90, [b"liar"])
+    put_store(start, "isle/a", image(40))
+    for step in itertools.count():
+        own = shutil.copytree(start, tmp_path / str(step))
+        if not killed_at(step, own, []):
+            break
+        path = put_store(save(own, host(0, range(60, 100), end=None)), "isle/a", isolated)
+        gather(own, sync=False)
+        assert (path.read_bytes() == isolated, manifest.problems(own)) == (True, []), step
+    assert step > 20
+
+
+@pytest.mark.parametrize("damage", ["lost", "another name"])
+def test_a_folder_knows_its_logs_without_run_json_though_its_scenario_was_rewritten(
+    tmp_path, damage
+):
+    own, segments = tmp_path / "own", host(0) + host(1)
+    (event,) = pair({"at": 50, "do": "trip", "nodes": ["isle/a"]}).events
+    segments[0].injected = [Injected(0, event)]
+    run, before, path = gathered(own, segments).run, records(own), own / "run.json"
+    path.write_text("" if damage == "lost" else path.read_text().replace(run, run[::-1]))
+    other = host(0) + host(1)
+    for segment in filter(lambda one: one.start, other):
+        segment.start.keys.nodes = dict.fromkeys(segment.start.keys.nodes, "22" * 32)
+    with pytest.raises(InputError, match="another run"):
+        gather(own, [save(tmp_path / "other", other, "another")])
+    gather(own, [save(tmp_path / "part", segments)])
+    assert records(own) == before
+
+
+def test_a_part_that_was_set_aside_is_found_though_no_other_folder_names_its_run(tmp_path):
+    out, new, failed = tmp_path / "out", tmp_path / "new", tmp_path / "failed"
+    save(out / "earlier-0123-host-1", host(0) + host(1))
+    new.mkdir()
+    assert gather(new, [out]).complete
+    shutil.copytree(out, failed)  # and there, a later run did not get past its roll call
+    (failed / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
+    with pytest.raises(InputError, match="not a run folder"):
+        gather(failed)
+    second = save(out / "earlier-4567-host-1", host(1), "another")
+    with pytest.raises(InputError, match="4567-host-1: these are of several runs"):
+        gather(out)
+    shutil.rmtree(second)
+    assert gather(out).complete

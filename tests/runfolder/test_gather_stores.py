@@ -9,7 +9,7 @@ from log_rigs import gathered, image, put_store, save
 
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, manifest
+from gridsieve.runfolder import folders, log, manifest
 from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.segment import Segment, SegmentKey
 from gridsieve.tools.explain import explain
@@ -152,3 +152,42 @@ def test_a_replaced_host_that_ran_on_does_not_give_the_stores(tmp_path, spare_le
     gather(own, [old])
     taken = [path.read_bytes() for path in own.glob("state/isle/b/store")]
     assert taken == [isolated] * (spare_left != "no store")
+
+
+@pytest.mark.parametrize("source", ["its log", "its disk", "a backup"])
+def test_a_part_with_some_of_the_logs_gives_a_finished_folder_its_store_back(tmp_path, source):
+    own, guest, said = tmp_path / "own", host(1), []
+    guest[-1].stores = [(0, 1, image(90))]
+    gathered(own, host(0) + guest)
+    parts = [save(tmp_path / "part", guest if source == "its log" else guest[:-1])]
+    if source == "its disk":
+        put_store(parts[0], "isle/b", image(90))
+    elif source == "a backup":
+        parts.append(shutil.copytree(own, tmp_path / "backup"))
+    (own / "state/isle/b/store").unlink()
+    gather(own, parts, note=said.append)
+    assert (manifest.problems(own), said) == ([], [])
+
+
+def test_a_backup_takes_back_no_later_store_where_the_tables_stay(tmp_path):
+    own = tmp_path / "own"
+    put_store(own, "isle/a", image(40))
+    gathered(own, host(0, range(50), end=None))
+    backup = shutil.copytree(own, tmp_path / "backup")
+    for folder in own, backup:
+        flip(log.files(folder)[0], 100)
+    path = put_store(save(own, host(0, range(60, 100), end=None)), "isle/a", image(90))
+    gather(own, [backup])
+    assert path.read_bytes() == image(90)
+
+
+@pytest.mark.parametrize("at", [2 * store.PAGE + 40, 2 * store.PAGE + 2000], ids=["in", "after"])
+@pytest.mark.parametrize("rotten", ["own", "part"])
+@pytest.mark.parametrize("record", [b"\0" * 20, b"\1" * 20], ids=["a bit is set", "is cleared"])
+def test_a_sound_store_stands_against_its_damaged_twin(tmp_path, at, rotten, record):
+    sound = image(40, [record])
+    for name in "own", "part":
+        put_store(save(tmp_path / name, host(0, range(50), end=None)), "isle/a", sound)
+    flip(tmp_path / rotten / "state/isle/a/store", at)
+    gather(tmp_path / "own", [tmp_path / "part"])
+    assert (tmp_path / "own/state/isle/a/store").read_bytes() == sound

@@ -5,7 +5,7 @@ is not damaged, and was not written by a start that another had replaced by then
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
@@ -55,7 +55,7 @@ class Disk:
 def require_own(folder: Path, mark: Mark, sealed: Container[str] = ()) -> None:
     """Refuse another run's store, unless it replaces a ``sealed`` one: the manifest names that."""
     for path in sorted(folder.glob(_name("*/*"))):
-        node = f"{path.parent.parent.name}/{path.parent.name}"
+        node = _node(path)
         if _name(node) not in sealed and any(_is_foreign(one, mark, node) for one in _read(path)):
             raise InputError(f"{path}: this store is of another run, or another node. Move it away")
 
@@ -95,7 +95,8 @@ def keep(
         is_chosen = disk is disks[0] and name in disk.digests
         if not is_chosen and outlived(sound.get(disk.folder, b""), disk.replaced.get(node)):
             del sound[disk.folder]
-    copies = [*logged, *(Copy.of_disk(data) for data in sound.values() if not _spoils(data, own))]
+    copies = [*logged, *map(Copy.of_disk, sound.values())]
+    copies = [copy for copy in copies if not _spoils(copy, own, copies)]
     # A part's loss is the folder's only if the folder has not been sealed without that store.
     inherits = lost and (disks[0].folder in lost or not disks[0].digests)
     if inherits and own is None:
@@ -113,13 +114,33 @@ def _write(path: Path, data: bytes) -> None:
         path.write_bytes(data)
 
 
-def restore(folder: Path, lost: dict[str, str], parts: list[Path], *, sync: bool) -> None:
-    """Put back each store, of these files and digests, of which a part has a true copy."""
-    for name in (name for name in lost if name.startswith("state/")):
-        found = (data for part in parts for data in _read(part / name))
-        if (data := next((one for one in found if _digest(one) == lost[name]), None)) is not None:
-            folders.make((folder / name).parent, sync=sync)
-            folders.replace(folder / name, data, sync=sync)
+def restore(own: Disk, parts: list[Path], logged: Iterable[bytes], *, sync: bool) -> None:
+    """Put back each sealed store that is lost, and of which a part or a log has a true copy."""
+    lost = {
+        name: digest
+        for name, digest in own.digests.items()
+        if name.startswith("state/")
+        and own.has_lost(_node(Path(name)), next(_read(own.folder / name), None))
+    }
+    wanted = set(lost.values())
+    in_logs = {digest: one for one in logged if (digest := _digest(one)) in wanted} if lost else {}
+    for name, digest in lost.items():
+        true = (one for part in parts for one in _read(part / name) if _digest(one) == digest)
+        if (data := next(true, in_logs.get(digest))) is not None:
+            folders.make((own.folder / name).parent, sync=sync)
+            folders.replace(own.folder / name, data, sync=sync)
+
+
+def drop_overtaken(draft: Path, folder: Path) -> None:
+    """Take each store out of the draft of which the folder has a later copy."""
+    for path in draft.glob(_name("*/*")):
+        drafted = store.last_write(path.read_bytes())
+        if any(store.last_write(own) > drafted for own in _read(folder / path.relative_to(draft))):
+            path.unlink()
+
+
+def _node(path: Path) -> str:
+    return f"{path.parent.parent.name}/{path.parent.name}"
 
 
 def _name(node: str) -> str:
@@ -135,9 +156,21 @@ def _digest(data: bytes | None) -> str:
     return "" if data is None else sha256(data).hexdigest()
 
 
-def _spoils(data: bytes, own: bytes | None) -> bool:
-    """Whether this copy is damaged, and lacks a record that the folder's own store holds."""
-    if own is None or data == own:
+def _spoils(copy: Copy, own: bytes | None, copies: list[Copy]) -> bool:
+    """Whether this copy is damaged, and taking it would lose something.
+
+    That is a record of the folder's own store; or a record, or the soundness, of another copy
+    that has all that this one has.
+    """
+    others = {one.data for one in copies} - {copy.data}
+    if (not others and own in (None, copy.data)) or not (ours := store.parse(copy.data)).damaged:
         return False
-    contents = store.parse(data)
-    return contents.damaged and not set(store.parse(own).notices) <= set(contents.notices)
+    held = set(ours.notices)
+    if own is not None and not set(store.parse(own).notices) <= held:
+        return True
+    for data in others:
+        other = store.parse(data)
+        as_late = not other.damaged and store.last_write(data) >= store.last_write(copy.data)
+        if held < set(other.notices) or (held == set(other.notices) and as_late):
+            return True
+    return False

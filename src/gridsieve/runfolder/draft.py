@@ -13,7 +13,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from gridsieve.runfolder import folders, manifest, names, series
+from gridsieve.runfolder import copies, folders, manifest, names, series
 
 
 def waiting(folder: Path) -> list[Path]:
@@ -40,6 +40,14 @@ def discard(draft: Path) -> None:
     if draft.exists():
         (draft / names.MANIFEST).unlink(missing_ok=True)
         shutil.rmtree(draft)
+
+
+def resume(folder: Path, *, sync: bool) -> None:
+    """Finish what a kill has left. A host may have rejoined since, so its later stores stay."""
+    for draft in waiting(folder):
+        copies.drop_overtaken(draft, folder)
+        move_in(draft, sync=sync)
+    discard(folder / names.DRAFT)
 
 
 def move_in(draft: Path, *, sync: bool) -> bool:

@@ -71,14 +71,12 @@ def gather(
     The caller holds ``folders.running``. It may pass the folder's ``scenario``, to save a reading.
     """
     found = find(folder, parts)
-    for whole in drafts.waiting(folder):
-        drafts.move_in(whole, sync=sync)
-    drafts.discard(folder / names.DRAFT)
+    drafts.resume(folder, sync=sync)
     before, listed = saved_info(folder), manifest.listed(folder)
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
     if not found.entries and (listed or kept.rounds_run or kept.format == 1):
-        copies.restore(folder, {name: listed[name] for name in altered}, found.folders, sync=sync)
+        _restore(found, sync)
         return kept
     restarts = any(first for _, first in found.history.incarnations)  # 0.2.0 could overlook one
     if kept.complete and listed and not restarts and not manifest.problems(folder):
@@ -86,11 +84,15 @@ def gather(
         return kept
     if "run.json" in altered:
         before = None
+    history = found.history
+    history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
 
     with drafts.begun(folder) as draft:
         made = _make(draft, found, before, scenario, workers)
         if made is None or drafts.holds_less(draft):
-            note(_KEPT.format(folder=folder))
+            _restore(found, sync)
+            if not kept.complete or restarts or manifest.problems(folder):
+                note(_KEPT.format(folder=folder))
             return kept
         info, lost = made
         if not info.complete:
@@ -104,6 +106,13 @@ def gather(
     if info.complete and arrived:
         _remove_logs(folder)
     return info
+
+
+def _restore(found: Sources, sync: bool) -> None:
+    """Where the tables stay as they are, the stores that they were sealed with can come back."""
+    ends = (entry for entry in found.entries.values() if entry.outline().end)
+    logged = (data for entry in ends for _, _, data in log.decode(entry.frame()).stores)
+    copies.restore(_disk(found.folders[0], found), found.folders, logged, sync=sync)
 
 
 def _remove_logs(folder: Path) -> None:
@@ -133,7 +142,6 @@ def _make(
         if names.matches(name, names.SCENARIO) and "/" not in name:
             folders.replace(draft / name, content, sync=False)
     scenario = scenario or _read_scenario(draft)
-    history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
     as_run, info = history.as_run(scenario), history.info(scenario)
     whole = info.complete or history.is_whole_but_for_restarts
     if before is not None and before.complete and not whole:
@@ -143,7 +151,7 @@ def _make(
         folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
     disks = [_disk(one, found) for one in found.folders if info.engine != "virtual"]
     lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
-    if _is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
+    if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
     history.keys.save(draft, sync=False)
     info.save(draft, sync=False)
@@ -154,7 +162,7 @@ def _scenario_files(sources: list[Path]) -> dict[str, bytes]:
     """For logs that lack them. Of a virtual run's, only the first island's has them."""
     for folder in sources:
         paths = manifest.scenario_files(folder)
-        if all(path.is_file() and _is_as_sealed(folder, path.name) for path in paths):
+        if all(path.is_file() and manifest.is_as_sealed(folder, path.name) for path in paths):
             return {path.name: path.read_bytes() for path in paths}
     return {}
 
@@ -165,11 +173,6 @@ def _read_scenario(draft: Path) -> Scenario:
         return scenarios.read_resolved(draft / "scenario.toml")
     except InputError as error:
         raise InputError(str(error).replace(str(draft), str(draft.parent))) from None
-
-
-def _is_as_sealed(folder: Path, name: str) -> bool:
-    digest = manifest.listed(folder).get(name)
-    return digest is None or not manifest.differences(folder, {name: digest})
 
 
 def _disk(folder: Path, found: Sources) -> Disk:

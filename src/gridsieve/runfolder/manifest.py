@@ -84,13 +84,13 @@ def problems(folder: Path) -> list[str]:
 
 
 def is_outdated(folder: Path) -> bool:
-    """Whether host 0 has rejoined since the folder was gathered, and so has written its stores."""
+    """Whether the folder's host has rejoined since it was gathered, and so has written stores."""
     from gridsieve.runfolder import log  # it loads Arrow
 
     info = saved_info(folder)
     known = {(host, first) for host, first, _, _ in info.segments} if info else set()
     return bool(known) and any(
-        key.host == 0 and key.incarnation < AFTER_THE_END and (0, key.incarnation) not in known
+        key.incarnation < AFTER_THE_END and (key.host, key.incarnation) not in known
         for key in log.index([folder])
     )
 
@@ -107,6 +107,12 @@ def differences(folder: Path, digests: Mapping[str, str]) -> dict[str, str]:
     """By file, what is wrong with those that do not have these digests."""
     found = _each(lambda name: _problem(folder, name, digests[name]), folder, list(digests))
     return {name: problem for name, problem in zip(digests, found, strict=True) if problem}
+
+
+def is_as_sealed(folder: Path, name: str) -> bool:
+    """False only if the manifest shows that this file is not."""
+    digest = listed(folder).get(name)
+    return digest is None or _problem(folder, name, digest) is None
 
 
 def _is_damaged(text: bytes) -> bool:

@@ -31,8 +31,11 @@ class Sources:
 
 def mark_of(folder: Path) -> Mark | None:
     """The mark of the run whose records lie in this very folder, finished or not."""
-    for info in map(saved_info, (folder, *draft.waiting(folder))):
-        if info is not None and info.run:
+    for place in (folder, *draft.waiting(folder)):
+        if (info := saved_info(place)) is None or not info.run:
+            continue
+        # Damage may have hit the name. It is there twice, or else the manifest vouches for it.
+        if info.mark.run == info.run if info.mark else manifest.is_as_sealed(place, "run.json"):
             return info.mark or Mark(run=info.run)
     found = None
     for entry in (entry for path in log.files(folder) for entry in log.entries(path)):
@@ -71,8 +74,8 @@ def find(folder: Path, parts: Sequence[Path]) -> Sources:
     for part in parts:
         if not any(one in marks for one in (part, *part.glob("host-*/"))):
             _check_unnamed_part(part)
-    ours = next(iter(marks.values()), None)
     earlier = _marks([one for up in given for one in _within(up, "earlier-*-host-*")])
+    ours = next(iter(marks.values()), None) or _only_earlier(folder, earlier)
     earlier = {one: mark for one, mark in earlier.items() if ours and mark.run == ours.run}
     reused = {one.parent for one in earlier}  # a later run has taken the place of ours there
     for source, mark in list(marks.items()):
@@ -95,6 +98,16 @@ def find(folder: Path, parts: Sequence[Path]) -> Sources:
     for source in sources if entries else ():
         copies.require_own(source, found.mark, manifest.listed(source))
     return found
+
+
+def _only_earlier(folder: Path, earlier: dict[Path, Mark]) -> Mark | None:
+    """The run that was set aside, unless the folder is that of a later one which never began."""
+    if (folder / "scenario.toml").exists() and not saved_keys(folder).nodes:
+        return None
+    if len({mark.run for mark in earlier.values()}) > 1:
+        listing = ", ".join(map(str, earlier))
+        raise InputError(f"{listing}: these are of several runs. Name those of one as PARTs")
+    return next(iter(earlier.values()), None)
 
 
 def _within(folder: Path, pattern: str) -> Iterator[Path]:
@@ -133,19 +146,24 @@ def _check_unnamed(folder: Path, found: Sources) -> None:
         if not is_run:
             raise _no_run(folder, f"it holds neither a run's run.json nor a log in {FOLDER}/")
     elif "scenario.toml" in held:
-        ours, theirs = saved_keys(folder).nodes, found.history.keys.nodes
-        info = saved_info(folder)
-        if (
-            (folder / "scenario.toml").read_bytes() != _scenario_text(found)
-            or any(theirs.get(node, key) != key for node, key in ours.items())
-            or (info is not None and info.format == 1)
-        ):
+        if not _is_of_these_logs(folder, found):
             raise InputError(f"{folder}: this is the folder of another run than those logs are of")
     else:
         of_hosts = any(one.parent == folder for one in found.folders[1:])
         in_the_way = (*names.RECORDS, *names.VERDICT, names.MANIFEST) if of_hosts else ("*",)
         if any(names.matches(name, in_the_way) for name in held - {FOLDER}):
             raise folders.taken(folder)
+
+
+def _is_of_these_logs(folder: Path, found: Sources) -> bool:
+    """A live run's keys are its own, whereas its scenario is rewritten as it was run."""
+    ours, theirs, start = saved_keys(folder).nodes, found.history.keys.nodes, found.history.start
+    alike = [key == theirs[node] for node, key in ours.items() if node in theirs]
+    if (info := saved_info(folder)) is not None and info.format == 1:
+        return False
+    if any(alike) and start is not None and start.engine == "live":
+        return True
+    return all(alike) and (folder / "scenario.toml").read_bytes() == _scenario_text(found)
 
 
 def _scenario_text(found: Sources) -> bytes | None:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from difflib import get_close_matches
 from typing import Any
 
+from msgspec.structs import replace
+
 from gridsieve.scenario.model import Control
 from gridsieve.scenario.place import Place
 
@@ -63,6 +65,12 @@ def check_spare_options(
         notify(
             f"ignored the file's options that {control.policy} does not take: {', '.join(spare)}"
         )
+
+
+def without_foreign_options(control: Control) -> Control:
+    """A run's own file may hold those of a plug-in that was replaced. No other scenario may."""
+    kept = {name: value for name, value in control.options.items() if name in _BUILT_IN}
+    return replace(control, options=kept) if OPTIONS.get(control.policy) else control
 
 
 def check_removals(

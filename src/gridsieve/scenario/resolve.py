@@ -181,6 +181,7 @@ def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenari
         _check_start(event.at, scenario.rounds, here)
         events.check_names(event, by_name, here)
     programs.check(scenario.programs, by_name, place / "program")
+    scenario.control = policies.without_foreign_options(scenario.control)
     if scenario.expect:
         expect.check(scenario.expect, place / "expect")
     tables = (place / "series").convert(data.get("series", []), list[Any])

@@ -22,12 +22,10 @@ from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders
+from gridsieve.runfolder import folders, log
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.scenario.model import Scenario
-
-_OWN_FILES = {FOLDER, "state"}
 
 
 def run(
@@ -136,10 +134,10 @@ def _guest_folder(part: Part, out: Path) -> Iterator[None]:
         parts.set_aside(folder)
     try:
         folders.make(folder)
-        foreign = {path.name for path in folder.iterdir()} - _OWN_FILES
+        foreign = {path.name for path in folder.iterdir()} - {FOLDER, "state"}
     except OSError as error:
         raise InputError(f"{folder}: cannot use this folder: {error.strerror}") from None
-    if foreign:
+    if foreign and not (log.files(folder) and run_in(folder)):  # a part may have been gathered
         raise folders.taken(folder)
     with folders.running(folder):
         try:

@@ -283,10 +283,20 @@ class Cluster(Peers):
                     f"does not. Try again when that host answers, or in {math.ceil(left_s)} s"
                 )
             self._has_every_event = not unheard
-        return self._dispatcher.inject(table)
+        injected = self._dispatcher.inject(table)
+        self._keep_orders(ASKING_S, OSError)  # host 0 takes events also while it is alone
+        return injected
+
+    def _keep_orders(self, wait_s: float, excuse: type[OSError]) -> bool:
+        """Before any is confirmed, sync them here. Returns whether they would outlast this disk."""
+        orders = self._dispatcher.orders
+        if error := self._save():
+            raise InputError(f"this host has the order, but cannot save it: {error.strerror}")
+        return self._relay.has_passed_on(orders, wait_s, excuse)
 
     def confirm_stop(self) -> None:
-        if self._dispatcher.orders.stop and not self._relay.has_passed_on_stop(_CONFIRMING_S):
+        """Only a host itself can say that it takes no part: a firewall too refuses connections."""
+        if self._dispatcher.orders.stop and not self._keep_orders(_CONFIRMING_S, Refusal):
             raise InputError(
                 "this host stops, but no other has answered. It tells them if they answer within "
                 "--wait. Else give `gridsieve stop` on one that still runs"
@@ -394,7 +404,7 @@ class Cluster(Peers):
     def _save_soon(self) -> None:
         Thread(target=self._save, daemon=True).start()
 
-    def _save(self, **changes: bool) -> None:
+    def _save(self, **changes: bool) -> OSError | None:
         with self._saving:
             try:
                 if not self._closed:
@@ -402,6 +412,8 @@ class Cluster(Peers):
                     self._file.change(orders=orders, has_every_event=every, **changes)
             except OSError as error:
                 self._error = error
+                return error
+        return None
 
     def _spawn(self, host: int, step: Callable[[Client], None], going: Callable[[], bool]) -> None:
         client = Client(self._caller, host)

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from functools import partial
 from threading import Condition, Thread
 
-from gridsieve.engine.cluster.client import Caller, Client, Refusal
+from gridsieve.engine.cluster.client import Caller, Client
 from gridsieve.engine.cluster.messages import Obey
 from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.orders import Orders
@@ -28,7 +28,7 @@ class Relay:
         self._changed = Condition()
         self._told: dict[int, Orders | None] = dict.fromkeys(self._others, common)  # and answered
         self._served: set[int] = set()
-        self._down: set[int] = set()  # their machines answer that they take no part
+        self._troubles: dict[int, type[OSError] | None] = {}  # how the last try failed
         self._closed = False
         self._serve(self._others if common is None else peers)
         dispatcher.listeners.append(self._on_orders)
@@ -39,12 +39,13 @@ class Relay:
             self._changed.wait_for(lambda: None not in self._told.values(), wait_s)
             return [host for host, told in self._told.items() if told is None]
 
-    def has_passed_on_stop(self, wait_s: float) -> bool:
-        """Whether another host has it, so that it outlasts this one; or no other runs."""
+    def has_passed_on(self, orders: Orders, wait_s: float, excuse: type[OSError]) -> bool:
+        """Whether another host has these, so that they outlast this one; or all have an excuse."""
 
         def passed() -> bool:
-            told = any(orders and orders.stop for orders in self._told.values())
-            return told or len(self._down) == len(self._others)
+            told = any(known and known.covers(orders) for known in self._told.values())
+            troubles = map(self._troubles.get, self._others)
+            return told or all(trouble and issubclass(trouble, excuse) for trouble in troubles)
 
         with self._changed:
             return self._changed.wait_for(passed, wait_s)
@@ -77,12 +78,12 @@ class Relay:
         try:
             dispatcher.merge(client.ask(Obey(orders), Obey).orders)
         except OSError as error:
-            self._learn(host, self._told[host], isinstance(error, ConnectionRefusedError | Refusal))
+            self._learn(host, self._told[host], error)
             raise
-        self._learn(host, orders, False)
+        self._learn(host, orders, None)
 
-    def _learn(self, host: int, told: Orders | None, down: bool) -> None:
+    def _learn(self, host: int, told: Orders | None, trouble: OSError | None) -> None:
         with self._changed:
             self._told[host] = told
-            self._down = self._down | {host} if down else self._down - {host}
+            self._troubles[host] = None if trouble is None else type(trouble)
             self._changed.notify_all()

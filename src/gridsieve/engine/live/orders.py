@@ -33,6 +33,10 @@ class Orders(Struct, frozen=True):
         stops = (replace(stop, round=max(stop.round, soonest)) for stop in given)
         return Orders(events, min(stops, key=lambda stop: (stop.round, stop.end), default=None))
 
+    def covers(self, other: "Orders") -> bool:
+        """Whether these have the other's events, and a stop if that has one."""
+        return len(self.events) >= len(other.events) and bool(self.stop or not other.stop)
+
 
 class Order(NamedTuple):
     """An injected event, as one host's workers need it."""

@@ -12,7 +12,7 @@ from gridsieve.errors import InputError
 from gridsieve.judge import hosts
 from gridsieve.precheck import load_plug_ins
 from gridsieve.runfolder.mark import Mark, difference, plug_in_digests
-from gridsieve.scenario import Scenario
+from gridsieve.scenario import Scenario, policies
 from gridsieve.tools.compare import shifts
 from gridsieve.version import build
 from gridsieve.workers import each
@@ -38,6 +38,8 @@ class Twins(NamedTuple):
                 f"{stored.folder}: its plant was a rig, which a twin cannot repeat. Name a second "
                 f"run of the rig, or simulate both: {words} --set rig=unset --out DIR"
             )
+        control = policies.without_foreign_options(scenario.control)
+        scenario = structs.replace(scenario, control=control)
         attacked = api.resolve(scenario, rounds=stored.verdict.rounds_run) if stored else scenario
         events = [event for event in attacked.events if not event.kind.changes_honesty]
         if len(events) == len(attacked.events):
