@@ -12,7 +12,11 @@ from pathlib import Path
 
 import psutil
 import pyarrow.parquet as pq
+import pytest
 from processes import alive
+
+from gridsieve.engine.live import operator
+from gridsieve.errors import InputError
 
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
@@ -38,6 +42,12 @@ def wait_for(condition, seconds: float = 60.0):
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.02)
     return result
+
+
+def stop_alone(out: Path) -> None:
+    """On the last host that runs. It cannot know that the others are dead, and not cut off."""
+    with pytest.raises(InputError, match="no other has answered"):
+        operator.stop(out)
 
 
 def during(clock: "Command", rounds: int, begin, end) -> set[int]:

@@ -5,7 +5,7 @@ import signal
 import sys
 
 import pytest
-from live_rigs import ENDLESS, NAMES, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, scenario, stop_alone, wait_for
 from machine_share import free_port
 from processes import alive
 
@@ -221,7 +221,7 @@ def test_the_log_of_a_host_that_stays_away_outlasts_its_backup(three):
     wait_for(lambda: logged(first, 1) >= killed - 50, 15)
     third.kill(first)
     shutil.rmtree(third.out)
-    operator.stop(first.out)
+    stop_alone(first.out)
     first.ends(0, 3)
     assert len(first.rounds_of("isle-1/0")) >= killed - 60
 
@@ -273,7 +273,8 @@ def test_a_plug_in_may_print_after_host_0_has_died(start, write, tmp_path):
     later = run.round() + 60
     try:
         wait_for(lambda: logged(run, 1) > later or not alive(far))
-        assert operator.stop(run.out) > later + 40
+        stop_alone(run.out)
+        assert logged(run, 1) > later + 40
     finally:
         wait_for(lambda: not alive(far))
 

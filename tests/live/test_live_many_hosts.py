@@ -10,7 +10,7 @@ from functools import partial
 
 import psutil
 import pytest
-from live_rigs import ENDLESS, NAMES, SECRET, during, hijack, scenario, wait_for
+from live_rigs import ENDLESS, NAMES, SECRET, during, hijack, scenario, stop_alone, wait_for
 from machine_share import free_port
 from processes import alive
 
@@ -331,7 +331,7 @@ def test_one_command_starts_every_part_through_ssh(start, write, sshd):
     feed = operator.Feed(killed.out)
     round = killed.round()
     wait_for(lambda: any(segment.rounds > round + 30 for segment in feed.poll()))
-    operator.stop(killed.out)  # on host 1, which has run on
+    stop_alone(killed.out)  # on host 1, which has run on
     gathered = start("killed", *hosts[:-1], "--port", port, verb=["gather"])
     gathered.ends(0)
     assert max(gathered.rounds_of("isle-0/1")) > round + 30
