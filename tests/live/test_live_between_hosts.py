@@ -152,7 +152,7 @@ def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
     first.says("started")
     operator.stop(first.out)
     for command in (first, *others):
-        command.ends(0)
+        command.ends(0, 3)  # a log that is neither written nor sent may lose over 2 s
     assert scenarios.read_resolved(first.out / "scenario.toml").events == [event]
 
 
