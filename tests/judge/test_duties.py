@@ -119,6 +119,14 @@ def test_and_gives_the_island_its_time_to_hear_of_the_next_accuser(tmp_path):
     assert first_break(run.judge()) == 150
 
 
+def test_even_if_that_is_the_same_one_in_the_round_of_its_order(tmp_path):
+    events = lie(20), event(150, "reinstate", "i/1")
+    run = calm(tmp_path / "run", *events, rounds=220, control={"f": 3})
+    assert len(run.read("left_out").query("round >= 150 and not left_out"))
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 150")
+    holds(run)
+
+
 def test_a_liar_that_is_isolated_after_a_cut_was_in_reach(tmp_path):
     events = event(40, "cut", "i/0", until=80), lie(50)
     verdict = calm(tmp_path / "run", *events, rounds=120).judge()

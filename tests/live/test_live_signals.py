@@ -52,6 +52,45 @@ def test_a_plain_kill_is_a_measured_fault(start, write):
     assert run.summary["rounds_run"] == 120
 
 
+# While a thread is stuck in a disk, the kernel tells a parent of no stop and no death.
+UNTOLD = """
+import os
+waitpid = os.waitpid
+os.waitpid = lambda pid, how: (0, 0) if pid < 0 and os.path.exists("hung") else waitpid(pid, how)
+"""
+
+
+@pytest.fixture
+def hung(start, write, tmp_path):
+    def hung(*events):
+        (tmp_path / "sitecustomize.py").write_text(UNTOLD)
+        write(scenario(160, *events))
+        run = start("out", *FIXED, env={"PYTHONPATH": str(tmp_path)})
+        run.reach(10)
+        (tmp_path / "hung").touch()
+        return run
+
+    return hung
+
+
+def test_a_kill_or_a_stop_is_measured_while_a_disk_hangs(hung):
+    run = hung()
+    nodes = run.controllers()
+    nodes[A].kill()
+    nodes["isle-0/2"].suspend()
+    run.wait(40)
+    nodes["isle-0/2"].resume()
+    run.ends(0)
+    assert run.faults("lost", node=A) and len(run.covered("skipped", node="isle-0/2")) >= 30
+
+
+def test_a_crash_lasts_while_a_disk_keeps_the_killed_process_alive(hung):
+    run = hung(CRASH, CRASH | {"at": 100, "until": 110})
+    run.ends(0)
+    assert run.rows("events", event=0)[0]["until"] == 160
+    assert run.faults("slow_sync", node=A, round=80)
+
+
 def test_a_paused_node_stays_so_when_the_shell_wakes_the_whole_run(start, write):
     write(scenario(160, CRASH | {"do": "pause", "at": 20, "until": 140}))
     run = start("out", *FIXED)

@@ -143,6 +143,10 @@ def sensor_caught(isle: Island, fault: dict) -> Iterator[str]:
 def island_leaves_out(isle: Island, j: int) -> Iterator[str]:
     screened = isle.scenario["control"]["policy"] == "screened"  # no baseline takes far readings
     accusers = (isle.holds[:, :, j] == HIJACKED) & isle.healthy & isle.running
+    for order in isle.of(
+        "reinstate"
+    ):  # it voids that node's word, even if it is given anew at once
+        accusers[order["round"], order["i"]] = False
     for start, stop in spans((accusers.sum(axis=1) > isle.f) & ~isle.honest[:, j]):
         delays = (isle.delay * isle.connects)[start : start + 90].max(axis=0)
         due = start + 50 + int(np.sort(np.ceil(delays), axis=None)[-8:].sum())

@@ -59,6 +59,7 @@ class Signals:
             own, number = self._events[seen.node or ""], int(seen.detail)
             if number in own:
                 own[number] = replace(own[number], at=seen.round, until=seen.until)
+        self._stuck: dict[str, int] = {}  # by node: a start that was due, and never came
         self._steps = cache(self._find_steps)
 
     def correct(self, hit: Hit) -> bool:
@@ -81,23 +82,29 @@ class Signals:
         return True
 
     def faults(self) -> Iterator[Fault]:
-        """The disks on which a node's last start was still opening its store, long after."""
+        """The disks that held up a node's last start to the end, or the death before that."""
         for node in sorted(self._events):
             opening, steps = self._opening[node], self._steps(node)
+            since = self._stuck.get(node, self._rounds)
             if opening and steps and steps[-1][1] == self._rounds:
-                since = max(one.round for one in opening)
-                if since >= steps[-1][0] and self._rounds - since > TIMELY_ROUNDS:
-                    yield Fault(since, None, node, None, "slow_sync")
+                last = max(one.round for one in opening)
+                since = last if last >= steps[-1][0] else since
+            if self._rounds - since > TIMELY_ROUNDS:
+                yield Fault(since, None, node, None, "slow_sync")
 
     def _find_steps(self, node: str) -> list[tuple[int, int | None]]:
         """Each step's planned round, and the real one if it was taken."""
         told = {int(seen.detail): seen.round for seen in reversed(self._told[node])}
-        steps = []
+        steps: list[tuple[int, int | None]] = []
         for step in timeline.steps_of(self._seed, 0, node, list(self._events[node].values())):
             real = told.get(step.round)
             if real is not None and step.action == "start":
                 real = self._back(node, step.round, real)
-            steps.append((step.round, real))
+            elif step.action == "start" and steps[-1][1] is not None:
+                logged = self._homes[node].logged[step.round :]
+                if logged.size and logged.all():  # a start waits for the killed process to end
+                    self._stuck.setdefault(node, step.round)
+            steps.append((step.round, self._rounds if node in self._stuck else real))
         return steps
 
     def _back(self, node: str, planned: int, started: int) -> int:

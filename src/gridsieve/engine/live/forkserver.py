@@ -21,6 +21,7 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from gridsieve import plugins
+from gridsieve.engine.live import kernel
 from gridsieve.engine.live.affinity import stand_aside, step_in
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.keytables import KeyTables
@@ -38,6 +39,7 @@ ACCOUNT_S = 1.0
 LOOK_S = 0.1  # for new orders
 SPARE_LEAD_S = 1.0  # a restart's process is forked between once and twice this long before it
 FORK_S = 0.005  # no spare is forked this close to a step, which it could delay
+_LOOK_ROUNDS = 3  # a controller that lags by more is looked into, at most this often
 _TOLD = 70  # the exit status of a worker that has told why it ends
 _CHANGES = os.WNOHANG | os.WUNTRACED | os.WCONTINUED
 
@@ -101,6 +103,8 @@ class ForkServer:
         self._aside: dict[int, float] = {}  # until when each of those is left to idle time
         self._paused: set[int] = set()  # by the scenario
         self._stopped: set[int] = set()  # by somebody else
+        self._dying: set[int] = set()  # the ids of those that somebody else has killed
+        self._looked = 0.0  # when it last looked into the controllers that lag
         self._started = False
         self._spent_s = 0.0  # by the reaped, less what everybody had spent before the start
         self._woken, alarm = os.pipe2(os.O_NONBLOCK)
@@ -124,6 +128,7 @@ class ForkServer:
             while self._agenda and self._position(*self._agenda[0]) <= clock.position():
                 self._apply(*self._agenda.popleft())
             self._reap()
+            self._look()
             self._hasten({worker for worker, _ in self._starts})
             if time.monotonic() > accounted + ACCOUNT_S:
                 accounted = self._account()
@@ -246,7 +251,7 @@ class ForkServer:
         else:
             (self._killed if step.action == "kill" else self._paused).add(worker)
             if step.action == "kill":
-                self._spent_s += _cpu_seconds(pid)
+                self._spent_s += kernel.cpu_seconds(pid)
                 if stand_aside(pid):
                     self._aside[worker] = time.monotonic() + LOOK_S
             os.kill(pid, signal.SIGKILL if step.action == "kill" else signal.SIGSTOP)
@@ -271,17 +276,19 @@ class ForkServer:
         self.tell(Observation("step", max(step.round, first), node=name, detail=planned))
 
     def _start_next(self) -> bool:
-        """Carry out the first step in the queue, unless the process before it is still dying.
+        """Carry out the first step in the queue whose node's last process is no longer dying.
 
         However late a kill was, the node stays down for a round, so no round has two processes.
         """
-        worker, step = self._starts[0]
+        if not (free := [item for item in self._starts if item[0] not in self._killed]):
+            return False
+        worker, step = free[0]
         spare = self._spares.get(worker)
-        if worker in self._killed or (spare is not None and spare.round < 0):
+        if spare is not None and spare.round < 0:
             return False
         if self._round(worker) <= self._down[worker] and step.action == "start":
             return False
-        self._starts.popleft()
+        self._starts.remove(free[0])
         if step.action != "start":
             self._signal(worker, step)
             return True
@@ -306,18 +313,37 @@ class ForkServer:
                     os.kill(pid, signal.SIGSTOP)  # as after Ctrl-Z, when the shell wakes all
                 if worker is not None:
                     self._see_stop(worker, os.WIFSTOPPED(status) and worker not in self._paused)
+            elif pid in self._dying:
+                self._dying.remove(pid)
             elif worker is not None:
                 self._see_exit(worker, os.waitstatus_to_exitcode(status))
             else:  # a spare; another is forked when it is needed
                 worker = next(worker for worker, spare in self._spares.items() if spare.pid == pid)
                 os.close(self._spares.pop(worker).gate)
 
-    def _see_stop(self, worker: int, stopped: bool) -> None:
+    def _look(self) -> None:
+        """Find the signals from outside that a hung disk keeps from being reported."""
+        before, now = self._looked, self._clock.position()
+        if now < before + _LOOK_ROUNDS:
+            return
+        self._looked = now
+        for worker in (self._holds.keys() & self._pids.keys()) - self._killed - self._paused:
+            done = self._pages.get(worker, DONE)
+            if worker in self._stopped or done < now - _LOOK_ROUNDS:
+                stopped, ended_by = kernel.main_thread(self._pids[worker])
+                if ended_by:
+                    self._dying.add(self._pids[worker])
+                    self._see_exit(worker, -ended_by)
+                else:
+                    since = max(done, before - _LOOK_ROUNDS) if stopped else now
+                    self._see_stop(worker, stopped, math.floor(since))
+
+    def _see_stop(self, worker: int, stopped: bool, since: float = math.inf) -> None:
         if stopped != (worker in self._stopped):
             self._stopped ^= {worker}
             self._expect(worker, not stopped and worker not in self._paused)
             what, name = "stopped" if stopped else "continued", self._children[worker].name
-            self.tell(Observation(what, self._round(worker), node=name))
+            self.tell(Observation(what, int(min(since, self._round(worker))), node=name))
 
     def _see_exit(self, worker: int, code: int) -> None:
         self._see_stop(worker, False)
@@ -357,7 +383,7 @@ class ForkServer:
 
     def _total_s(self) -> float:
         running = set(self._living()) - {self._pids[worker] for worker in self._killed}
-        return self._spent_s + time.process_time() + sum(map(_cpu_seconds, running))
+        return self._spent_s + time.process_time() + sum(map(kernel.cpu_seconds, running))
 
     def _account(self) -> float:
         self.tell(Observation("cpu", 0, node=str(os.getpid()), detail=str(self._total_s())))
@@ -385,7 +411,7 @@ class ForkServer:
             config = pickle.loads(os.pread(plan.configs, *child.config))
             self._clock.close()
             self._pages.close()
-            _close_all_but([child.socket, birth.gate, *plan.shared.descriptors()])
+            kernel.close_all_but([child.socket, birth.gate, *plan.shared.descriptors()])
             gc.enable()
             config.run(birth, plan.shared)
             while True:
@@ -402,17 +428,6 @@ def _failure(name: str, error: BaseException) -> Observation:
         text = f"{name} failed: {error!r}\n{''.join(traceback.format_exception(error))}"
     what = "superseded" if isinstance(error, Superseded) else "failed"
     return Observation(what, 0, detail=text.encode(errors="replace").decode())
-
-
-def _cpu_seconds(pid: int) -> float:
-    """From the clock that clock_getcpuclockid(3) names. /proc counts in steps of 10 ms."""
-    return time.clock_gettime(~pid << 3 | 2)
-
-
-def _close_all_but(kept: list[int]) -> None:
-    edges = [2, *sorted(kept), os.sysconf("SC_OPEN_MAX")]
-    for low, high in zip(edges, edges[1:], strict=False):  # noqa: RUF007
-        os.closerange(low + 1, high)
 
 
 def main() -> None:

@@ -56,7 +56,10 @@ class Exclusion:
         rounds = windows.lately(lagging[::-1], _LONGEST)[::-1] & enough
         bound, limit = self._bound(chunk, isolated, np.flatnonzero(rounds))
         # A reinstatement voids an accuser's word, so the clock goes by the f + 1 that stand.
-        ages = np.sort(windows.streak(own == HIJACKED) * isolated, axis=1)
+        # In a live run it may isolate the liar anew in the very round of its order.
+        orders = (setting.faults.reinstated[node] for node in self._neighbors)
+        voided = np.column_stack([np.isin(chunk.rounds, rounds) for rounds in orders])
+        ages = np.sort(windows.streak((own == HIJACKED) & ~voided) * isolated, axis=1)
         oldest = ages[:, [-1 - setting.case.settings.control.f]]
         # A gap only stops the clock, until news can have come all the way again.
         unbroken = windows.streak(bound)

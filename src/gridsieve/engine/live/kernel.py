@@ -1,0 +1,28 @@
+"""What the kernel says of a child, and a child's first steps."""
+
+import os
+import time
+
+_EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
+
+
+def cpu_seconds(pid: int) -> float:
+    """From the clock that clock_getcpuclockid(3) names. /proc counts in steps of 10 ms."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def main_thread(pid: int) -> tuple[bool, int]:
+    """Whether it is stopped; and the signal that has ended it, or 0.
+
+    ``waitpid`` tells of either only once every thread has obeyed, and one may be stuck in a disk.
+    """
+    with open(f"/proc/{pid}/stat", "rb") as file:
+        columns = file.read().rpartition(b")")[2].split()
+    status = int(columns[_EXIT_CODE]) * (columns[0] == b"Z")
+    return columns[0] == b"T", os.WTERMSIG(status)
+
+
+def close_all_but(kept: list[int]) -> None:
+    edges = [2, *sorted(kept), os.sysconf("SC_OPEN_MAX")]
+    for low, high in zip(edges, edges[1:], strict=False):  # noqa: RUF007
+        os.closerange(low + 1, high)
