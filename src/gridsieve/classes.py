@@ -90,7 +90,11 @@ def as_source(plug_in: type) -> Source:
         f"from {__name__} import load",
         f"{plug_in.__name__} = load(__file__)\n#",  # a comment is quick to compile, however long
     ]
-    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps((own, words, frames, groups)))
+    # Modules that import each other may work from one end only: the class's, or the last to finish.
+    framed = {frame.place[0] for frame in frames}
+    order = [name for name in (plug_in.__module__, *reversed([*sys.modules])) if name in framed]
+    held = own, words, order, frames, groups
+    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps(held))
     return Source(text, _fingerprint(groups), _fingerprint(_usable(groups, reach)))
 
 
@@ -101,9 +105,8 @@ def _fingerprint(groups: list[_Group]) -> str:
 def load(file: str) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
     pickled = base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2])
-    own, words, frames, groups = pickle.loads(pickled)
-    modules = {frame.place[0] for frame in frames}
-    roots: dict[str, Any] = {name: importlib.import_module(name) for name in sorted(modules)}
+    own, words, modules, frames, groups = pickle.loads(pickled)
+    roots: dict[str, Any] = {name: importlib.import_module(name) for name in modules}
     roots[""] = {_CLASS[1]: _originals.get(own)}
     changes: dict[Names, object] = {}
     lacking = [frame.place for frame in frames if not _fit(frame, roots)]
@@ -178,7 +181,7 @@ def unsaved(modules: dict[str, ModuleType], source: str) -> str:
     return "".join(sorted([*changed, *deleted]))
 
 
-def _left_to_loaders(lacking: list[Names], modules: set[str], words: set[str]) -> set[Hashable]:
+def _left_to_loaders(lacking: list[Names], modules: list[str], words: set[str]) -> set[Hashable]:
     """What cannot come here must be made here, by a function that the run can call. All else
     that such a function sets, as a flag `loaded`, must then stay as the import made it."""
     reach = Reach(modules, words)

@@ -413,3 +413,10 @@ def test_a_cells_class_may_have_a_private_slot(script):
     """
     cell = DETECTOR.replace("* LIMIT", "* GAIN.value()")
     assert script(ELSEWHERE, gain, cell, "print(elsewhere(Mine))") == "7"
+
+
+def test_modules_that_import_each_other_are_imported_from_the_end_that_works(script, tmp_path):
+    (tmp_path / "bands.py").write_text("from detector import LIMIT\nWIDTH = 7 * LIMIT")
+    cyclic = DETECTOR.replace("* LIMIT", "* WIDTH") + "from bands import WIDTH"
+    (tmp_path / "detector.py").write_text(cyclic)
+    assert script(ELSEWHERE, "import detector; print(elsewhere(detector.Mine))") == "7.0"

@@ -1,6 +1,7 @@
 import csv
 import errno
 import shutil
+import signal
 from pathlib import Path
 
 import numpy as np
@@ -245,3 +246,18 @@ def test_a_plug_in_that_only_drives_does_not_lie(tmp_path):
     push = {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": f"{tmp_path}/push.py:Push"}
     export(run(tmp_path / "run", push, rounds=80).folder, tmp_path / "out")
     assert not pd.read_parquet(tmp_path / "out" / "labelled.parquet").lying.any()
+
+
+def test_the_profile_of_a_run_that_was_stopped_is_exported_as_its_scenario_names_it(tmp_path):
+    class Stopping(Silent):
+        def advanced(self, rounds):
+            signal.raise_signal(signal.SIGINT)
+
+    rows = "".join(f"{step / 10},{1 + step / 1e6}\n" for step in range(12_000))
+    (tmp_path / "p.csv").write_text(f"time_s,all\n{rows}")
+    tables = {"open_ended": True, "island": [{"name": "isle", "controllers": 4}]}
+    scenario = api.build(tables | {"profile": [{"file": "p.csv"}]}, base=tmp_path)
+    with pytest.raises(KeyboardInterrupt):
+        api.run(scenario, tmp_path / "run", engine="virtual", progress=Stopping())
+    export(tmp_path / "run", tmp_path / "out")
+    assert api.load(tmp_path / "out/scenario.toml").series

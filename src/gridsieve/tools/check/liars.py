@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import combinations
-from math import comb, inf
+from math import comb
 
 from gridsieve import commission
 from gridsieve.control.doubts import refuted
@@ -31,26 +31,33 @@ def exposure(before: graph.Graph, after: graph.Graph, hijacks: int, f: int) -> E
     return Exposure(sets=len(sets), before=old, after=new)
 
 
-def naming(part: Scenario, most_kw: Sequence[float] | None = None) -> list[Naming]:
+def seen_from(part: Scenario, most_kw: Sequence[float]) -> dict[str, set[str]]:
+    """By bus, the far ends that can check its voltage. A line without current may be open."""
+    (island,) = part.islands
+    least = commission.sites(part, island)[0].grid.accuracy.current_tolerance(0.0)
+    ratings = {bus.name: bus.rating_kw or max(island.base_kw) for bus in island.buses}
+    seen: dict[str, set[str]] = defaultdict(set)
+    for line, kw in zip(island.lines, most_kw, strict=True):
+        for near, far in ((line.start, line.end), (line.end, line.start)):
+            if kw > least * ratings[far]:
+                seen[near].add(far)
+    return seen
+
+
+def naming(part: Scenario, most_kw: Sequence[float]) -> list[Naming]:
     """By the controller's own rule. A plug-in is taken to screen, as it is never run.
 
-    `most_kw` is the most that each line carries. Left out, all are taken to carry enough.
+    `most_kw` is the most that each line surely carries.
     """
     (island,) = part.islands
     if part.control.policy in POLICIES.keys() - {"screened"}:
         return []
     grid = commission.sites(part, island)[0].grid
     buses = island.node_buses
-    flowing: dict[frozenset[str], float] = defaultdict(float)
-    for line, kw in zip(island.lines, most_kw or [inf] * len(island.lines), strict=True):
-        ends = frozenset((line.start, line.end))
-        flowing[ends] = max(flowing[ends], kw)
-    least_kw = [grid.accuracy.current_tolerance(0.0) * kw for kw in island.base_kw]
+    seen = seen_from(part, most_kw)
 
     def witnesses(node: int) -> set[int]:
-        """A line without current may be open, so its far end draws nothing from it."""
-        far_ends = ((far, frozenset((buses[node], buses[far]))) for far in grid.wired[node])
-        return {far for far, ends in far_ends if flowing[ends] > least_kw[far]}
+        return {far for far in grid.wired[node] if buses[far] in seen[buses[node]]}
 
     return [
         Naming(

@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from gridsieve.plant.circuit import line_ends
+from gridsieve.plant.circuit import Circuit, line_ends
 from gridsieve.plant.steady import SteadyState
 from gridsieve.scenario.limits import OPEN_ENDED_ROUNDS
 from gridsieve.scenario.model import Event, Island, Limits, Scenario, SensorSheet, Series
@@ -22,7 +23,7 @@ class Margins(NamedTuple):
     stages: list[Stage]  # the first, those that events begin, and those with an extreme
     turns: list[Stage]  # the first, and each whose `standing` differs from the one before
     trying: list[Stage]  # the hardest for the controllers
-    most_kw: list[float]  # by line: the most current that it carries
+    most_kw: list[float]  # by line: the most current that it surely carries
 
 
 def standing(stage: Stage) -> str:
@@ -90,6 +91,18 @@ def _extremes(stage: Stage, state: SteadyState) -> dict[str, float]:
     }
 
 
+def _blur(
+    island: Island, circuit: Circuit, starts: NDArray[np.intp], ends: NDArray[np.intp]
+) -> NDArray[np.float64]:
+    """By line, the most kW by which its current changes if each share is off by up to 1."""
+    buses = np.eye(len(circuit.voltage))
+    incidence, rating = buses[starts] - buses[ends], np.array(circuit.rating)
+    carried = incidence / np.array([[line.ohm] for line in island.lines])
+    factors = (carried @ np.linalg.pinv(incidence.T @ carried, hermitian=True))[:, : len(rating)]
+    factors -= np.average(factors, axis=1, weights=rating, keepdims=True)  # all make up for it
+    return np.asarray(abs(factors) @ rating)
+
+
 def survey(part: Scenario) -> Margins:
     """Go through every round in which a load, a limit or a line of one island changes."""
     (island,) = part.islands
@@ -98,7 +111,7 @@ def survey(part: Scenario) -> Margins:
     turns: list[Stage] = []
     greatest: dict[str, tuple[float, Stage]] = {}
     starts, ends = np.array(line_ends(island), np.intp).reshape(-1, 2).T
-    most_kw = np.zeros(len(island.lines))
+    most_kw, blur = np.zeros(len(island.lines)), None
     for stage, state in _every_stage(part):
         if stage.round in marked:
             kept[stage.round] = stage
@@ -110,7 +123,9 @@ def survey(part: Scenario) -> Margins:
         if stage.steady and island.lines:
             voltage = np.array(state.circuit.voltage)
             flows = np.array(state.circuit.conductance) * (voltage[starts] - voltage[ends])
-            np.maximum(most_kw, abs(flows), out=most_kw)
+            blur = _blur(island, state.circuit, starts, ends) if blur is None else blur
+            unsure = blur * part.sensors.current_error * abs(stage.steady.share)
+            np.maximum(most_kw, abs(flows) - unsure, out=most_kw)
     kept |= {stage.round: stage for _, stage in greatest.values()}
     hard = (greatest[name][1] for name in ("share", "held", "hot") if name in greatest)
     trying = {stage.round: stage for stage in (turns[0], *hard)}

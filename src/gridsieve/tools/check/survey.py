@@ -103,7 +103,7 @@ def analyse_island(settings: Scenario) -> IslandAnalysis:
         stages=stages,
         departures=departures(settings, turns),
         mends=[],
-        witnesses=witnesses.suggest(settings),
+        witnesses=witnesses.suggest(settings, most_kw),
     )
     found.mends = _mends(links, names, settings, found)
     return found

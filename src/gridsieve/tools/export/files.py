@@ -16,7 +16,6 @@ from gridsieve.errors import SimulatorError
 from gridsieve.judge import tables
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive
-from gridsieve.scenario import attachments
 from gridsieve.tools.export import dataset
 from gridsieve.tools.export.sheets import stream_csv
 from gridsieve.tools.output import whole_or_none
@@ -35,7 +34,7 @@ def export(folder: Path | str, out: Path | str) -> list[Path]:
         raise SimulatorError("\n".join(f"{folder}: {problem}" for problem in problems))
     archive = Archive(folder)
     scenario = out / "scenario.toml"
-    beside = dict(attachments(archive.scenario))
+    beside = {path.name: path.read_bytes() for path in manifest.scenario_files(folder)[1:]}
     names = [
         name for name in manifest.TABLES if name in _ALWAYS or (folder / f"{name}.parquet").exists()
     ]
