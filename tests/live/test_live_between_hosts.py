@@ -42,6 +42,8 @@ SLOW_ORDERS = """
 from gridsieve.engine.cluster import channel, messages
 send = channel.Channel.send
 def slowly(self, message):
+    if os.path.exists("amiss") and isinstance(message, messages.Put):
+        raise ConnectionError("no backup")
     time.sleep(0.3 * isinstance(message, messages.Obey))
     send(self, message)
 channel.Channel.send = slowly

@@ -273,6 +273,29 @@ def test_a_guest_rejoins_after_a_gather_in_its_own_part(part, start, write, tmp_
     assert not first.summary["damage"]
 
 
+NO_BLOCKS = "import shutil\nshutil.disk_usage = lambda _: shutil._ntuple_diskusage(1, 1, 0)\n"
+NO_INODES = """
+import os, sys
+def refuse(event, arguments):
+    if event == "open" and "host-1" in str(arguments[0]) and not os.path.isfile(arguments[0]):
+        if arguments[2] & (os.O_WRONLY | os.O_RDWR):
+            raise OSError(28, os.strerror(28))
+sys.addaudithook(refuse)
+"""
+
+
+@pytest.mark.parametrize("full", [NO_BLOCKS, NO_INODES], ids=["blocks", "inodes"])
+def test_a_try_to_rejoin_on_a_full_disk_does_not_end_the_run(part, write, tmp_path, full):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(50)
+    second.kill(first)
+    (tmp_path / "sitecustomize.py").write_text(full)
+    failed = part(1, 2, *SPREAD, env={"PYTHONPATH": str(tmp_path)})
+    assert failed.process.wait(30) in (2, 3) and "started" not in failed.text
+    run_on_and_stop(first, part(1, 2, *SPREAD), first)
+
+
 def test_a_judged_run_that_is_over_is_not_taken_up_again(part, start, write):
     write(scenario(ENDLESS))
     hosts = [part(index, 2, *SPREAD) for index in range(2)]

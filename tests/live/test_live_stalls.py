@@ -193,3 +193,68 @@ def test_a_kill_that_is_held_up_is_recorded_when_it_came(start, write, tmp_path)
     run.ends(0)
     (crash,) = run.rows("events")
     assert 50 < max(run.rounds_of("isle-0/1")) < crash["round"]
+
+
+# Reading an order takes a while, as it does where there are thousands.
+SLOW_ORDERS = """
+import time
+from gridsieve.engine.live import configs, orders
+def slowly(function):
+    def slow(*arguments):
+        result = function(*arguments)
+        time.sleep(1.5 * bool(result))
+        return result
+    return slow
+configs.Configs.order = slowly(configs.Configs.order)
+orders.OrderReader.read = slowly(orders.OrderReader.read)
+"""
+
+
+def test_a_host_rejoins_only_once_it_has_read_the_injected_events(part, write, tmp_path):
+    write("open_ended = true\n" + scenario(ENDLESS, islands=2))
+    first, second = (part(index, 2, "--slowdown", 1) for index in range(2))
+    first.reach(20)
+    event = operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.3}).event
+    first.reach(event.at + 20)
+    second.kill(first)
+    (tmp_path / "sitecustomize.py").write_text(SLOW_ORDERS)
+    part(1, 2, "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)}).says("started")
+    first.wait(100)
+    operator.stop(first.out)
+    first.ends(0)
+    (restart,) = first.faults("restart", node="isle-1/0")
+    assert first.rounds_of("isle-1/0") & set(range(restart["until"], restart["until"] + 10))
+    shares = {row["round"]: row["share"] for row in first.rows("plant", node="isle-1/0")}
+    assert shares[max(shares)] > 1.15 * shares[event.at - 1]
+
+
+# The launcher is frozen just after a look, and wakes before the others.
+FROZEN = """
+import os, psutil, time
+from gridsieve.engine.live.launcher import Launcher
+look, steps = Launcher._look, []
+def freezing(self, running):
+    look(self, running)
+    if not os.path.exists("frozen") and running.group.slowest()[0] > 10:
+        open("frozen", "w").close()
+        family = psutil.Process().children(recursive=True)
+        for one in family:
+            one.suspend()
+        self._part.wait_s = 1.0
+        steps.extend([int, lambda: time.sleep(5), int, lambda: thaw(self, family)])
+    elif steps:
+        steps.pop(0)()
+def thaw(launcher, family):
+    launcher._part.wait_s = 60.0
+    for one in family:
+        one.resume()
+Launcher._look = freezing
+"""
+
+
+def test_time_in_which_the_launcher_was_frozen_is_not_held_against_a_worker(start, write, tmp_path):
+    write(scenario(100))
+    (tmp_path / "sitecustomize.py").write_text(FROZEN)
+    run = start("out", "--slowdown", 1, env={"PYTHONPATH": str(tmp_path)})
+    run.ends(0, 3)
+    assert (run.manifest["failures"], run.manifest["rounds_run"]) == ([], 100)

@@ -2,11 +2,13 @@ import json
 import shutil
 from pathlib import Path
 
+import pandas as pd
 import pytest
 from msgspec import structs
 from report_rigs import HIJACK, LIAR, copy, island, run
 
 import gridsieve
+from gridsieve import scenario as scenarios
 from gridsieve.engine.progress import Silent
 from gridsieve.runfolder import manifest
 from gridsieve.tools.charts import pages
@@ -220,3 +222,24 @@ def test_an_old_baseline_run_may_hold_a_plug_ins_options(tmp_path, source):
     assert "slack" in file.read_text()
     compared = gridsieve.compare(folder if source == "the folder" else file, workers=1)
     assert compared.current.real
+
+
+def test_two_runs_of_the_same_buses_may_have_different_meters(tmp_path):
+    plain = scenarios.to_dict(gridsieve.load("harbour", rounds=200))
+    (site,) = plain["island"]
+    links = [*site["links"], *(["m", name] for name in ("battery_east", "shore_feed", "generator"))]
+    metered = site | {"meters": [{"name": "m", "bus": "east_board"}], "links": links}
+    runs = [
+        gridsieve.run(plain | {"island": [one]}, engine="virtual", workers=1)
+        for one in (site, metered)
+    ]
+    there, back = (gridsieve.compare(*pair, workers=1) for pair in (runs, runs[::-1]))
+    voltages = [
+        pd.concat([each.frame("plant"), each.frame("buses").rename(columns={"bus": "node"})])
+        .set_index(["round", "node"])
+        .voltage
+        for each in runs
+    ]
+    most = (voltages[0] - voltages[1]).abs().max()
+    assert abs(there.voltage.per_unit) == pytest.approx(most)
+    assert (there.voltage.real, there.current.real) == (-back.voltage.real, -back.current.real)

@@ -10,10 +10,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
+import pyarrow.parquet as pq
 import pytest
 from click.testing import CliRunner
 from gather_rigs import SCENARIO, everything, flip, holdings, host
 from log_rigs import gathered, image, life, pair, put_store, records, rows, save
+from machine_share import free_port
 
 from gridsieve import scenario as scenarios
 from gridsieve import workers
@@ -356,3 +358,36 @@ def test_a_part_that_was_set_aside_is_found_though_no_other_folder_names_its_run
         gather(out)
     shutil.rmtree(second)
     assert gather(out).complete
+
+
+@pytest.mark.parametrize("name", [b"isle/c", b"isle/\xe1"], ids=["another name", "no text"])
+def test_a_damaged_table_does_not_stand_against_its_logs(tmp_path, name):
+    gathered(tmp_path, host(0, end=None))
+    before, path = records(tmp_path), tmp_path / "verdicts.parquet"
+    pq.write_table(pq.read_table(path), path, compression="none")
+    path.write_bytes(path.read_bytes().replace(b"isle/a", name))
+    gather(tmp_path)
+    assert records(tmp_path) == before
+
+
+def test_a_users_files_in_a_runs_records_are_not_removed_with_the_logs(tmp_path):
+    mine = save(tmp_path, host(0) + host(1)) / "records/meter.log"
+    mine.write_text("mine")
+    assert gather(tmp_path).complete
+    assert mine.read_text() == "mine"
+
+
+@pytest.mark.parametrize("file", ["records/2026/meter.csv", "records/meter.log", "scenario.toml"])
+@pytest.mark.parametrize(
+    "command", ["gather site part", "gather site {}", "run harbour {} --out site"]
+)
+def test_a_users_folder_is_no_runs_for_the_names_in_it(shell, monkeypatch, file, command):
+    monkeypatch.setenv("GRIDSIEVE_SECRET", "a secret for the tests alone")
+    save(shell.folder / "part", host(0) + host(1))
+    (shell.folder / "site" / file).parent.mkdir(parents=True)
+    (shell.folder / "site" / file).write_text("mine")
+    before = everything(shell.folder / "site")
+    hosts = f"--hosts 127.0.0.1,127.0.0.2 --host-index 0 --wait 1 --port {free_port()}"
+    said = shell(*command.format(hosts).split(), expect=2).stderr
+    assert "not empty" in said or "another run" in said
+    assert everything(shell.folder / "site") == before

@@ -1,12 +1,16 @@
 """Which copy of a store a gathering takes, and which it names or refuses."""
 
 import shutil
+from contextlib import closing
 
 import msgspec
 import pytest
 from gather_rigs import everything, flip, host
 from log_rigs import gathered, image, put_store, save
 
+from gridsieve.engine.cluster.saved import Saved, log_stores
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.part import Terms
 from gridsieve.engine.node import store
 from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, manifest
@@ -191,3 +195,37 @@ def test_a_sound_store_stands_against_its_damaged_twin(tmp_path, at, rotten, rec
     flip(tmp_path / rotten / "state/isle/a/store", at)
     gather(tmp_path / "own", [tmp_path / "part"])
     assert (tmp_path / "own/state/isle/a/store").read_bytes() == sound
+
+
+def offered(folder, segments, data, incarnation=0):
+    """Host 1's log, once it has added the store on its disk as it does for ``gather --hosts``."""
+    path = put_store(save(folder, segments), "isle/b", data)
+    part = Saved("", Terms("a run", [], 1, 0), "", 0, {"isle/b": (0, 1)}, incarnation=incarnation)
+    with closing(HostLog(folder, 1)) as held:
+        log_stores(held, folder, 1, part)
+    path.unlink()
+    return folder
+
+
+@pytest.mark.parametrize("order", [(20, 90), (90, 20)])
+def test_a_snapshots_stores_do_not_shadow_those_of_the_disk(tmp_path, order):
+    own = save(tmp_path / "own", host(0))
+    for round in order:
+        info = gather(own, [offered(tmp_path / str(round), host(1, end=None), image(round))])
+    assert store.read(own / "state/isle/b").setpoint == 1.09
+    assert not info.hosts[1]["lost"]
+
+
+def test_the_stores_of_a_restarted_host_of_an_older_release_are_taken(tmp_path):
+    """Its ``part.json`` does not say which start last ran, and its log has no mark."""
+    lives = host(1, range(25), end=None) + host(1, range(40, 100), end=None)
+    gathered(tmp_path / "own", host(0), offered(tmp_path / "part", lives, image(90)))
+    assert store.read(tmp_path / "own/state/isle/b").setpoint == 1.09
+
+
+def test_logging_an_altered_store_does_not_seal_it(tmp_path):
+    own = tmp_path / "own"
+    gather(save(own, host(0)), [offered(tmp_path / "sound", host(1, end=None), image(40))])
+    put_store(own, "isle/b", image(90))
+    gather(own, [offered(tmp_path / "altered", host(1, end=None), image(90))])
+    assert store.read(own / "state/isle/b").setpoint == 1.04

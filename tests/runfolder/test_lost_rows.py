@@ -4,7 +4,8 @@ import pytest
 from log_rigs import gathered, image, life, pair
 
 from gridsieve import api
-from gridsieve.runfolder.segment import Observation
+from gridsieve.runfolder.info import Gone
+from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
 
 SCENARIO = pair(rounds=1000)
 WORDS = "host 1 (h1) ran from round {} until {}, and no log here has all of those rows"
@@ -23,6 +24,10 @@ def judged(folder, kept, died):
 
 def second(rounds, end=None):
     return life(SCENARIO, 1, rounds, hosts=2, end=end)
+
+
+def third(rounds):
+    return [Segment(SegmentKey(2, 0, 0), rounds.stop)]
 
 
 def lost(verdict):
@@ -65,3 +70,24 @@ def test_the_heartbeats_that_announce_a_rejoin_are_no_lost_rows(tmp_path, slowdo
     witness[-1].observations = [Observation("missed", 303, back, peer=1)]
     info = gathered(tmp_path, witness + second(range(300)) + second(range(first, 1000), "finished"))
     assert [(one.round, one.until, one.last_moments) for one in info.gone] == [(300, 303, True)]
+
+
+def test_a_host_that_never_missed_a_beat_is_a_witness_though_another_did(tmp_path):
+    witness, brief = life(SCENARIO, 0, range(1000), hosts=3), third(range(150))
+    brief[-1].observations = [Observation("missed", 50, 60, peer=1)]
+    info = gathered(tmp_path, witness + second(range(200)) + brief)
+    assert Gone(1, 200, 980, False) in info.gone
+
+
+def test_a_host_that_does_not_listen_for_another_is_no_witness(tmp_path):
+    """Of eight hosts, 0 and 4 share neither a log nor an island."""
+    deaf = life(SCENARIO, 0, range(1000), hosts=8)
+    assert {one.host for one in gathered(tmp_path, deaf).gone} == {1, 2, 3, 5, 6, 7}
+
+
+@pytest.mark.parametrize(("first", "last_moments"), [(13, True), (16, True), (17, False)])
+def test_a_rejoin_within_a_few_long_rounds_loses_only_last_moments(tmp_path, first, last_moments):
+    witness = life(SCENARIO, 0, range(1000), hosts=2)
+    witness[0].start.slowdown = 100
+    info = gathered(tmp_path, witness + second(range(9)) + second(range(first, 1000), "finished"))
+    assert [one.last_moments for one in info.gone] == [last_moments]

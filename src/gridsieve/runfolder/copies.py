@@ -95,7 +95,9 @@ def keep(
         is_chosen = disk is disks[0] and name in disk.digests
         if not is_chosen and outlived(sound.get(disk.folder, b""), disk.replaced.get(node)):
             del sound[disk.folder]
-    copies = [*logged, *map(Copy.of_disk, sound.values())]
+    altered = {found.get(folder) for folder in lost}  # logging such a store does not mend it
+    copies = [copy for copy in logged if copy.data not in altered or copy.date[1] == math.inf]
+    copies += map(Copy.of_disk, sound.values())
     copies = [copy for copy in copies if not _spoils(copy, own, copies)]
     # A part's loss is the folder's only if the folder has not been sealed without that store.
     inherits = lost and (disks[0].folder in lost or not disks[0].digests)

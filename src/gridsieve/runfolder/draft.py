@@ -6,7 +6,7 @@ synced, so moving it in can be taken up again after a kill at any point.
 
 import shutil
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -14,6 +14,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.runfolder import copies, folders, manifest, names, series
+
+_UNREADABLE = OSError, ValueError, pa.ArrowException
 
 
 def waiting(folder: Path) -> list[Path]:
@@ -81,20 +83,21 @@ def move_in(draft: Path, *, sync: bool) -> bool:
     return arrived
 
 
-def holds_less(draft: Path) -> bool:
-    """Whether the folder's tables, as far as they can be read, have rows that the draft lacks."""
-    held = _holdings(draft.parent)
-    return bool(held and held - _holdings(draft))
+def holds_less(draft: Path, altered: Iterable[str]) -> bool:
+    """Whether the folder's tables, but for ``altered`` files, have rows that the draft lacks."""
+    held = _holdings(draft.parent, {draft.parent / name for name in altered})
+    return bool(held and held - _holdings(draft, set()))
 
 
-def _holdings(folder: Path) -> Counter[tuple[str, ...]]:
+def _holdings(folder: Path, ignored: set[Path]) -> Counter[tuple[str, ...]]:
     """Each island's rows in each long table, and the isolations."""
     counts = Counter[tuple[str, ...]]()
     for table in series.TABLES:
-        for path in folder.glob(f"{table}.parquet/[0-9]*.parquet"):
-            with suppress(OSError, pa.ArrowException), pq.ParquetFile(path) as file:
+        for path in set(folder.glob(f"{table}.parquet/[0-9]*.parquet")) - ignored:
+            with suppress(*_UNREADABLE), pq.ParquetFile(path) as file:
                 counts[table, path.stem.partition("_")[0]] += file.metadata.num_rows
-    with suppress(OSError, pa.ArrowException), pq.ParquetFile(folder / "verdicts.parquet") as file:
-        rows = file.read(["verdict", "observer", "subject"]).to_pydict().values()
-        counts.update(row for row in zip(*rows, strict=True) if row[0] == "hijacked")
+    for path in {folder / "verdicts.parquet"} - ignored:
+        with suppress(*_UNREADABLE), pq.ParquetFile(path) as file:
+            rows = file.read(["verdict", "observer", "subject"]).to_pydict().values()
+            counts.update(row for row in zip(*rows, strict=True) if row[0] == "hijacked")
     return counts

@@ -31,7 +31,14 @@ from gridsieve.runfolder.copies import Copy, Disk
 from gridsieve.runfolder.history import History
 from gridsieve.runfolder.info import RunInfo, saved_info
 from gridsieve.runfolder.raw import FOLDER
-from gridsieve.runfolder.segment import AFTER_THE_END, Fault, SegmentKey, Start, from_spans
+from gridsieve.runfolder.segment import (
+    AFTER_THE_END,
+    Fault,
+    SegmentKey,
+    Start,
+    from_spans,
+    to_spans,
+)
 from gridsieve.runfolder.sources import Sources, find, last_starts, saved_keys
 from gridsieve.scenario.model import Island, Scenario
 
@@ -54,7 +61,7 @@ class _Task:
     islands: list[tuple[Island, int]]  # each with its rounds
     entries: list[log.LogEntry]
     cuts: dict[tuple[int, int], int | None]  # by host and incarnation, of those that count
-    successors: dict[tuple[int, int], int]  # likewise, the first round of the host's next start
+    replaced: dict[tuple[int, int], int | None]  # likewise, of all: see ``History.replaced``
 
 
 def gather(
@@ -89,7 +96,7 @@ def gather(
 
     with drafts.begun(folder) as draft:
         made = _make(draft, found, before, scenario, workers)
-        if made is None or drafts.holds_less(draft):
+        if made is None or drafts.holds_less(draft, altered):
             _restore(found, sync)
             if not kept.complete or restarts or manifest.problems(folder):
                 note(_KEPT.format(folder=folder))
@@ -117,7 +124,7 @@ def _restore(found: Sources, sync: bool) -> None:
 
 def _remove_logs(folder: Path) -> None:
     """All at once, so that a kill leaves no part of them to pass for the whole."""
-    if (folder / FOLDER).exists():
+    if (folder / FOLDER).exists() and not names.has_foreign_records(folder):
         drafts.discard((folder / FOLDER).rename(folder / names.DRAFT))
 
 
@@ -230,12 +237,12 @@ def _write_tables(
         for task in {number // size for number in entry.head.islands}:
             shares[task].append(entry)
     cuts = {key: own.cut for key, own in history.incarnations.items()}
-    successors = history.successors
+    replaced = {(at, n): history.replaced(at, n) for at, n, _, _ in to_spans(entries)}
     tasks = []
     for task, start in enumerate(range(0, len(rounds), size)):
         islands = [(one, rounds[one.name]) for one in scenario.islands[start : start + size]]
         numbers = range(start, start + len(islands))
-        tasks.append(_Task(out, disks, live, numbers, islands, shares[task], cuts, successors))
+        tasks.append(_Task(out, disks, live, numbers, islands, shares[task], cuts, replaced))
     whole = series.Remainder()
     for remainder in (one for done in pools.each(_convert, tasks, count) for one in done):
         whole.verdicts += remainder.verdicts
@@ -268,7 +275,7 @@ def _convert(task: _Task) -> list[series.Remainder]:
     }
     # By island and index, and then by host and incarnation: the last image, after its number.
     images: dict[tuple[int, int], dict[tuple[int, int], tuple[int, Copy]]] = defaultdict(dict)
-    last = {life for life in task.cuts.keys() - task.successors.keys() if life[1] < AFTER_THE_END}
+    last = {life for life in task.cuts if task.replaced[life] is None and life[1] < AFTER_THE_END}
     for entry in task.entries:
         key = entry.head.key
         life = key.host, key.incarnation
@@ -281,9 +288,8 @@ def _convert(task: _Task) -> list[series.Remainder]:
             islands[rows.island].add_rows(rows, wanted)
         for number, notes in segment.notes:
             islands[number].add_notes(key, notes, cut)
-        replaced = task.successors.get((key.host, key.incarnation % AFTER_THE_END))
         for number, index, data in segment.stores:
-            if copies.outlived(data, replaced):
+            if copies.outlived(data, task.replaced[life]):
                 continue
             as_of = min(segment.rounds, wanted.stop)
             image = key.number, Copy.logged(as_of, data) if wanted else Copy.of_disk(data)

@@ -88,9 +88,9 @@ class History:
             elif segment.key.incarnation < AFTER_THE_END and segment.key.number == 0:
                 self.late[life] = Incarnation(*life, observations=segment.observations)
         self._final = {own.host for own in self._latest() if own.end}
+        backs = {(at, n % AFTER_THE_END): (at, n) for at, n in lasts if n >= AFTER_THE_END}
         for own in self._latest():  # a host that died may have come back, too late to run
-            back = own.host, AFTER_THE_END + own.first_round
-            if own.end is None and back in lasts:
+            if own.end is None and (back := backs.get((own.host, own.first_round))):
                 self.incarnations[back] = Incarnation(*back, cut=back[1], rounds=back[1])
                 self._add(lasts[back])
 
@@ -138,6 +138,13 @@ class History:
         """For each start that another followed, the first round of that."""
         lives = self.incarnations.items()
         return {key: own.successor for key, own in lives if own.successor is not None}
+
+    def replaced(self, host: int, incarnation: int) -> int | None:
+        """The round in which another start took over from the one that wrote these stores."""
+        if incarnation >= AFTER_THE_END and not (self.start and self.start.mark):
+            return None  # releases without a mark did not note which start that was
+        life = self.incarnations.get((host, incarnation % AFTER_THE_END))
+        return life.successor if life else None
 
     @property
     def is_whole_but_for_restarts(self) -> bool:

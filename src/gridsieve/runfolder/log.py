@@ -34,8 +34,6 @@ from gridsieve.runfolder.info import FORMAT
 from gridsieve.runfolder.raw import FOLDER, ROW_SIZE, first_round
 from gridsieve.runfolder.segment import PLANT, Rows, Segment, SegmentKey
 
-NAMES = f"[0-9]*-[0-9]*-{'[0-9a-f]' * 8}.log"  # as ``Log`` gives them
-
 _MAGIC = b"GSVL"
 _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its length
 # format, run, key, first round, islands from and to, bytes of the outline, bytes of the raw bulk

@@ -12,6 +12,7 @@ from gridsieve.runfolder.info import LAST_MOMENTS_S, Gone
 from gridsieve.runfolder.series import TIMELY_ROUNDS
 
 REJOINING_LEAD_S = 0.3  # a host that rejoins beats so long before its first round
+_LAST_ROUNDS = 4  # however long they are: a log dates itself up to two whole rounds back
 _UNTOLD_ROUNDS = 2 * TIMELY_ROUNDS  # from a heartbeat's round until a log says that it was missed
 
 
@@ -19,7 +20,7 @@ def gone(history: History, round_ms: float) -> Iterator[Gone]:
     if history.start is None:
         return
     round_s = round_ms * history.start.slowdown / 1000
-    moments = LAST_MOMENTS_S / round_s
+    moments = max(LAST_MOMENTS_S / round_s, _LAST_ROUNDS)
     lead = math.ceil(REJOINING_LEAD_S / round_s) + 2  # that round is the one after the next whole
     lives = list(history.incarnations.values())
     for host in range(len(history.start.hosts)):
@@ -28,21 +29,22 @@ def gone(history: History, round_ms: float) -> Iterator[Gone]:
             for start, until in life.holes:
                 last = life.end is None and life.rounds - start <= moments
                 yield from [Gone(host, start, until, last)] * (start < until)
-        others = [life for life in lives if life.host != host]
-        # Only a host's peers listen for it. If none ever missed it, any will do as a witness.
-        peers = {life.host for life in others if _missed(life, host)}
-        witnesses = [life for life in others if life.host in peers or not peers]
+        peers = history.start.peers(host)
+        witnesses = [life for life in lives if life.host in peers]
         firsts = [*(life.first_round for life in own), history.rounds]
         for before, first in zip([None, *own], firsts, strict=True):
             unlogged = range(before.rounds if before else 0, min(first, history.rounds))
             # Between a silence and a start, its heartbeats only announce that start.
             backs = (silence.stop for life in witnesses for silence in _missed(life, host))
+            announced = first
             if any(life.first_round == first for life in own):
-                back = min((at for at in backs if at >= first - lead), default=first)
+                announced = first - lead  # a host that is back at once may leave no silence
+                back = min((at for at in backs if at >= announced), default=first)
                 unlogged = range(unlogged.start, min(unlogged.stop, back))
             for start, until in _heard(host, unlogged, witnesses):
-                last = until - start <= moments
-                yield from [Gone(host, start, until, last)] * (not (last and before and before.end))
+                last = min(until, announced) - start <= moments
+                end = max(start + 1, min(until, announced)) if last else until
+                yield from [Gone(host, start, end, last)] * (not (last and before and before.end))
 
 
 def _missed(life: Incarnation, host: int) -> list[range]:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
 
+from gridsieve.runfolder import folders
 from gridsieve.runfolder.raw import FOLDER
 
 MANIFEST = "manifest.sha256"
@@ -17,6 +18,8 @@ TABLES = (
 )
 SCENARIO = ("scenario.toml", "profile-*.parquet")
 RECORDS = (*SCENARIO, "run.json", "keys.json", "state", *(f"{name}.parquet" for name in TABLES))
+LOGS = f"[0-9]*-[0-9]*-{'[0-9a-f]' * 8}.log"  # as ``Log`` gives them
+PART = "part.json"
 VERDICT = ("summary.json", "report.html")
 _READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, "summary.json", "outside.toml")
 
@@ -26,6 +29,17 @@ def matches(name: str, patterns: tuple[str, ...]) -> bool:
     parts = name.split("/")
     inside = not {"", ".", ".."}.intersection(parts) and "\0" not in name
     return inside and any(fnmatchcase(parts[0], pattern) for pattern in patterns)
+
+
+def has_logs(folder: Path) -> bool:
+    return any(folder.glob(f"{FOLDER}/{LOGS}"))
+
+
+def has_foreign_records(folder: Path) -> bool:
+    """Whether ``records`` holds what no run has put there. Users have folders of that name too."""
+    own = LOGS, PART, f"{folders.DRAFT}*"
+    entries = folder.glob(f"{FOLDER}/*")
+    return (folder / FOLDER).is_file() or any(not matches(path.name, own) for path in entries)
 
 
 def require_plain(folder: Path) -> None:

@@ -3,7 +3,7 @@
 In a virtual run, each island is a host.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence, Set
 from typing import Final, Literal
 
 from msgspec import Struct, convert, field
@@ -16,8 +16,10 @@ FaultKind = Literal["restart", "lost", "skipped", "silence", "no_plant", "slow_s
 End = Literal["finished", "interrupted", "asked"]
 
 PLANT: Final = -1
+BACKUP_CANDIDATES: Final = 3
 DATES: Final = "<u8"
 # An incarnation from this on is no start of its host. It holds only copies of the host's stores.
+# The remainder is the start that last wrote them, and the quotient tells one disk from another.
 AFTER_THE_END: Final = 1 << 31
 
 
@@ -72,6 +74,22 @@ class Host(Struct):
     islands: list[str]  # those whose plant it runs
 
 
+def backups_of(host: int, count: int) -> list[int]:
+    """The hosts that may keep a copy of this one's log, in order of preference."""
+    return [(host + step) % count for step in range(1, min(count, BACKUP_CANDIDATES + 1))]
+
+
+def peers_of(host: int, islands: Sequence[Set[object]]) -> set[int]:
+    """Those with which it shares an island or may share a log. Only they hear its heartbeats.
+
+    ``islands`` has, by host, those of which that runs the plant or a controller.
+    """
+    count = len(islands)
+    near = {other for other in range(count) if host in backups_of(other, count)}
+    near |= {other for other, theirs in enumerate(islands) if theirs & islands[host]}
+    return near.union(backups_of(host, count)) - {host}
+
+
 class Start(Struct, kw_only=True):
     """What a host knew before its first round. Of all hosts', any one will do, but for keys."""
 
@@ -82,6 +100,12 @@ class Start(Struct, kw_only=True):
     hosts: list[Host] = []  # of a live run
     slowdown: float = 1.0
     started_unix: float | None = None
+
+    def peers(self, host: int) -> set[int]:
+        islands = [
+            {*one.islands, *(node.split("/")[0] for node in one.nodes)} for one in self.hosts
+        ]
+        return peers_of(host, islands)
 
     @classmethod
     def as_announced(cls, info: RunInfo) -> "Start":

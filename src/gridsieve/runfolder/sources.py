@@ -18,7 +18,7 @@ from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import SegmentKey
 
-PART_FILE = Path(FOLDER, "part.json")
+PART_FILE = Path(FOLDER, names.PART)
 
 
 @dataclass
@@ -137,7 +137,7 @@ def _check_unnamed_part(part: Path) -> None:
 def _check_unnamed(folder: Path, found: Sources) -> None:
     """Nothing in the folder names a run. It may be new, or have been killed or damaged early."""
     held = {path.name for path in folder.glob("*")} - {names.DRAFT}
-    begun = any(folder.glob(f"{FOLDER}/{log.NAMES}"))
+    begun = names.has_logs(folder)
     is_run = "scenario.toml" in held and (begun or saved_info(folder) or names.MANIFEST in held)
     if not found.entries:
         if not is_run and found.folders[1:]:
@@ -151,7 +151,8 @@ def _check_unnamed(folder: Path, found: Sources) -> None:
     else:
         of_hosts = any(one.parent == folder for one in found.folders[1:])
         in_the_way = (*names.RECORDS, *names.VERDICT, names.MANIFEST) if of_hosts else ("*",)
-        if any(names.matches(name, in_the_way) for name in held - {FOLDER}):
+        foreign = names.has_foreign_records(folder)
+        if foreign or any(names.matches(name, in_the_way) for name in held - {FOLDER}):
             raise folders.taken(folder)
 
 

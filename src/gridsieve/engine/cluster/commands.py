@@ -22,7 +22,7 @@ from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.progress import Progress, Silent
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log
+from gridsieve.runfolder import folders, names
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
 from gridsieve.scenario.model import Scenario
@@ -76,8 +76,8 @@ def collect(
     mark = Mark(run=run or run_in(out) or run_in(folder))
     if other := difference(mark, Mark(run=run_in(folder))):
         raise InputError(f"{folder}: this is a part of {other}")
-    unstarted = (out / "scenario.toml").exists() and not (out / "run.json").exists()
-    if not (hosts.is_guest or mark.run or unstarted or hosts.may_use(out, {FOLDER})):
+    is_free = hosts.may_use(out, {FOLDER}) and not names.has_foreign_records(out)
+    if not (hosts.is_guest or mark.run or is_free):
         raise folders.taken(out)
     caller, interrupts = (
         Caller(hosts, addresses, secret or hosts.secret(), None, mark),
@@ -137,7 +137,7 @@ def _guest_folder(part: Part, out: Path) -> Iterator[None]:
         foreign = {path.name for path in folder.iterdir()} - {FOLDER, "state"}
     except OSError as error:
         raise InputError(f"{folder}: cannot use this folder: {error.strerror}") from None
-    if foreign and not (log.files(folder) and run_in(folder)):  # a part may have been gathered
+    if foreign and not names.has_logs(folder):  # a part may have been gathered
         raise folders.taken(folder)
     with folders.running(folder):
         try:

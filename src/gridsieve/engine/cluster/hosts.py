@@ -13,8 +13,8 @@ from ipaddress import ip_address
 from pathlib import Path
 
 from gridsieve.errors import InputError
+from gridsieve.runfolder import names
 from gridsieve.runfolder.folders import DRAFT
-from gridsieve.runfolder.raw import FOLDER
 
 SECRET_VARIABLE = "GRIDSIEVE_SECRET"
 SHORTEST_SECRET = 16
@@ -74,14 +74,14 @@ class Hosts:
 
     def returns_to(self, out: Path) -> bool:
         """Whether ``out`` is not for this command to claim: it can only join the run in there."""
-        begun = (out / FOLDER).exists() or (out / "run.json").exists()
+        begun = names.has_logs(out) or (out / "run.json").exists()
         return self.is_guest or (begun and len(self.names) > 1)
 
     def may_use(self, out: Path, own: Container[str]) -> bool:
         """Whether ``out`` holds only other hosts' parts, and what a start that failed has left."""
-        names = os.listdir(out) if out.is_dir() else []
+        held = os.listdir(out) if out.is_dir() else []
         return len(self.names) > 1 and all(
-            name in own or name.startswith(DRAFT) or _GUEST_FOLDER.fullmatch(name) for name in names
+            name in own or name.startswith(DRAFT) or _GUEST_FOLDER.fullmatch(name) for name in held
         )
 
     def addresses(self) -> list[str]:

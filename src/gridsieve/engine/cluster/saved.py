@@ -3,6 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self
+from zlib import crc32
 
 import msgspec
 
@@ -145,9 +146,10 @@ def log_stores(held: HostLog, folder: Path, host: int, saved: Saved) -> None:
     """Add the stores to the log of a host that no longer runs, unless its last segment has them."""
     last = of_rounds(held.after(SegmentKey(host, saved.incarnation, -1)))[-1:]
     if not last or log.decode(held.frames(last)[0], range(0)).end is None:
-        key = SegmentKey(host, AFTER_THE_END + saved.incarnation, 0)
-        recorder = Recorder(held, saved.terms.nonce, key, None)
-        recorder.close(0, "finished", read_stores(folder, saved.nodes))
+        stores = read_stores(folder, saved.nodes)
+        disk = 1 + crc32(msgspec.msgpack.encode(stores)) // 2  # a snapshot must not pass for it
+        key = SegmentKey(host, disk * AFTER_THE_END + saved.incarnation, 0)
+        Recorder(held, saved.terms.nonce, key, None).close(0, "finished", stores)
 
 
 def of_rounds(keys: list[SegmentKey]) -> list[SegmentKey]:

@@ -1,7 +1,7 @@
 """Takes orders from the operator and from other hosts, and has this host's workers obey them."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from threading import Lock, RLock
 from typing import NamedTuple
 
@@ -10,7 +10,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.loops import PLANT_LEAD
-from gridsieve.engine.live.orders import Orders, Stop
+from gridsieve.engine.live.orders import Order, Orders, Stop
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import End, Injected, Observation
@@ -34,6 +34,7 @@ class Dispatcher:
         self.listeners: list[Callable[[bool], None]] = []
         self._scenario = scenario  # with the events that have been obeyed
         self._obeyed = 0
+        self._unlogged: list[tuple[Injected, list[Observation]]] = []  # with the hijacks it ended
         self._running: Running | None = None
         self._lock = RLock()
         self._injecting = Lock()
@@ -47,6 +48,11 @@ class Dispatcher:
                 self._obey(self._running)
         for listener in self.listeners:
             listener(own)
+
+    def brief(self, configs: Configs) -> list[Order]:
+        """The events so far. They may be many, so they are read before a first round is fixed."""
+        with self._lock:
+            return list(self._translate(configs))
 
     def attach(self, running: Running) -> None:
         """The workers are about to start."""
@@ -108,21 +114,31 @@ class Dispatcher:
         position = max(clock.position(), 0.0)
         return math.ceil(position + max(LEAD_ROUNDS, LEAD_S / clock.period)), clock.end
 
-    def _obey(self, running: Running) -> None:
-        configs, group, recorder = running
-        clock = group.clock
+    def _translate(self, configs: Configs) -> Iterator[Order]:
+        """The events that the workers have not been given."""
         for event in self.orders.events[self._obeyed :]:
             before, amendments = self._scenario.events, scenarios.amendments(self._scenario, event)
             number = len(before)
-            recorder.add(Injected(number, event))
-            for old in (index for index in amendments if index < number):
-                detail = f"{old} {number}"
-                recorder.add(Observation("cut_short", event.at, before[old].until, detail=detail))
-            group.post(configs.order(number, amendments))
-            latest = max(event.at, clock.first, math.ceil(clock.position() + PLANT_LEAD))
-            recorder.add(Observation("obeyed", latest, detail=str(number)))
+            ended = [
+                Observation("cut_short", event.at, before[old].until, detail=f"{old} {number}")
+                for old in amendments
+                if old < number
+            ]
+            yield configs.order(number, amendments)
+            self._unlogged.append((Injected(number, event), ended))
             self._scenario = scenarios.extended(self._scenario, event)
             self._obeyed += 1
+
+    def _obey(self, running: Running) -> None:
+        configs, group, recorder = running
+        clock = group.clock
+        for order in self._translate(configs):
+            group.post(order)
+        soonest = max(clock.first, math.ceil(clock.position() + PLANT_LEAD))
+        for injected, ended in self._unlogged:
+            latest, number = max(injected.event.at, soonest), str(injected.number)
+            recorder.add(injected, *ended, Observation("obeyed", latest, detail=number))
+        self._unlogged.clear()
         stop, now = self.orders.stop, max(clock.first, math.ceil(clock.position()))
         if stop is not None and max(stop.round, now) < clock.end:
             clock.set_end(max(stop.round, now))

@@ -35,7 +35,12 @@ class ProcessGroup:
     """Starts the fork server. It and its children die with the thread that makes this object."""
 
     def __init__(
-        self, part: Part, configs: Configs, sockets: list[socket.socket], warm_up: bool
+        self,
+        part: Part,
+        configs: Configs,
+        sockets: list[socket.socket],
+        orders: list[Order],
+        warm_up: bool,
     ) -> None:
         count = len(sockets)
         servers = max(1, min(count // WORKERS_PER_SERVER, cores()))
@@ -65,6 +70,8 @@ class ProcessGroup:
             self.clock = SharedClock(shared.clock, True)
             self.pages = StatusPages(shared.pages, 0, count)
             self.pages.wipe()
+            for order in orders:
+                self.post(order)
             told, planned = (
                 handed.enter_context(open(memory_file(f"gridsieve-{name}"), "r+b"))
                 for name in ("configs", "plan")

@@ -182,13 +182,14 @@ class Launcher:
         part, held, terms = self._part, self._held, joined.terms
         if terms is not None and self._is_over(joined, terms):
             return None
-        part.check_limits(rejoining=terms is not None)
+        gone = (time.monotonic() - joined.epoch) / part.period(terms.slowdown) if terms else None
+        part.check_limits(rejoining_at=gone)
         sockets = part.bind(exits, terms.ports[part.host] if terms else None)
         ports = terms.ports if terms else self._swap_ports([s.getsockname()[1] for s in sockets])
         logged, plant_rows = self._catch_up() if terms else (0, None)
         configs = Configs(part, joined.nonce, ports, plant_rows)
         found = survey(part.folder, list(self._nodes), joined.last_start) if terms else []
-        group = ProcessGroup(part, configs, sockets, warm_up=terms is None)
+        group = ProcessGroup(part, configs, sockets, self._dispatcher.brief(configs), terms is None)
         exits.callback(group.close)
         self._interrupts.checks.append(lambda: self._check_start(group))
         start = self._start_record(joined.nonce)  # can take seconds, so before round 0 has a time
@@ -385,13 +386,15 @@ class Launcher:
     def _watch(self, running: Running) -> None:
         """Until the run's end, or until something ends this host's part of it."""
         part, (_, group, recorder) = self._part, running
-        done, moved = 0, time.monotonic()
-        cut_due = moved + SEGMENT_S
+        done, now, overdue_s = 0, time.monotonic(), 0.0
+        cut_due = now + SEGMENT_S
         while self._failure is None and self._end(group) is None:
             time.sleep(max(0.0, min(TICK_S, cut_due - time.monotonic())))
-            now, (slowest, name) = time.monotonic(), group.slowest()
+            looked, now, (slowest, name) = now, time.monotonic(), group.slowest()
             if slowest != done:
-                done, moved = slowest, now
+                done, overdue_s = slowest, 0.0
+            elif now > group.clock.due(float(group.clock.end)):
+                overdue_s += min(now - looked, SEGMENT_S)  # a freeze stops the launcher too
             rounds = min(done, math.floor(group.clock.position()) - 1)
             rounds = min(max(rounds, group.clock.first), group.clock.end)
             if now >= cut_due:
@@ -408,7 +411,7 @@ class Launcher:
                 raise self._held.error
             if failure := group.failure():
                 raise SimulatorError(failure)
-            if now > max(moved, group.clock.due(float(group.clock.end))) + part.wait_s:
+            if overdue_s > part.wait_s:
                 raise SimulatorError(f"{name} stopped after {done} rounds")
             if self._interrupts.interrupted:
                 if part.alone or part.host != 0:

@@ -12,11 +12,12 @@ from dataclasses import dataclass
 from itertools import cycle
 from typing import NamedTuple
 
+from gridsieve.runfolder.segment import backups_of, peers_of
+
 PLANT_PROCESS_SIZE = 64  # controllers; an island that is larger has a process to itself
 SHIFT_SIZE = 8  # the most controllers that wake together on one core
 LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
 GROUP_SIZE = 8  # hosts over which an island is spread, or up to twice as many
-BACKUP_CANDIDATES = 3
 REJOINING_ROUNDS = 6  # between two controllers' starts on one core
 LONGEST_REJOINING_ROUNDS = 100  # a host with more controllers to a core has longer rounds
 
@@ -93,20 +94,14 @@ class Layout:
         return [one for island in plant.islands for one in self.controllers[island]]
 
     def backups(self, host: int) -> list[int]:
-        """The hosts that may keep a copy of this one's log, in order of preference."""
-        count = len(self.workers)
-        return [(host + step) % count for step in range(1, min(count, BACKUP_CANDIDATES + 1))]
+        return backups_of(host, len(self.workers))
 
     def peers(self, host: int) -> list[int]:
-        """The hosts with which this one shares an island or may share a log."""
-        count = len(self.workers)
-        found = {other for other in range(count) if host in self.backups(other)}
-        for plant in self.plants:
-            for island in plant.islands:
-                sharing = {plant.host, *(one.host for one in self.controllers[island])}
-                if host in sharing:
-                    found |= sharing
-        return sorted(found.union(self.backups(host)) - {host})
+        islands = [
+            {*self.islands_on(other), *(one.island for one in local)}
+            for other, local in enumerate(self._local)
+        ]
+        return sorted(peers_of(host, islands))
 
 
 def deal_cores(controllers: int, cores: list[int]) -> list[int]:

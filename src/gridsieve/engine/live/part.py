@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from hashlib import blake2b
 from ipaddress import ip_address
 from pathlib import Path
+from tempfile import TemporaryFile
 
 import msgspec
 
@@ -14,6 +15,7 @@ from gridsieve import plugins
 from gridsieve.engine.live import limits
 from gridsieve.engine.live.layout import Layout
 from gridsieve.errors import InputError
+from gridsieve.runfolder import folders
 from gridsieve.runfolder.log import run_id
 from gridsieve.runfolder.mark import Mark, plug_in_digests
 from gridsieve.runfolder.segment import Host
@@ -21,6 +23,7 @@ from gridsieve.scenario.model import Scenario
 from gridsieve.version import build
 
 RECEIVE_BUFFER = 1 << 20  # so that oversized garbage cannot crowd out honest datagrams
+_FILES_OF_A_REJOIN = 4  # that it makes once it runs: its log, their folder, and drafts
 _LOOPBACK = "127.0.0.1"
 _OPEN_ENDED_ROUNDS = 6000  # that the disk must have room for
 
@@ -91,16 +94,24 @@ class Part:
             for host, name in enumerate(self.names)
         ]
 
-    def check_limits(self, rejoining: bool) -> None:
-        """The disk must hold this host's log and another's, and on host 0 all and the tables."""
+    def check_limits(self, rejoining_at: float | None) -> None:
+        """The disk must hold this host's log and another's, and on host 0 all and the tables.
+
+        To rejoin, the rest of its own log will do. Once it runs, a full disk fails the whole run.
+        """
         workers, fleet = self.layout.workers[self.host], sum(map(len, self.nodes))
         rounds = _OPEN_ENDED_ROUNDS if self.scenario.open_ended else self.scenario.rounds
         logged = fleet if self.host == 0 else 2 * workers
         disk = logged * (rounds * limits.LOG_ROW_BYTES + limits.STORE_BYTES)
         if self.host == 0:
             disk += fleet * rounds * limits.TABLE_ROW_BYTES
+        if rejoining_at is not None:
+            left = min(rounds, max(0, self.scenario.rounds - int(rejoining_at)))
+            disk = workers * left * limits.LOG_ROW_BYTES + limits.STORE_BYTES
         descriptors = workers + (0 if self.alone else 64 + 3 * len(self.names))
-        limits.check(workers, descriptors, self.folder, 0 if rejoining else disk)
+        limits.check(workers, descriptors, self.folder, disk)
+        if rejoining_at is not None:
+            _try_writing(self.folder)
         plants = self.layout.plants_on(self.host)
         limits.check_address_space(max((len(plant.islands) for plant in plants), default=0))
 
@@ -121,6 +132,14 @@ class Part:
                 raise InputError(f"cannot bind {which} on {address}. Is the run already going?")
             sockets.append(own)
         return sockets
+
+
+def _try_writing(folder: Path) -> None:
+    """Free blocks say nothing of inodes or of a quota."""
+    with folders.naming(folder), ExitStack() as exits:
+        for _ in range(_FILES_OF_A_REJOIN):
+            file = exits.enter_context(TemporaryFile(buffering=0, prefix=folders.DRAFT, dir=folder))
+            file.write(bytes(limits.STORE_BYTES // _FILES_OF_A_REJOIN))
 
 
 def _binds(own: socket.socket, address: str, port: int) -> bool:

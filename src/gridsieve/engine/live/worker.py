@@ -162,6 +162,10 @@ class ControllerConfig(NamedTuple):
         gc.collect()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
+        reader = OrderReader(shared.orders)
+        if birth.restart is None:  # the launcher logs these as obeyed from the first round on
+            clock.read()
+            self._obey(node, reader, birth.worker, Observer(len, shared.address), clock.orders, 0)
         footprint.expect([loop, node])
         gc.freeze()
         if birth.restart is None:
@@ -173,7 +177,7 @@ class ControllerConfig(NamedTuple):
         if birth.restart is None:
             clock.wait(float(first - 1) - _LINE_UP_ROUNDS * (birth.worker * _GOLDEN % 1))
         port.receive()  # what was sent while it was down is lost
-        obey = partial(self._obey, node, OrderReader(shared.orders), birth.worker, observer)
+        obey = partial(self._obey, node, reader, birth.worker, observer)
         if birth.restart is not None:  # it is down until its store, program and orders are read
             obey(clock.orders, max(first, math.floor(clock.position() - self.phase)))
             page.set(0, EXPECTED, float(tell_restart("ready")))
@@ -260,12 +264,14 @@ class PlantConfig(NamedTuple):
             _warm_up(
                 pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], _no_orders)
             )
-        rig = self._rig(plants, observer)
+        rig, reader = self._rig(plants, observer), OrderReader(shared.orders)
+        clock.read()
+        self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
         gc.freeze()
         pages.set(birth.worker, STAGE, WARM)
         _wait(birth.gate)
         clock.read()
-        obey = partial(self._obey, plants, OrderReader(shared.orders), observer)
+        obey = partial(self._obey, plants, reader, observer)
         real = loop(list(plants.values()), clock.first)
         real.rig = rig
         real.run(rings, obey, clock.first, clock.end)

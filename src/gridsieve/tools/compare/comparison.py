@@ -111,7 +111,10 @@ def _opened(given: object, workers: int | None) -> api.Run:
 
 def _check_alike(one: Scenario, other: Scenario) -> None:
     buses = [
-        [(island.name, island.points, len(island.converters)) for island in own.islands]
+        [
+            (island.name, list(shifts.buses(island)), len(island.converters))
+            for island in own.islands
+        ]
         for own in (one, other)
     ]
     if buses[0] != buses[1] or one.round_ms != other.round_ms:

@@ -12,6 +12,7 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import Array
 from gridsieve.runfolder.archive import Archive
+from gridsieve.scenario.model import Island
 from gridsieve.tools.report.traces import rated_amperes
 
 
@@ -42,11 +43,19 @@ def greatest(shifts: Iterable[Shift]) -> Shift:
     return max(shifts, key=lambda shift: abs(shift.real))
 
 
+def buses(island: Island) -> dict[str, int]:
+    """By name, each one's column of voltages. The meters' columns lie between them."""
+    meters = range(len(island.converters), island.size)
+    return {name: at for at, name in enumerate(island.points) if at not in meters}
+
+
 def measure(cases: tuple[Case, Case]) -> IslandShifts:
     """Over the rounds that both ran."""
     island = cases[0].island
-    volts = [np.full(len(island.points), case.island.volts) for case in cases]
-    amperes = [np.array(rated_amperes(case.island)[: island.size]) for case in cases]
+    names, converters = list(buses(island)), slice(len(island.converters))
+    columns = [list(buses(case.island).values()) for case in cases]
+    volts = [np.full(len(names), case.island.volts) for case in cases]
+    amperes = [np.array(rated_amperes(case.island)[converters]) for case in cases]
 
     def shift(values: list[Array], bases: list[Array], start: int) -> Shift:
         real = np.nan_to_num(values[0] * bases[0] - values[1] * bases[1])
@@ -54,14 +63,15 @@ def measure(cases: tuple[Case, Case]) -> IslandShifts:
         if not (most := float(real[row, bus])):
             return Shift()
         per_unit = most / float(bases[0][bus])
-        return Shift(node=island.points[bus], round=start + int(row), per_unit=per_unit, real=most)
+        return Shift(node=names[bus], round=start + int(row), per_unit=per_unit, real=most)
 
     voltages, currents = [Shift()], [Shift()]
     for one, other in zip(*map(_grid_rows, cases), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
-        honest = one.honest[both] & other.honest[both]
-        voltages.append(shift([one.bus_voltage[both], other.bus_voltage[both]], volts, one.start))
-        shares = [one.share[both] * honest, other.share[both] * honest]
+        honest = one.honest[both, converters] & other.honest[both, converters]
+        levels = [one.bus_voltage[both, columns[0]], other.bus_voltage[both, columns[1]]]
+        voltages.append(shift(levels, volts, one.start))
+        shares = [each.share[both, converters] * honest for each in (one, other)]
         currents.append(shift(shares, amperes, one.start))
     return IslandShifts(name=island.name, voltage=greatest(voltages), current=greatest(currents))
 
