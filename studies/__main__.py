@@ -14,6 +14,7 @@ STUDIES = {
     "ladder": ladder.study,
     "settling": settling.study,
     "soak": soak.study,
+    "wide-soak": soak.wide,
     "stealth": stealth.study,
     "unnamed": stealth.unnamed,
     "naming": naming.study,

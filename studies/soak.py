@@ -2,20 +2,25 @@
 
 A link-round is one running controller watching one neighbor for one round, so each link gives two
 in a round. Each is a chance of a false isolation or a false alarm. The converters' droops are up
-to 10% off, and they lag by 20 ms.
+to 10% off, and they lag by 20 ms. The wide climates take their islands, data sheets and weather
+from `gridsieve fuzz --wide` instead.
 """
 
 import random
+import tomllib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 import networkx as nx
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from gridsieve import api
-from gridsieve.judge.verdict import Verdict
+from gridsieve.judge.verdict import PROMISES, Verdict
+from gridsieve.scenario import dumps
 from gridsieve.scenario.model import Island, Scenario
+from gridsieve.tools.fuzz.cases import generate_wide
 from studies.trials import KINDS, LADDER, ROUGH, VERDICTS, WEATHER, Plan, Tables, running, table
 
 ROUNDS = 10_000
@@ -32,7 +37,7 @@ _COLUMNS = (
 
 class Climate(NamedTuple):
     name: str
-    network: Tables
+    network: Tables | None  # None: a wide one
     causes: tuple[str, ...]
     link_rounds: int  # at least this many, at full scale
 
@@ -47,12 +52,18 @@ CLIMATES = (
     Climate("storm", STORM, (), 5 * 10**7),
     Climate("storm-faults", STORM, _ALL, 5 * 10**7),
 )
+WIDE_CLIMATES = (
+    Climate("wide-faults", None, _ALL, 8 * 10**8),
+    Climate("wide-healthy", None, _HEALTHY, 2 * 10**8),
+)
 
 
 def _event(do: str, at: int, draw: random.Random, island: Island) -> Tables:
-    count = {"load": 8, "sensor": 1, "limit": 1, "trip": 1}.get(do, draw.choice((1, 1, 2, 4)))
-    nodes = draw.sample(range(16), count)
-    event: Tables = {"at": at, "do": do, "nodes": [f"isle/{node}" for node in nodes]}
+    converters = len(island.converters)
+    counts = {"load": converters // 2, "sensor": 1, "limit": 1, "trip": 1}
+    among = converters if do in ("load", "limit", "trip") else island.size
+    nodes = draw.sample(range(among), counts.get(do, draw.choice((1, 1, 2, 4))))
+    event: Tables = {"at": at, "do": do, "nodes": [island.nodes[node] for node in nodes]}
     if do == "load":
         return event | {"scale": draw.uniform(0.4, 1.6)}
     event["until"] = at + round((2 * SPACING) ** draw.random())
@@ -69,7 +80,8 @@ def _event(do: str, at: int, draw: random.Random, island: Island) -> Tables:
         event |= {"min_kw": 0.0, "max_kw": rating * draw.random()}
     elif do == "sensor":
         fault = draw.choice(SENSOR_FAULTS)
-        event |= {"sensor": draw.choice(("voltage", "current", "line")), "fault": fault}
+        sensors = ("voltage", "current", "line") if nodes[0] < converters else ("voltage", "line")
+        event |= {"sensor": draw.choice(sensors), "fault": fault}
         if fault not in ("stuck", "dead"):
             size = 10 ** draw.uniform(-3, 0) / (100 if fault == "drift" else 1)
             event["size"] = size if fault == "noise" else size * draw.choice((-1, 1))
@@ -79,14 +91,15 @@ def _event(do: str, at: int, draw: random.Random, island: Island) -> Tables:
 def scenario_for(climate: Climate, seed: int, rounds: int) -> Scenario:
     draw = random.Random(f"{climate.name} {seed}")
     starts = sorted(draw.sample(range(rounds - 1), rounds // SPACING if climate.causes else 0))
-    tables = {
-        "name": f"soak-{climate.name}",
-        "seed": seed,
-        "rounds": rounds,
-        "network": climate.network | {"spike_rounds": draw.choice((5, 20))},
-        "converters": ROUGH,
-        "island": [draw.choice([*KINDS, LADDER]) | {"name": "isle"}],
-    }
+    if climate.network is None:
+        tables = tomllib.loads(dumps(replace(generate_wide(seed), events=[], series=[])))
+    else:
+        tables = {
+            "network": climate.network | {"spike_rounds": draw.choice((5, 20))},
+            "converters": ROUGH,
+            "island": [draw.choice([*KINDS, LADDER]) | {"name": "isle"}],
+        }
+    tables |= {"name": f"soak-{climate.name}", "seed": seed, "rounds": rounds}
     (island,) = api.build(tables).islands
     events = [_event(draw.choice(climate.causes), at, draw, island) for at in starts]
     return api.build(tables | {"event": list(_with_lines(events, draw, island))})
@@ -128,14 +141,24 @@ def _healthy_left_out(run: api.Run) -> int:
 
 def study(plan: Plan) -> None:
     """No false isolation or alarm in 10^9 link-rounds of every fault but a liar."""
+    _soak(plan, CLIMATES, PROMISES, 56)  # an island has 48 to 96
+
+
+def wide(plan: Plan) -> None:
+    """The same for `stale` alone, with the unusual islands and data sheets of `fuzz --wide`."""
+    _soak(plan, WIDE_CLIMATES, ["stale"], 200)
+
+
+def _soak(plan: Plan, climates: Iterable[Climate], promises: Collection[str], links: int) -> None:
+    """``links`` is about what an island has, counted both ways."""
     rows = []
-    for climate in CLIMATES:
+    for climate in climates:
         wanted = plan.scaled(climate.link_rounds)
         rounds = min(ROUNDS, wanted // 48 + SPACING)
         total: Counter[str] = Counter()
         while total["link_rounds"] < wanted:
-            # An island has 48 to 96 links, counted both ways. The next turn makes up a shortfall.
-            count = -((total["link_rounds"] - wanted) // (56 * rounds))
+            # The next turn makes up a shortfall.
+            count = -((total["link_rounds"] - wanted) // (links * rounds))
             first = plan.seed + total["runs"]
             jobs = [(climate, seed, rounds) for seed in range(first, first + count)]
             for scenario, verdict, counts in plan.each(_trial, jobs):
@@ -145,7 +168,7 @@ def study(plan: Plan) -> None:
                 breaking = [each for each in verdict.incidents if each.breaks]
                 if breaking and all(each.cause for each in breaking):
                     tested.remove("safe")  # no controller could have helped
-                plan.demand(scenario, verdict, tested)
+                plan.demand(scenario, verdict, [each for each in tested if each in promises])
                 alarms = counts["suspect"] + counts["faulty"] + counts["left_out"]
                 if verdict.false_alarms or (alarms and "sensor" not in climate.causes):
                     title = f"{scenario.name}, seed {scenario.seed}"

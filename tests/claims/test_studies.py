@@ -115,6 +115,16 @@ def test_the_soak_runs_the_link_rounds_that_it_was_asked_for():
     assert int(rows["faults"][3]) > 0
 
 
+def test_the_wide_soak_draws_meters_slow_converters_and_stepped_sensors():
+    drawn = [soak.scenario_for(soak.WIDE_CLIMATES[0], seed, 1000) for seed in range(30)]
+    assert any(each.islands[0].meters for each in drawn)
+    assert any(each.converters.lag_ms > 50 for each in drawn)
+    assert any(each.sensors.resolution_a for each in drawn)
+    assert "hijack" not in {event.do for each in drawn for event in each.events}
+    rows, _ = study("wide-soak")
+    assert int(rows["wide-faults"][2].replace(",", "")) >= 80_000
+
+
 def test_the_soak_restarts_on_every_disk_and_breaks_every_sensor_in_every_way():
     events = [
         event
