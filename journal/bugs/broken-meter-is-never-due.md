@@ -17,5 +17,12 @@ A stuck or forged voltage stays while a load step moves the bus. So the move mus
 Then none did, and 1,212 fresh fuzzed scenarios with meters had no false alarm and 2 misses. A liar that hides a lasting move of its bus can still have the meter marked.
 Fuzzing also showed that a sample from before a long pause passed for one that was still kept. The tests are in `tests/attacks/test_attack_meters.py`.
 
-Of the 89, 40 have no line to a node. The fault then looks like a load that has moved: `test_a_meter_with_no_line_to_a_node_is_faulty` is the xfail.
-Most others are noise or a drift that is named late, as a far end that is no neighbor is heard only once in 80 rounds.
+Most of the 89 that had a line to a node were [noise](a-broken-meter-is-trusted-now-and-then.md) or a slow drift. A drift was measured from the last agreement, which had drifted too; now it is measured from an anchor that only a load moves.
+A bus's only line cannot be open, so it now counts without current as well. In 400 other runs, three in ten of them with a restart of the meter, the misses fell from 79 to 45.
+
+| what is left | why | xfail |
+|---|---|---|
+| The meter has no line to a node, or several lines and no current in any. | The fault looks like a load that has moved. | `test_a_meter_with_no_line_to_a_node_is_faulty` |
+| The meter has restarted. | It no longer knows which end moved. I let it take the blame if its first comparison failed. That passed the case, but a healthy meter that restarted beside a `spoof` was then `faulty` for good. | `test_a_broken_meter_is_faulty_again_after_a_restart` |
+
+A far end that is no neighbor may also be heard too late, as it signs only once in 80 rounds at rest.

@@ -1,7 +1,10 @@
 # A dead ammeter that reads in coarse steps is named late at a light load
 
-**Open.** A model that tested the fixes found it, with steps of 2 A and loads of a few percent. Its four sensors were named after 5 to 249 rounds.
+**Open** in part. A model that tested the fixes found it, with steps of 2 A and loads of a few percent. Its four sensors were named after 5 to 249 rounds.
 
-A healthy ammeter with such steps reads 0 for good, so only the droop line can show the fault. That test allows for the voltmeter's error and for noise, and the true error may point the other way.
-The judge's bound for an idle converter counts that error once and the noise not at all, so it may ask too much. No mend was tried.
+A healthy ammeter with such steps reads 0 for good, so only the droop line can show the fault. That test allowed every converter the step of the island's smallest, which in shares is the coarsest.
+Each now has its own. The test is `test_a_large_converters_dead_ammeter_does_not_hide_in_a_small_ones_steps`.
+
+What is left is a share within about `voltage_noise / droop` of what a healthy sensor could hide. `caught` counts from that very edge, and the test must allow for the noise of its mean.
+I tried 3 deviations in place of 6. Of ten seeds, three were still late, where five had been, and healthy sensors at the data sheet's edge would then fail about once in a thousand means.
 The xfail is `test_a_dead_ammeter_in_coarse_steps_is_marked_in_time_at_a_light_load`.

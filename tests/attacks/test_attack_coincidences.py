@@ -198,7 +198,17 @@ def test_a_repair_and_a_new_liar_do_not_outvote_a_node_that_hears_of_the_repair_
         assert ("i/w", "faulty") not in {(row["subject"], row["verdict"]) for row in rows}
 
 
-@miss("the voltmeter's error and the steps can hide its miss of the droop line")
+def test_a_large_converters_dead_ammeter_does_not_hide_in_a_small_ones_steps():
+    events = [
+        {"at": 0, "do": "load", "nodes": "abcd", "scale": 0.15},
+        {"at": 300, "do": "sensor", "nodes": "a", "sensor": "current", "fault": "dead"},
+    ]
+    sensors = {"resolution_a": 8, "current_noise": 0}
+    case = island("abcd", "ab bc cd da", events, 400, {"a": 200, "d": 10}, sensors=sensors)
+    assert attempt(case).promises["caught"] == "held"
+
+
+@miss("the voltmeter's noise hides a miss of the droop line that is just beyond the data sheet")
 def test_a_dead_ammeter_in_coarse_steps_is_marked_in_time_at_a_light_load():
     isle = {"name": "i", "controllers": 5, "degree": [3, 4]}
     events = [
@@ -236,12 +246,18 @@ def test_two_faults_that_cancel_are_noticed_where_all_witnesses_could_lie():
     unbroken(island("wabcd", "wa wb ab bc cd", events, 360, control={"f": 2}))
 
 
-def short_forgery(*events):
+def short_forgery(**top):
     step = {"at": 300, "do": "load", "nodes": "Labcd", "scale": 0.1}
     forge = hijack("L", 304, "forge", until=305, readings="true") | {"share": 0.05}
-    return attempt(island("Labcd", "La Lb ab bc cd da", [step, forge, *events], 380))
+    return attempt(island("Labcd", "La Lb ab bc cd da", [step, forge], 380, **top))
 
 
 def test_a_forgery_of_one_round_is_marked_although_it_passes_the_gate():
     trial = short_forgery()
     assert (trial.failures, trial.promises["caught"]) == ([], "held")
+
+
+@miss("with the messages before and after it lost, it could be an honest node's estimate")
+def test_such_a_forgery_is_marked_on_lossy_links_too():
+    for seed in range(60):
+        assert short_forgery(seed=seed, network={"loss": 0.2}).promises["caught"] != "broken"

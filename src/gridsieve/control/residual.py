@@ -23,7 +23,7 @@ from gridsieve.control.params import (
     NEVER,
     STEP_SHARE,
 )
-from gridsieve.control.site import Grid
+from gridsieve.control.site import Site
 
 _LONG_WEIGHT: Final = 1.0 / 30.0  # with less, a repair could be flagged too late for promise 6
 
@@ -41,8 +41,8 @@ class Means:
 
 @final
 class Residual:
-    def __init__(self, grid: Grid, weight: float) -> None:
-        accuracy = grid.accuracy
+    def __init__(self, site: Site, weight: float) -> None:
+        grid, accuracy = site.grid, site.grid.accuracy
         self._weight, self._span = weight, i64(1.0 / weight)  # the samples that a mean covers
         # The most that the fixed errors add to the miss, for each unit of the two readings.
         self._voltage_slope = accuracy.voltage_error / (1.0 - accuracy.voltage_error)
@@ -51,7 +51,7 @@ class Residual:
         # Noise and rounding are in the readings, so those errors scale them too.
         voltage_gain, current_gain = 1.0 + self._voltage_slope, grid.droop + self._current_slope
         self._rounding = voltage_gain * accuracy.voltage_rounding
-        self._rounding += current_gain * accuracy.current_rounding
+        self._rounding += current_gain * site.current_rounding
         noise = hypot(voltage_gain * accuracy.voltage_noise, current_gain * accuracy.current_noise)
         # The rounding of doubles is all that a perfect sensor has.
         self._most_noise = BIAS_SIGMAS * sqrt(weight / (2.0 - weight)) * noise + 1e-8
@@ -99,8 +99,8 @@ class Residual:
         return max(now.least - then.most, then.least - now.most) - explained - 2.0 * self._rounding
 
 
-def residuals(grid: Grid) -> list[Residual]:
+def residuals(site: Site) -> list[Residual]:
     """At a small droop, the noise of the usual mean would hide a drift that must be named."""
-    usual = Residual(grid, EASE_PER_ROUND)
-    hidden = usual.least_creep() > FAULT_SHARE * grid.droop
-    return [usual, Residual(grid, _LONG_WEIGHT)] if hidden else [usual]
+    usual = Residual(site, EASE_PER_ROUND)
+    hidden = usual.least_creep() > FAULT_SHARE * site.grid.droop
+    return [usual, Residual(site, _LONG_WEIGHT)] if hidden else [usual]

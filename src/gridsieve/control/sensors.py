@@ -91,7 +91,7 @@ class Sensors:
         self._repeats: i64 = 0
         self._zeros, self._most_zeros = 0.0, _most_zeros(grid.accuracy)
         self._lines_moved = False  # during those zeros
-        self._residuals = residuals(grid)
+        self._residuals = residuals(site)
         accuracy = grid.accuracy
         self._voltmeter = Steady(accuracy.voltage_noise, accuracy.voltage_rounding, WANDER_VOLTAGE)
         self._ammeter = Steady(accuracy.current_noise, accuracy.current_rounding, WANDER_SHARE)

@@ -185,3 +185,6 @@ class Site:
         self.round_ms = grid.round_ms
         self.volts = grid.volts  # a voltage of 1 per unit
         self.amperes = 1000.0 * grid.ratings[index] / grid.volts  # a share of 1
+        # The data sheet has that of the smallest converter, whose share has the coarsest steps.
+        finer = min(grid.ratings) / grid.ratings[index]
+        self.current_rounding = finer * grid.accuracy.current_rounding
