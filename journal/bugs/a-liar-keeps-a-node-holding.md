@@ -1,9 +1,10 @@
-# A node holds through an overload while its only healthy neighbor is joining
+# A node held through an overload while a liar kept its only healthy neighbor joining
 
-**Open.** A model that reviewed the controller found it. A liar can prolong that joining, by claiming records that it never hands over.
+A model that reviewed the controller found it. The liar claimed records that it never handed over, and the neighbor waited for them after each pause.
 
-A node that was only paused has lost no record. So it no longer waits for any while it or a neighbor is near a limit.
-That mends `test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other`.
+A node that was only paused has lost no record. The first mend let it stop waiting once it or a neighbor was near a limit, but on a slow link that news came too late.
+It now does not wait at all, just as a node that was cut off does not. On four seeds the liar no longer adds a round outside the limits, where it added up to 30.
 
-It does not mend `test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer`, the xfail. There the overload begins after the neighbor has woken, and on a slow link.
-A restarted node must still wait, as `durable` asks, and `hold` forbids steering by a neighbor that is marked `stale`.
+A restarted node must still wait, as `durable` asks.
+
+The tests are `test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other` and `test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer`.

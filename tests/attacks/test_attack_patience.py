@@ -229,7 +229,6 @@ def test_the_readings_of_liars_that_are_down_make_no_majority():
     assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 300)).promises["range"] == "held"
 
 
-@miss("the overloaded node holds for as long as the liar keeps its only neighbor joining")
 def test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer(
     with_the_dawdler, without_the_dawdler
 ):

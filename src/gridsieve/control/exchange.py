@@ -252,7 +252,7 @@ class Exchange:
 
         No finite wait is sure, since a dead neighbor and a delayed one look the same. A liar can
         make it last, so a node that is ``needed`` has joined before promise 7 counts on it.
-        After a mere pause it has lost no record, and then it does not wait at all.
+        After a mere pause it has lost no record, and does not wait at all.
         """
         self._refresh()
         isolation = self._isolation
@@ -273,7 +273,7 @@ class Exchange:
         awaited |= silent and round - self._woke_at < AWAIT_SILENT_ROUNDS
         awaited |= not isolation.commits.settled() and not isolation.commits.failing
         longest = NEEDED_ROUNDS if needed else AWAIT_RECORDS_ROUNDS
-        done = not awaited or round - self._linked_at >= longest or (needed and self._has_its_own)
+        done = not awaited or round - self._linked_at >= longest or self._has_its_own
         self._has_its_own |= done
         return done
 
