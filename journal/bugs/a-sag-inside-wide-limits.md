@@ -8,7 +8,8 @@ Now, once the board shows every converter full and the mean at its limit, each n
 Four forms failed. Going by the node's own sample, nodes took each other's moves for the loads', and an overload of resistors that had been safe was not. Ending the leave as soon as one converter was less than full made the island swing by 0.2.
 Leaving out missing converters overloaded the rest for those that hold. A leave that reached up to nominal voltage ran a converter with a broken sensor as hard as the others, where the judge finds no cause.
 
-**Open.** So an island with a converter off the board can still stay in such a sag, as before.
+A converter that is off the board may hold its droop line, and then sheds its rating over the droop for each unit that the voltage rises. A fixed power sheds at most the island's current.
+So missing converters are now left out only while the first is the less. With more of them missing, rising would add to the others' current.
 
-The tests are `test_a_start_up_sag_inside_wide_limits`, `test_a_sag_ends_although_converters_at_a_limit_leave_the_rest_all_its_current` and `test_an_overload_of_resistors_is_still_met_with_a_lower_voltage`.
-The expected failure for the rest is `test_a_start_up_sag_inside_wide_limits_beside_a_cut_off_converter`.
+The tests are `test_a_start_up_sag_inside_wide_limits`, `test_a_sag_ends_although_converters_at_a_limit_leave_the_rest_all_its_current` and `test_an_overload_of_resistors_is_still_met_with_a_lower_voltage`,
+and for a missing converter `test_a_start_up_sag_inside_wide_limits_beside_a_cut_off_converter`.

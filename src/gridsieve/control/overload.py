@@ -18,22 +18,33 @@ class Overload:
     def __init__(self, grid: Grid) -> None:
         self._grid = grid
         self._voltage = self._current = nan  # the island's, when it last looked
+        self._missing = 0.0  # the kilowatts that were off the board then
         self._rising_helps = self._rises = False
 
     def should_rise(self, board: Board) -> bool:
         """Whether all are full, and a higher voltage lowers their current, as far as it saw."""
-        grid, voltage, current = self._grid, 0.0, 0.0
+        grid = self._grid
+        voltage = current = missing = count = 0.0
         # The rise itself unloads them, and must not end for that.
         least = most_share(grid) - (REACH_SHARE if isnan(self._voltage) else STRIDE_SHARE)
         for node in range(grid.converters):
             entry = board.entries[node]
-            if not entry.counted or entry.share < least:  # one that is missing may have room
+            if not entry.counted:
+                missing += grid.ratings[node]
+            elif entry.share < least:
                 self._voltage = nan
                 return False
-            voltage += entry.voltage / float(grid.converters)
-            current += entry.share * grid.ratings[node]
-        if isnan(self._voltage):
-            self._voltage, self._current = voltage, current
+            else:
+                count += 1.0
+                voltage += entry.voltage
+                current += entry.share * grid.ratings[node]
+        # A converter that is missing may hold its droop line, and shed more than any load would.
+        if missing >= grid.droop * current:
+            self._voltage = nan
+            return False
+        voltage /= count
+        if isnan(self._voltage) or missing != self._missing:
+            self._voltage, self._current, self._missing = voltage, current, missing
             self._rising_helps, self._rises = True, False
         elif abs(voltage - self._voltage) >= MARGIN:
             self._rising_helps = (voltage - self._voltage) * (current - self._current) < 0.0
