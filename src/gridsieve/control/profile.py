@@ -31,7 +31,6 @@ class Profile:
         self._lines_away = vec[i64]([0] * size)  # from those
         self._outward = vec[i64]()  # the nodes that have some, the nearest first
         self._astray = vec[bool]([False] * size)  # it is disputed, and apart from the bulk
-        self.witnessed = vec[bool]([False] * size)  # it and a far end are heard, and undisputed
         self._blamed = vec[bool]([False] * size)  # the fewest lies explain its disputes so
         self._lowest, self._highest = vec[float]([0.0] * size), vec[float]([0.0] * size)
         self._floor = self._ceiling = 1.0  # no voltage counts for more
@@ -58,10 +57,7 @@ class Profile:
         for node in range(size):
             entry = entries[node]
             full = entry.is_heard()
-            self._blamed[node], self.witnessed[node] = (
-                blamed[node],
-                sound[node] and borne_out[node],
-            )
+            self._blamed[node] = blamed[node]
             if disputed[node]:
                 opponents = [blamed[far] for far in wired[node] if disputed[far]]
                 cleared = bool(opponents) and all(opponents) and not blamed[node]
