@@ -1,7 +1,12 @@
-# Voltmeters with steps of nearly 2% part the voltage estimates
+# Voltmeters with steps of nearly 2% parted the voltage estimates
 
-A model that tested the judge found it: steps of 7 V at 380 V, with no fault. No reading is near nominal, so the mean hunts about the edge between two steps, and each node's readings flip in other rounds.
+A model that tested the judge found it: steps of 7 V at 380 V, with no fault. The mean rests at the edge between two steps, and each node's readings flip in other rounds.
 
-**Open.** The estimates part by up to 0.008. I made no attempt aimed at it, and the new running mean did not help. A dead band of half a step in the voltage loop is untried.
+The true voltage hardly moved. But a node took its own flip for a move of the whole island, since its running mean could not leave what its last six readings spanned.
+A reading now stands for its whole step, and the mean takes the point of that step which is nearest to what the node's own moves predict.
 
-The expected failure is the kept case of this name.
+On eight islands the estimates were up to 0.0069 apart, and are now 0.0031. I did not try a dead band in the voltage loop: only the edge of a step is known exactly, so the mean should rest there.
+
+**Open** for steps of 3%, where they were up to 0.017 apart and now are 0.0058. One flip then moves the board's mean by 0.005 on six nodes, and reaches them in different rounds.
+
+The test is the kept case of this name. The expected failure is `test_voltmeters_with_steps_of_three_percent`.

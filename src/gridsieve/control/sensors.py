@@ -237,7 +237,10 @@ class Sensors:
             most = max(room - self._noise_room, 0.0) / grid.droop
             self._mismatch_share = clip(asked - current, -most, most)
             self.share, self.asked_share = current, nan
-        self.steady_voltage = self._voltmeter.take(sample.round, voltage, move)
+        # A reading in steps stands for a span, so its flip at an edge says that little has moved.
+        half = grid.accuracy.voltage_rounding
+        nearest = clip(self.steady_voltage + move, voltage - half, voltage + half)
+        self.steady_voltage = self._voltmeter.take(sample.round, nearest, move)
         self.steady_share = self._ammeter.take(sample.round, self.share)
         low = high = voltage
         for line in range(i64(len(self.lines))):
