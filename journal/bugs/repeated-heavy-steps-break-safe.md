@@ -19,3 +19,6 @@ Beyond 0.015 or 0.02 it broke kept cases and mended less.
 
 What stayed is narrower: while the board shows a bus at a limit, up to a margin of the mean's error counts twice, so the urge ends sooner. Counting from zero let five `stealth` liars hasten a false mean, so the first half margin does not count.
 None of 16 seeds now fails at `lag_ms = 20`, nor beside one or three driven converters, where 4 and 11 did. The test is `test_two_steps_to_nearly_full_load_with_slow_converters`.
+
+That left no margin: 21 rounds outside on average, with the step's own set aside, so that other mends broke 3 of 32 seeds. In a sag the estimate's input now leads by as much as the estimate trails it, which makes that 15 rounds.
+Unlike an urge on the input, this fades as the estimate catches up.

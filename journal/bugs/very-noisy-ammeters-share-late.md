@@ -1,9 +1,21 @@
 # With very noisy ammeters, true shares took over 200 rounds to meet
 
-The wide fuzzer found it, with no event. An error inside the noise counted for so little that the true share wandered by only 0.0017, which at a `current_noise` of 0.02 is a gain of 0.014 a round.
+The wide fuzzer found it, with no event, and it was that draw's commonest failure. It had four causes.
 
-**Open.** It is mended but for that noise. Noise may now move a share by a third of the error that has lasted, so the gain is high while there is something to close. Neighbors redo the move, so the message carries that `discount`.
-Of 100 noisy islands, 6 failed and now none or one does. At 0.02, 200 samples leave a deviation of 0.0014 at best, and some of many shares stray too far. A part of 0.45, or a slower running mean, failed 2 and 3 of the 100.
-Narrower bands and twice the fixed gain had been tried before, for no gain.
+- An error inside the noise counted for so little that it closed too slowly. Noise may now move a share by a third of the error that has lasted.
+- The ammeter alone cannot do much better: at a noise of 0.02, 200 samples leave 0.0014. Where the droop line has less noise, a node now steers by both, in `control/gauge.py`.
+  The droop line shows each change at once, and the ammeter slowly gives its offset.
+- The law discounts three deviations, and the noise reaches four. Each sample beyond three kicked the share with the full gain. Such an error now counts as three.
+- The lift kept its full gain beside the discounted one, so what little nodes differ on the mean parted their shares. A small error of the mean is now discounted too.
 
-The tests are `test_noisy_ammeters_on_a_feeder` and `test_very_noisy_ammeters_at_a_small_droop`. The expected failure is `test_very_noisy_ammeters_with_no_gain_error`.
+| islands of the wide draw with no event | failed before | with the droop line | and the lift discounted |
+|---|---|---|---|
+| noise 0.02, no gain error, exact voltmeters: of 23 | 18 | 0 | 1 |
+| the same with the usual voltmeters: of 23 | 22 | 10 | 7 |
+
+The third mend then took two sets of 19 noisy islands from 4 failures to none. Other parts than a third of the lasting error, and a slower running mean, gained nothing.
+The cost is that the last 0.005 of the mean's error closes slowly on such a data sheet.
+
+**Open** where the ammeters have no gain error, so that the tolerance is 0.01, and a small droop or a load step leaves the droop line of little use. At a droop of 0.01 the spread fell from 0.017 to 0.013.
+
+The tests are those on noisy ammeters in `test_control_rest.py`. The expected failure is `test_very_noisy_ammeters_with_no_gain_error_at_a_small_droop`.

@@ -136,14 +136,20 @@ def test_a_node_sheds_an_overload_while_its_healthy_neighbors_relieve_each_other
     unbroken(island("wLabc", "wa wb ac bc aL", events, 460, control={"f": 2}))
 
 
-STEERED = miss("the filter assumes that other converters move slowly, and liars steer them")
-
-
-@pytest.mark.parametrize("large_kw", [100, 300, pytest.param(600, marks=STEERED)])
+@pytest.mark.parametrize("large_kw", [100, 300, 600])
 def test_a_false_majority_overloads_no_honest_converter(large_kw):
     up, down = ({"voltage": way, "share": 100 * way, "relay": "none"} for way in (1, -1))
     events = [hijack("XYZ", 0, "byzantine", first=up, second=down, switch="clock", period=60)]
     case = island("abXYZ", "ab bX XY YZ", events, 500, kw={"a": 10, "b": large_kw})
+    assert [each for each in attempt(case).failures if "a share" in each.kind] == []
+
+
+@miss("it is led to its limit, and the others then turn faster than it can shed")
+def test_a_false_majority_that_turns_overloads_no_converter_that_it_has_filled():
+    up, down = ({"voltage": way, "share": 100 * way, "relay": "none"} for way in (1, -1))
+    events = [hijack("XYZ", 0, "byzantine", first=up, second=down, switch="clock", period=120)]
+    kw = {"a": 300, "b": 10, "c": 30, "X": 100, "Y": 30}
+    case = island("abcXYZ", "ab bc cX XY YZ", events, 500, kw=kw)
     assert [each for each in attempt(case).failures if "a share" in each.kind] == []
 
 

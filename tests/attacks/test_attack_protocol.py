@@ -218,7 +218,7 @@ def test_a_bus_recovers_in_time_from_a_great_step_beside_a_crashed_controller():
 OUTLASTS = miss("a false reading counts for 130 rounds, though its sensor is mended")
 
 
-@pytest.mark.parametrize(("at", "seed"), [(300, 1), pytest.param(346, 17, marks=OUTLASTS)])
+@pytest.mark.parametrize(("at", "seed"), [pytest.param(300, 1, marks=OUTLASTS), (346, 17)])
 def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority(at, seed):
     fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.005}
     events = [

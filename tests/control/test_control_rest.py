@@ -89,10 +89,27 @@ def test_very_noisy_ammeters_at_a_small_droop():
     comes_to_rest(generated(controllers=16, droop=0.01, rounds=300, tables=sensors))
 
 
-@pytest.mark.xfail(strict=True, reason="200 samples leave too much of this noise")
 def test_very_noisy_ammeters_with_no_gain_error():
     sensors = {"sensors": {"current_noise": 0.02, "current_error": 0}}
     comes_to_rest(generated(controllers=32, rounds=400, tables=sensors))
+
+
+@pytest.mark.xfail(strict=True, reason="the droop line has more noise still")
+def test_very_noisy_ammeters_with_no_gain_error_at_a_small_droop():
+    sensors = {"sensors": {"current_noise": 0.02, "current_error": 0}}
+    comes_to_rest(generated(controllers=32, droop=0.01, rounds=400, tables=sensors))
+
+
+def test_noisy_ammeters_and_noisy_voltmeters():
+    sensors = {"sensors": {"current_noise": 0.01, "current_error": 0, "voltage_noise": 0.002}}
+    comes_to_rest(generated(controllers=16, rounds=700, tables=sensors))
+
+
+@pytest.mark.parametrize("size", [0.0003, 0.003])
+def test_a_mended_voltmeter_leaves_no_error_beside_a_noisy_ammeter(size):
+    fault = event(200, "sensor", "3", sensor="voltage", fault="bias", size=size, until=700)
+    sheet = {"sensors": {"current_noise": 0.02, "voltage_noise": 0.0001}}
+    comes_to_rest(generated(fault, controllers=12, rounds=1100, tables=sheet))
 
 
 @pytest.mark.parametrize(("droop", "noise"), [(0.01, 0.01), (0.05, 0.02)])
@@ -113,6 +130,21 @@ def test_converters_at_a_limit_set_the_median(tmp_path, droop, lag_ms, noise):
     assert np.ptp(by_round(run, "plant", "voltage")[400:].mean(axis=1)) < 0.004
 
 
+NOISY_MEDIAN = pytest.mark.xfail(strict=True, reason="the asked shares' noise moves the median")
+
+
+@pytest.mark.parametrize("noise", [0.0005, pytest.param(0.004, marks=NOISY_MEDIAN)])
+def test_a_far_converter_supplies_an_island_of_converters_at_a_limit(noise):
+    lines = [*chain("abc", 0.05), ("c", "d", 0.4)]
+    tables = written(dict.fromkeys("abc", 4) | {"d": 0}, lines, droop=0.01, kw=30)
+    *dark, far = tables["island"][0]["buses"]
+    for bus in dark:
+        bus |= {"min_kw": 0, "max_kw": 0}
+    far["rating_kw"] = 60
+    sheet = {"sensors": {"voltage_noise": noise}, "network": {"loss": 0.05, "spike_rate": 0.01}}
+    comes_to_rest(tables | lag(20) | sheet | {"rounds": 1500})
+
+
 @pytest.mark.parametrize("limit", [{"max_kw": 19.6}, {"max_kw": 18}, {"min_kw": 20.4}])
 def test_noisy_voltmeters_free_no_converter_from_its_limit(limit):
     tables = written(dict.fromkeys("abcd", 20), chain("abcda", 0.03), kw=40, droop=0.01)
@@ -125,6 +157,12 @@ def test_the_mean_yields_to_suit_a_converter_on_a_full_disk(scale):
     events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=scale)
     tables = written(dict.fromkeys("abcde", 28), chain("abcdea", 0.03), *events, rounds=800)
     comes_to_rest(tables)
+
+
+def test_the_mean_yields_in_time_to_a_full_disk_at_a_small_droop():
+    events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=0.75)
+    loads = dict.fromkeys("abcde", 28)
+    comes_to_rest(written(loads, chain("abcdea", 0.01), *events, rounds=700, droop=0.01))
 
 
 @pytest.mark.xfail(strict=True, reason="a liar could claim as much, and add to it")
@@ -156,12 +194,24 @@ def test_stepped_voltmeters_beside_converters_at_a_limit():
     comes_to_rest(generated(cloud, controllers=8, volts=48, rounds=900, tables=sensors))
 
 
+@pytest.mark.xfail(strict=True, reason="one flip moves the board's mean by the whole tolerance")
+def test_voltmeters_with_steps_of_three_percent():
+    sheet = {"sensors": {"resolution_v": 12}, "network": {"spike_rate": 0.01}}
+    comes_to_rest(generated(controllers=5, count=4, degree=[3, 4], rounds=800, tables=sheet))
+
+
 def test_the_mean_yields_before_a_far_bus_parts_the_shares():
     loads = dict.fromkeys("abcdefg", 15) | dict.fromkeys("pq", -5)
     lines = [*chain("abcdefg", 0.004), ("a", "p", 0.46), ("c", "q", 0.46)]
     tables = written(loads, lines, kw=30) | {"seed": 3}
     trial = attempt(gridsieve.build(tables))
     assert (trial.failures, trial.excused, trial.promises["agreement"]) == ([], [], "held")
+
+
+def test_the_mean_yields_to_far_converters_on_a_bare_busbar():
+    loads = dict.fromkeys("abcdefg", 15) | dict.fromkeys("pq", -5)
+    lines = [*chain("abcdefg", 0.004), ("a", "bar", 0.001), ("bar", "p", 0.46), ("bar", "q", 0.46)]
+    comes_to_rest(written(loads, lines, kw=30, plain=[("bar", 0)]))
 
 
 def test_two_halves_without_a_majority_stay_where_they_were(tmp_path):
@@ -227,12 +277,18 @@ def test_inside_wide_limits_no_converter_overloads_itself_for_those_that_hold():
     assert trial.promises["safe"] == "held"
 
 
+@pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 1.5), (0.12, 20)])
+def test_one_step_of_fixed_power_to_nearly_full_load(droop, lag_ms):
+    step = event(230, "load", "abcdef", scale=3.76)
+    tables = written(dict.fromkeys("abcdef", 10), chain("abcdef", 0.05), step, kw=40, droop=droop)
+    comes_to_rest(tables | lag(lag_ms))
+
+
 def test_a_start_up_sag_inside_wide_limits():
     tables = written(dict.fromkeys("abcd", 45), chain("abcda", 0.05), droop=0.1)
     comes_to_rest(tables | {"limits": {"voltage": [0.8, 1.2]}})
 
 
-@pytest.mark.xfail(strict=True, reason="a converter that is off the board may have room")
 def test_a_start_up_sag_inside_wide_limits_beside_a_cut_off_converter():
     cut = event(0, "cut", "e")
     tables = written(dict.fromkeys("abcd", 44) | {"e": 1}, chain("abcdea", 0.05), cut, droop=0.15)

@@ -12,10 +12,8 @@ CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
-    "coarse-voltmeters-part-the-estimates": "the mean hunts about the edge between two steps",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "overdue-readings-part-the-voltage-estimates": "not traced",
-    "three-driven-converters-fill-the-buses": "the filter parts the shares to save a bus",
 }
 
 

@@ -116,7 +116,6 @@ class Distant(Controller):
         super().begin(round, self.on_the_way[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it steers once in each round trip")
 def test_the_grid_settles_in_time_behind_a_slow_way(tmp_path):
     tables = {"rounds": 260, "island": [{"name": "a", "count": 2, "controllers": 16, "load": 0.8}]}
     assert broken(record(tmp_path / "run", tables, build=Distant).judge()) == set()

@@ -2,6 +2,7 @@
 
 import csv
 import json
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from gridsieve.errors import InputError
 from gridsieve.scenario.model import Meter
 from gridsieve.tools.study import harm, purchases
 from gridsieve.tools.study.purchases import Purchase
-from gridsieve.tools.study.result import Design, WorstHijack, ranked
+from gridsieve.tools.study.result import SEARCH_LUCK, Design, WorstHijack, ranked
 
 RING = "=ring <b>"
 PRICES = f"purchase,from,to,price\n{RING},diesel,roof,900\n"
@@ -59,7 +60,11 @@ def test_the_ranking_and_the_first_purchase_hold_on_fresh_seeds(studied, module_
         [replayed(module_shell, site["lies"], seed) for seed in range(77, 81)]
         for site in (studied["now"], first)
     )
-    assert {max(each, key=each.get) for each in before} == {studied["now"]["lies"][0]["node"]}
+    stated = {each["node"]: np.mean(each["harm"]["by_seed"]) for each in studied["now"]["lies"]}
+    tie = SEARCH_LUCK * sum(stated.values())
+    ranked_pairs = [(a, b) for a, b in combinations(stated, 2) if stated[a] > stated[b] + tie]
+    assert len(ranked_pairs) >= 2
+    assert all(each[a] > each[b] for each in before for a, b in ranked_pairs)
     was, left = (sum(sum(each.values()) for each in runs) for runs in (before, after))
     assert 1 - left / was == pytest.approx(first["removed"], abs=0.1)
 

@@ -26,13 +26,14 @@ from gridsieve.control.params import (
     OFFSET_PER_ROUND,
     REACH_SHARE,
     SAFE_BLOCKS,
+    SAG_VOLTAGE,
     between,
     clip,
 )
+from gridsieve.control.secondary import is_limited, most_share
 from gridsieve.control.site import Grid
 
 _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
-_LASTING_PER_ROUND: Final = EASE_PER_ROUND / 2.0  # it leaves an eighth of the noise
 
 
 def pull(last: float, quoted: vec[float], aim: float) -> float:
@@ -87,10 +88,9 @@ class Estimator:
         self._grid = grid
         self._round: i64 = NEVER
         # The board's figures, eased.
-        self._mean_offset = self._lasting_gap = self._lift = 0.0
+        self._mean_offset = self._lasting_gap = self._aim_gap = self._lift = 0.0
         self._low_voltage = self._high_voltage = 1.0
         self._overload = Overload(grid)
-        self._error = 0.0  # of its share: a running mean
         # What has been safe of late.
         self._voltages, self._shares = Hull(), Hull()
         self._reinstated: i64 = 0
@@ -141,10 +141,15 @@ class Estimator:
         )
         # In a drift the median trails by as much again, and estimates part if some are clipped.
         slack, accuracy = REACH_SHARE, self._grid.accuracy
-        if message.at_floor or message.at_ceiling:  # its share has its voltmeter's steps and noise
+        if is_limited(message):  # its share has its voltmeter's steps and noise
             slack += (2.0 * accuracy.voltage_rounding + accuracy.voltage_noise) / self._grid.droop
+        # The board's gap is as old as its readings, so the node's own drift since must not count.
+        self._aim_gap += ease * (message.aim_share - message.input_share - self._aim_gap)
+        settled = message.input_share + self._aim_gap
+        least, most = min(least, settled - REACH_SHARE), max(most, settled + REACH_SHARE)
         near = clip(message.aim_share, least - slack, most + slack)
         message.input_share = message.aim_share if stuck else near
+        self._hasten_when_full(message)
 
         message.lift = self._lift
         # With many nodes missing, counting alone vouches for too little, and the links must.
@@ -166,9 +171,6 @@ class Estimator:
         theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
         message.room_down = max(message.room_down, min(lasting, -REACH_SHARE) + min(theirs, 0.0))
         message.room_up = min(message.room_up, max(lasting, REACH_SHARE) + max(theirs, 0.0))
-        # With no lift to anchor the voltage, noise must not move the setpoints at all.
-        self._error += _LASTING_PER_ROUND * (message.aim_share - share - self._error)
-        message.discount = max(gains.noise_discount(message.sender, self._error), 1.0 - self._lift)
 
         # A reading outlasts its fault, so a mended node and a new liar can pass for two liars at
         # once. The links therefore vouch for an estimate only if they have for a reading's life.
@@ -196,6 +198,19 @@ class Estimator:
             common = max(common, low)
         return low, high, common
 
+    def _hasten_when_full(self, message: Message) -> None:
+        """The filter sheds until the estimate says that all are as loaded, which deepens a sag.
+
+        So what both the sample and the aim show beyond its limit is in the estimate at once.
+        """
+        full, quoted = min(message.aim_share, message.share), message.quoted_shares
+        if full > most_share(self._grid):
+            short = full - average(
+                message.last_share, message.input_share, quoted, message.aim_share
+            )
+            weights = 1.0 + float(len(quoted)) + INPUT_WEIGHT
+            message.input_share += max(short, 0.0) * weights / INPUT_WEIGHT
+
     def _temper_far_ends(self, message: Message) -> None:
         """A far end's voltage rests on one line sensor, which may be broken where none can tell.
 
@@ -220,6 +235,9 @@ class Estimator:
         over = clip(highest - self._grid.high_voltage + MARGIN / 2.0, 0.0, MARGIN)
         off = message.input_voltage - 1.0
         message.input_voltage += clip(off - clip(off, -MARGIN / 2.0, MARGIN / 2.0), -under, over)
+        # The estimate trails a step by some rounds, in which all would only shed.
+        sag = off - clip(off, -SAG_VOLTAGE, SAG_VOLTAGE)
+        message.input_voltage += between(1.0 + off - message.last_voltage, 0.0, sag)
 
     def in_range(self, message: Message) -> tuple[float, float]:
         """The estimates to report. The eased interval is the same at all nodes, so they agree."""

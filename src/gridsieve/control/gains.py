@@ -43,6 +43,7 @@ class Gains:
         lag: float,
         lag_is_bound: bool,
         current_noise: float,
+        voltage_blur: float,
         current_error: float,
         impedances: list[float],
         ratings: list[float],
@@ -54,6 +55,7 @@ class Gains:
             for impedance, rating in zip(impedances, ratings, strict=True)
         ]
         self.spans = vec[float](spans)
+        self.weights = vec[float]([rating / fsum(ratings[:converters]) for rating in ratings])
         # The voltage loop has the estimate's lag in it too, so that must be well the faster. The
         # share loop keeps in step: toward an old aim, it would otherwise hold the voltage off.
         self.follow = max(FOLLOW_PER_ROUND, 2.0 * droop)
@@ -74,10 +76,17 @@ class Gains:
         self.strides = vec[float]([clip(_CROSSING, s / sqrt(self.boost), s) for s in strides])
         # At a limit, the lag is that of the running mean which is its share.
         self.limited_damping = _damping(EASE_PER_ROUND, self.pace)
+        self.limited_pace = EASE_PER_ROUND / (self.limited_damping + EASE_PER_ROUND)
 
         # An integrator of gain g turns noise of variance n into a wander of variance n g / 2.
         noise = max(current_noise, _LEAST)
         self.share_noise = (NOISE_SIGMAS - 1.0) * noise
+        # The droop line's weight beside the ammeter, where it is known and has the less noise.
+        self.droop_trust = 0.0
+        if voltage_blur < droop * current_noise and not lag_is_bound:
+            part = voltage_blur / droop / noise
+            self.droop_trust = 1.0 / (1.0 + part * part)
+            noise = max(noise * sqrt(1.0 - self.droop_trust), _LEAST)
         self._full_wanders = vec[float](
             [
                 noise * sqrt(PULL_PER_ROUND * self.pace * gain / impedance / 2.0)

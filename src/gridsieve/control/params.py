@@ -98,6 +98,8 @@ FOLLOW_PER_ROUND: Final = 1.0 / TIMELY_ROUNDS
 """Of its input, by a voltage estimate: it trails by no more than a timely message may."""
 OFFSET_PER_ROUND: Final = 1.5 * EASE_PER_ROUND
 """The easing of the mean's offset. With less, far nodes answer a heavy step too late."""
+LASTING_PER_ROUND: Final = EASE_PER_ROUND / 2.0
+"""Of a running mean that tells an error from noise: it leaves an eighth of that."""
 UNSEEN_SHARE: Final = REACH_SHARE / 5.0
 """What counts of a share's error that no neighbor shows: about the sensors' noise."""
 OVERDRAW_SHARE: Final = 2.0 * STRIDE_SHARE

@@ -6,9 +6,10 @@ from typing import Any
 from mypy_extensions import mypyc_attr
 
 from gridsieve.control.consensus import Estimator, average
-from gridsieve.control.message import SENSOR_FAULT, Message
+from gridsieve.control.message import Message
 from gridsieve.control.own import Own
-from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE, UNSEEN_SHARE
+from gridsieve.control.pacing import Pacing
+from gridsieve.control.params import GATE_SHARE, GATE_VOLTAGE
 from gridsieve.control.policy import Policy
 from gridsieve.control.secondary import filtered, share_error, wanted_move
 from gridsieve.control.site import Site
@@ -20,6 +21,7 @@ class Screened(Policy):
         super().__init__(site, options)
         self._grid = site.grid
         self._estimator = Estimator(site.grid)
+        self._pacing = Pacing(site.grid)
         self._steers_by_the_law = type(self).steer is Screened.steer
         self.quotes_truly = type(self).prepare is Screened.prepare
         self.keeps_messages = type(self) is not Screened
@@ -33,28 +35,10 @@ class Screened(Policy):
     def prepare(self, own: Own, message: Message) -> None:
         if own.joined_at == own.round:  # its own samples from before may be a hijacked node's
             self._estimator = Estimator(self._grid)
+            self._pacing = Pacing(self._grid)
         message.input_voltage, message.input_share = own.steady_voltage, own.steady_share
         self._estimator.fill(own.board, message)
-        self._compare_with_neighbors(own, message)
-
-    def _compare_with_neighbors(self, own: Own, message: Message) -> None:
-        """The aim is old, so all may be off it alike, and steering to it moves only the voltage.
-
-        The neighbors' shares are new. While all with sound sensors steer, an error counts as far
-        as one of them shows it. A liar can only widen that.
-        """
-        low = high = message.share
-        heard = False
-        for neighbor in own.neighbors:
-            if neighbor.timely and not neighbor.message.flags & SENSOR_FAULT:
-                if not (neighbor.trusted and neighbor.message.steering):
-                    return
-                low, high = min(low, neighbor.message.share), max(high, neighbor.message.share)
-                heard = True
-        if heard:
-            unseen = UNSEEN_SHARE + self._grid.gains.noise_room(message.sender)
-            message.room_down = max(message.room_down, low - message.share - unseen)
-            message.room_up = min(message.room_up, high - message.share + unseen)
+        self._pacing.adjust(own, message)
 
     def rule(self, message: Message) -> tuple[float, float]:
         aim = message.input_voltage

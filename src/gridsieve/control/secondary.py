@@ -45,7 +45,7 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
         low, high = grid.low_voltage + 2.0 * MARGIN, grid.high_voltage - 2.0 * MARGIN
         beyond = clip(message.est_voltage, low, high) - message.est_voltage
         lift += (1.0 - message.lift) * URGE_PER_ROUND * between(beyond, 0.0, sag)
-    if _is_limited(message):
+    if is_limited(message):
         # Its share answers by the droop alone. Were it not to move as the converters that set the
         # voltage do, it would swing the median that they follow.
         return gains.pace * (PULL_PER_ROUND * gains.slope * error_share + lift)
@@ -57,7 +57,7 @@ def filtered(grid: Grid, message: Message, move: float) -> float:
     """The next setpoint: the move as far as it is safe, less some of what is still under way."""
     gains, under_way = grid.gains, message.setpoint_before - message.reference
     move = safe_move(grid, message, move, _most_output(grid, message))
-    if _is_limited(message):
+    if is_limited(message):
         move -= gains.limited_damping * under_way
     else:
         move = gains.boost * move - gains.damping * under_way
@@ -104,7 +104,7 @@ def _most_output(grid: Grid, message: Message) -> float:
     return max(most_share(grid), min(message.est_share + REACH_SHARE, explained))
 
 
-def _is_limited(message: Message) -> bool:
+def is_limited(message: Message) -> bool:
     """Then a move changes no current."""
     return message.at_floor or message.at_ceiling
 

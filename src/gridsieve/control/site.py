@@ -146,6 +146,7 @@ class Grid:
             lag,
             lag_is_bound,
             accuracy.current_noise,
+            accuracy.voltage_noise + accuracy.voltage_rounding,
             accuracy.current_error,
             impedances,
             ratings,
