@@ -21,7 +21,7 @@ from weakref import WeakValueDictionary
 
 from networkx.utils import UnionFind
 
-from gridsieve import imports, parts, pickling, workers
+from gridsieve import imports, parts, pickling
 from gridsieve.errors import InputError
 from gridsieve.parts import ABSENT, Names
 from gridsieve.reach import Reach
@@ -55,7 +55,7 @@ class _Frame(NamedTuple):
     """What is compared part by part must first have the same parts."""
 
     place: Names
-    names: list[Any]
+    names: set[Any]
     outline: str
     pickled: bytes  # a function whole, for where another is in its place
 
@@ -93,8 +93,8 @@ def as_source(plug_in: type) -> Source:
     # Modules that import each other may work from one end only: the class's, or the last to finish.
     framed = {frame.place[0] for frame in frames}
     order = [name for name in (plug_in.__module__, *reversed([*sys.modules])) if name in framed]
-    held = own, words, order, frames, groups
-    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps(held))
+    sent = own, words, order, frames, groups
+    text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps(sent))
     return Source(text, _fingerprint(groups), _fingerprint(_usable(groups, reach)))
 
 
@@ -139,16 +139,12 @@ def _fit(frame: _Frame, roots: dict[str, Any]) -> bool:
         if not frame.pickled or (owner := parts.at(roots, tuple(path))) is ABSENT:
             return False
         parts.replace(owner, name, pickle.loads(frame.pickled))
-    for deleted in _deleted(frame, roots):
-        parts.replace(parts.at(roots, frame.place), deleted, ABSENT)
-    return True
-
-
-def _deleted(frame: _Frame, roots: dict[str, Any]) -> list[Any]:
     owner = parts.at(roots, frame.place)
-    held = {} if isinstance(owner, list | tuple) else parts.of(owner)
-    more = (name for name in held.keys() - frame.names if _counts(owner, name, held[name]))
-    return [name for name in more if not isinstance(held[name], ModuleType | CellType)]
+    for name, value in ({} if isinstance(owner, list | tuple) else parts.of(owner)).items():
+        stays = name in frame.names or isinstance(value, ModuleType | CellType)
+        if not stays and _counts(owner, name, value):
+            parts.replace(owner, name, ABSENT)
+    return True
 
 
 def _counts(owner: object, name: Any, value: object) -> bool:
@@ -156,29 +152,10 @@ def _counts(owner: object, name: Any, value: object) -> bool:
     return not str(name).startswith("__") or FunctionType in (type(owner), type(value))
 
 
-def unsaved(modules: dict[str, ModuleType], source: str) -> str:
-    """A fingerprint of what these modules hold and their files would not give. Empty if nothing."""
-    state, frames, reach, _ = _state(modules, set(modules), set(re.findall(r"\w+", source)))
-    groups = _usable(_grouped(state), reach)
-
-    def afresh() -> tuple[list[str], list[str]]:
-        for name in imports.local_modules():
-            imports.drop(name)
-        roots = {}
-        with suppress(Exception):  # then all of it differs
-            roots = {name: importlib.import_module(name) for name in modules}
-        deleted = [repr((one.place, name)) for one in frames for name in _deleted(one, roots)]
-        return [_present(group, roots) for group in groups], deleted
-
-    (first, deleted), (second, _) = workers.apart(afresh), workers.apart(afresh)
-    # What no code names, and no two imports agree on, such as a clock's reading, is no change.
-    changed = (
-        group.fingerprint
-        for group, one, other in zip(groups, first, second, strict=True)
-        if one != group.fingerprint
-        and (one == other or any(reach.names(names[1]) for names in group.places))
-    )
-    return "".join(sorted([*changed, *deleted]))
+def held(modules: dict[str, ModuleType], source: str) -> str:
+    """A fingerprint of what these modules hold, as far as this source can use it."""
+    state = _state(modules, set(modules), set(re.findall(r"\w+", source)))
+    return _fingerprint(_usable(_grouped(state.found), state.reach))
 
 
 def _left_to_loaders(lacking: list[Names], modules: list[str], words: set[str]) -> set[Hashable]:
@@ -252,18 +229,21 @@ def _state(own: dict[str, ModuleType], named: set[str], words: set[str]) -> _Sta
     copies: dict[int, pickling.Copy] = {}
     others: set[str] = set()
     while True:
-        files = (Path(str(own[name].__file__)) for name in named & own.keys())
-        modules = sorted(named.union(*map(imports.local_imports, files)) & own.keys())
+        modules = sorted(named & own.keys())
         reach = Reach(modules, words, others)
-        held = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
-        found = [one for one in held if not isinstance(one, _Frame)]
+        met = [one for name in modules for one in _values(own[name], (name,), own, reach, copies)]
+        found = [one for one in met if not isinstance(one, _Frame)]
         used = [(names[1], copy) for names, _, copy in found if copy and reach.may_use(names[1])]
         before = named, words, others
-        named = named.union(*(copy.modules for _, copy in used))
+        # A live run imports these, so a function that it does not call must bring none.
+        named = named.union(
+            reach.imported,
+            *(copy.modules for name, copy in used if not reach.never_calls(name)),
+        )
         words = words.union(*(copy.words for name, copy in used if reach.seems_used(name)))
         others = others.union(*(copy.words for _, copy in used))
         if (named, words, others) == before:
-            return _State(found, [one for one in held if isinstance(one, _Frame)], reach, words)
+            return _State(found, [one for one in met if isinstance(one, _Frame)], reach, words)
 
 
 def _values(
@@ -301,7 +281,7 @@ def _frame(owner: object, place: Names) -> _Frame:
         outline = parts.outline(owner)
         with suppress(Exception):
             pickled = pickling.copy(pickling.whole(owner), _UNUSED_BYTES).pickled
-    return _Frame(place, list(parts.of(owner)), outline, pickled)
+    return _Frame(place, set(parts.of(owner)), outline, pickled)
 
 
 def _is_name(word: str) -> bool:

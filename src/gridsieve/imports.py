@@ -105,7 +105,8 @@ def local_imports(file: Path) -> dict[str, Path]:
     found: dict[str, Path] = {}
     waiting: list[tuple[Path, str | None]] = [(file, None)]
     while waiting:
-        for name in _named(*waiting.pop()):
+        path, package = waiting.pop()
+        for name in named(parsed(path), package):
             if name not in found and (spec := _find(name)) and is_local(name, spec.origin):
                 found[name] = Path(str(spec.origin))
                 waiting.append((found[name], spec.parent))
@@ -125,10 +126,10 @@ def parsed(file: Path) -> ast.Module:
     return ast.Module([], [])
 
 
-def _named(file: Path, package: str | None) -> set[str]:
-    """Each name that may be a module, with its parents."""
+def named(tree: ast.AST, package: str | None) -> set[str]:
+    """Each name in its import statements that may be a module, with its parents."""
     names = []
-    for node in ast.walk(parsed(file)):
+    for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             names += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom):

@@ -3,9 +3,10 @@
 import ast
 import sys
 from collections.abc import Hashable, Iterable, Iterator
+from itertools import starmap
 from pathlib import Path
 
-from gridsieve.imports import parsed
+from gridsieve.imports import named, parsed
 
 # What finds a value by a name that is worked out.
 _LOOKUPS = "globals", "vars", "getattr", "attrgetter", "getmembers", "__dict__", "eval", "exec"
@@ -13,14 +14,17 @@ _LOOKUPS = "globals", "vars", "getattr", "attrgetter", "getmembers", "__dict__",
 
 class Reach:
     """The names in a plug-in's `words` and in its modules' functions and classes. Which of those
-    functions a run calls is only a guess, so that may choose a message, and never a value.
+    functions a run calls is only a guess, which chooses a message or a module, but no value.
     `others` are more names, of code that it does not seem to call."""
 
     def __init__(
         self, modules: Iterable[str], words: Iterable[str], others: Iterable[str] = ()
     ) -> None:
-        files = (Path(str(sys.modules[name].__file__)) for name in modules)
-        statements = [statement for file in files for statement in parsed(file).body]
+        statements = {  # with their packages
+            statement: module.__package__
+            for module in map(sys.modules.__getitem__, modules)
+            for statement in parsed(Path(str(module.__file__))).body
+        }
         waiting = [s for s in statements if type(s) is ast.FunctionDef and not s.decorator_list]
         self._names: set[Hashable] = set(words)
         self._functions: list[ast.FunctionDef] = []
@@ -31,6 +35,9 @@ class Reach:
             for function in called:
                 self._take(function)
                 waiting.remove(function)
+        run = (one for one in statements.items() if one[0] not in waiting)
+        self.imported = set[str]().union(*starmap(named, run))
+        self._uncalled = {function.name for function in waiting}
         uncalled = (_last_name(node) for function in waiting for node in ast.walk(function))
         self._all = self._names.union(uncalled, others)
 
@@ -38,15 +45,16 @@ class Reach:
         self._names.update(map(_last_name, ast.walk(node)))
         self._functions += [one for one in ast.walk(node) if type(one) is ast.FunctionDef]
 
-    def names(self, name: str) -> bool:
-        return name in self._all
-
     def may_use(self, name: str) -> bool:
         """False only if no code has this name, and none looks names up."""
-        return self.names(name) or not self._all.isdisjoint(_LOOKUPS)
+        return name in self._all or not self._all.isdisjoint(_LOOKUPS)
 
     def seems_used(self, name: str) -> bool:
         return name in self._names or not self._names.isdisjoint(_LOOKUPS)
+
+    def never_calls(self, function: str) -> bool:
+        """Whether only such functions as this one have its name, and nothing else looks it up."""
+        return function in self._uncalled
 
     def setters(self) -> list[set[Hashable]]:
         """What each function that it can call assigns beyond its own variables."""

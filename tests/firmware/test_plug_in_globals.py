@@ -420,3 +420,14 @@ def test_modules_that_import_each_other_are_imported_from_the_end_that_works(scr
     cyclic = DETECTOR.replace("* LIMIT", "* WIDTH") + "from bands import WIDTH"
     (tmp_path / "detector.py").write_text(cyclic)
     assert script(ELSEWHERE, "import detector; print(elsewhere(detector.Mine))") == "7.0"
+
+
+@pytest.mark.parametrize("called", [False, True])
+def test_a_live_run_imports_only_what_a_function_that_it_calls_does(script, tmp_path, called):
+    (tmp_path / "results.py").write_text("LIMIT = 1; open('imports.txt', 'a').write('.')")
+    late = "def plot():\n    import results\n    return results.LIMIT\n"
+    value = "plot()" if called else "7"
+    (tmp_path / "detector.py").write_text(late + DETECTOR.replace("* LIMIT", f"* {value}"))
+    body = "import detector, results; results.LIMIT = 7; print(elsewhere(detector.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+    assert (tmp_path / "imports.txt").read_text() == "." * (1 + called)

@@ -48,7 +48,17 @@ def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(scri
     assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
 
 
-@pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0", "edit('tuning.py', '2.0', '3.0')"])
+ONLY_BY_IMPORT = pytest.mark.xfail(strict=True, reason="only a second import could tell")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param("", marks=ONLY_BY_IMPORT),
+        "tuning.LIMIT = 3.0",
+        "edit('tuning.py', '2.0', '3.0')",
+    ],
+)
 def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, tmp_path, change):
     (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
     (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
@@ -57,6 +67,23 @@ def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, t
     assert "holds another sweep" in resumed if change else resumed == "1"
 
 
+@pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0"])
+def test_a_sweep_resumes_only_with_what_the_callers_module_held(script, tmp_path, change):
+    (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    assert script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 1))") == "0"
+    resumed = script(SWEEP, "import tuning; print(swept('detector.py:Mine', 2))")
+    assert "holds another sweep" in resumed if change else resumed == "1"
+
+
+def test_a_sweep_does_not_import_the_callers_module_again(script, tmp_path):
+    (tmp_path / "tuning.py").write_text("LIMIT, FILE = 2.0, open('results.txt', 'w', buffering=1)")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    script(SWEEP, "import tuning; print('kept', file=tuning.FILE); swept('detector.py:Mine', 1)")
+    assert (tmp_path / "results.txt").read_text() == "kept\n"
+
+
+@ONLY_BY_IMPORT
 def test_a_sweep_resumes_beside_a_clock_reading_in_the_callers_module(script, tmp_path):
     (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")
     looked_up = DETECTOR.replace("* LIMIT", '* getattr(tuning, "LIMIT")')
@@ -77,10 +104,12 @@ def test_a_sweep_on_a_cluster_is_of_the_files_and_says_so(script, tmp_path):
             given = {"control.policy": "detector.py:Mine"}
             return SweepPlan(TABLES, 1, {}, given, print, forked).identity
 
-        saved, tuning.LIMIT = identity(True), 3.0
-        print(identity(False) == saved != identity(True))
+        far, near, tuning.LIMIT = identity(False), identity(True), 3.0
+        print(identity(False) == far and identity(True) not in (far, near))
     """
-    assert script(body) == "a cluster runs the files of tuning, not what Python holds\nTrue"
+    assert (
+        script(body) == 2 * "a cluster runs the files of tuning, not what Python holds\n" + "True"
+    )
 
 
 def test_a_run_during_which_the_plug_in_was_edited_is_not_kept(script, tmp_path):

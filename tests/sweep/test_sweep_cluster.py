@@ -247,3 +247,14 @@ def test_a_plug_in_on_a_worker_finds_the_folders_above_it(shell, cluster):
     check = f"assert (Path(__file__).parents[1] / {cluster.folder.name!r}).is_dir()"
     (shell.folder / "mine.py").write_text(SAYING.format(f"{check}; VALUE = 'found'"))
     assert seen_by(shell, cluster, "out") == "found"
+
+
+def test_a_worker_with_another_version_of_a_file_beside_the_plug_in_refuses(shell):
+    (shell.folder / "mine.py").write_text(SAYING.format("VALUE = ''"))
+    (shell.folder / "limit.txt").write_text("1")
+    given = {"control.policy": f"{shell.folder}/mine.py:Mine", "control.options.file": "limit.txt"}
+    plan = SweepPlan(shell.folder / "small.toml", 1, {}, given, print, False)
+    job = plan.job(plan.cells()[0])
+    (shell.folder / "limit.txt").write_text("2")
+    with pytest.raises(gridsieve.InputError, match=r"another version of .*limit\.txt"):
+        trial.attempt_elsewhere(job, shell.folder)

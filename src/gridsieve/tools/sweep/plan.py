@@ -90,14 +90,15 @@ class SweepPlan:
                 if file not in self._plug_ins:
                     self._watch(file)
         # In `forked` workers, a module that the caller has imported runs as it is in memory.
-        imported = set[str]().union(*self._imports.values())
+        files = (file for file in self._imports if not notebook.is_class_file(file))
+        imported = set[str]().union(*map(self._imports.__getitem__, files))
         if held := {name: callers[name] for name in sorted(callers.keys() & imported)}:
             from gridsieve import classes
 
-            source = b" ".join(self._plug_ins.values()).decode(errors="replace")
-            if (unsaved := classes.unsaved(held, source)) and forked:
-                self._inputs.mix(unsaved)
-            elif unsaved and not all(map(notebook.is_class_file, self._plug_ins)):
+            if forked:
+                source = b" ".join(self._plug_ins.values()).decode(errors="replace")
+                self._inputs.mix(classes.held(held, source))
+            else:
                 notes.append(
                     f"a cluster runs the files of {', '.join(held)}, not what Python holds"
                 )
@@ -228,8 +229,7 @@ class _Inputs:
         self.mix(digest)
 
     def mix(self, digest: str) -> None:
-        if digest:
-            self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
+        self.sha256 = hashlib.sha256(f"{self.sha256}{digest}".encode()).hexdigest()
 
     def check(self) -> None:
         for path, version in self._files.items():

@@ -126,9 +126,11 @@ def program_digests(scenario: Scenario) -> dict[str, str]:
 
 
 def data_digests(scenario: Scenario) -> dict[str, str]:
-    """The same for each file that an option names."""
+    """The same for each file that an option names, here or beside a plug-in."""
     options = [scenario.control_of(island).options for island in scenario.islands]
-    return _digests(words_in([options, [event.options for event in scenario.events]]))
+    words = list(words_in([options, [event.options for event in scenario.events]]))
+    places = ["", *map(os.path.dirname, plug_in_files(scenario))]
+    return _digests(os.path.join(folder, word) for folder in places for word in words)
 
 
 def words_in(value: object) -> Iterator[str]:
