@@ -5,51 +5,68 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 ## Open, wholly or in part
 
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
+- [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
+- [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
-- [A node holds through an overload while its only healthy neighbor is joining](a-liar-keeps-a-node-holding.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
-- [An island could stay in a sag that overloaded every converter](a-sag-inside-wide-limits.md)
-- [In a live run, a view no longer follows an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
+- [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
+- [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
+- [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
+- [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
-- [A run in a thread can get a global that the main thread sets while it starts](class-runs-in-a-thread-pool-get-wrong-globals.md)
-- [Voltmeters with steps of nearly 2% part the voltage estimates](coarse-voltmeters-part-the-estimates.md)
+- [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A node that holds on a full disk can report a `committed` that its store no longer has](committed-differs-from-the-store-during-a-hold.md)
-- [A converter that is just at its limit dips off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
-- [Driven converters part the true shares, or keep a bus outside its limits](driven-converters-part-the-shares.md)
-- [A healthy meter calls itself `faulty` after a load drop, beside a small steady `spoof`](healthy-meter-blames-itself-after-a-load-drop.md)
 - [Liars that are down make a false majority with a new liar](liars-that-are-down-make-a-majority.md)
+- [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
 - [Healthy readings ran out on long, slow paths, and liars drew the voltage out of `range`](readings-run-out-on-slow-paths.md)
-- [The controller under a replaying malware isolated its honest neighbors](replayer-isolates-its-honest-neighbors.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
-- [With a fixed `--slowdown`, a slow way to the plant can make a run inconclusive that should hold](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md)
+- [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
 
 ## Mended
 
+- [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
 - [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
+- [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
 - [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
+- [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
+- [An unchanged sweep could not resume if its class used a `TypeVar`, or a set of objects](a-generic-class-bars-resuming.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)
+- [A node held through an overload while a liar kept its only healthy neighbor joining](a-liar-keeps-a-node-holding.md)
+- [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
+- [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
+- [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
+- [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
+- [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
+- [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
+- [A rig that refused every setpoint gave status 0](a-rig-that-refuses-every-write-passes.md)
+- [An island could stay in a sag that overloaded every converter](a-sag-inside-wide-limits.md)
+- [Behind a slow way to the plant, any break of `agreement` was inconclusive](a-slow-way-cast-doubt-on-any-break.md)
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A sweep's worker kept what it had loaded for another run](a-sweeps-worker-kept-what-another-run-loaded.md)
+- [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [After Ctrl-C or a failure, `compare` and `export` left a marker that barred the next try](a-tool-that-is-cut-short-bars-its-retry.md)
 - [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
+- [`run --hosts` and `gather` took a user's folder for a run's, and deleted or overwrote files](a-users-folder-is-taken-for-a-run.md)
+- [In a live run, a view no longer followed an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
@@ -59,6 +76,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A backup that sent heartbeats but did not answer was never passed over](backup-without-tcp-is-never-passed-over.md)
 - [In a blackout, healthy nodes with stepped voltmeters were marked `faulty`](blackout-marks-healthy-nodes-faulty.md)
 - [`caught` was called `broken` at the seam between the judge's chunks](caught-breaks-at-chunk-seam.md)
+- [`check` said that a false voltage would be named, and a lie of 5% went unnoticed](check-counts-a-line-that-may-be-empty.md)
 - [`check` promised that a false voltage would be named across lines that carry no current](check-counts-lines-without-current.md)
 - [`check` called a valid file bad when the temporary folder was full](check-fails-without-room-in-tmp.md)
 - [`check` said that a site was inside the assumptions when its PV was dark](check-load-ignores-limits.md)
@@ -73,6 +91,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A reloaded class ran with its old code on the virtual engine](class-plugin-stale-after-reload.md)
 - [In a live run, a property of an imported class got globals of its own](class-property-gets-private-globals.md)
 - [A function under another name hid the globals that it used](class-run-uses-an-earlier-runs-globals.md)
+- [A run in a thread could get a global that the main thread set while it started](class-runs-in-a-thread-pool-get-wrong-globals.md)
 - [An imported policy that seeded its generator got unseeded numbers](class-seeded-generator-is-replaced.md)
 - [`0, 100, 200` under `time` were taken for seconds](clock-times-without-a-colon.md)
 - [With standard output or standard error closed, commands exited with 1](closed-output-gives-status-1.md)
@@ -84,14 +103,23 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` ended in a traceback on a virtual run that was stopped](compare-fails-on-a-stopped-run.md)
 - [`compare` credited a shorter run with the harm that it never reached](compare-ignores-that-one-run-is-shorter.md)
 - [`compare` of a live run took an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
+- [`compare` refused two runs of the same buses if one had a meter more](compare-refuses-a-site-with-a-new-meter.md)
+- [`compare` refused an old baseline run whose scenario had a plug-in's options](compare-refuses-an-old-run-with-spare-options.md)
 - [`compare` said that the run without attacks failed the gate](compare-says-the-twin-failed-the-gate.md)
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
+- [A confirmed `inject` or `stop` could be lost](confirmed-orders-are-lost.md)
 - [A confirmed `stop` was lost if its host was cut off for a few seconds](confirmed-stop-is-lost.md)
+- [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [An island swung for good where meters and converters at a limit were the majority](converters-at-a-limit-swing-the-median.md)
 - [A backup that was taken during a run was judged `broken`](copy-of-a-running-run-is-called-broken.md)
 - [A crash event that ended just as its host rejoined broke `durable` and `caught`](crash-that-ends-as-its-host-rejoins.md)
 - [Ctrl-Z and `fg` ended a scheduled pause, and the neighbors got the blame](ctrl-z-and-fg-give-false-broken.md)
 - [A daily profile was refused for lacking an hour of daylight saving](daily-profile-is-refused-as-daylight-saving.md)
+- [With `run.json` damaged, `gather` took a run's own logs for another's](damaged-run-json-makes-own-logs-foreign.md)
+- [A host that rejoined with a damaged store got a false `broken` for `durable`](damaged-store-at-a-rejoin-is-called-broken.md)
+- [A store with a flipped bit stood against its sound backup](damaged-store-beats-its-sound-backup.md)
+- [A flipped bit in a table kept `gather` from making it anew](damaged-table-blocks-its-own-repair.md)
+- [A Dask worker took another version of a file that an option named by a relative path](dask-misses-a-file-beside-a-plug-in.md)
 - [On Dask, a plug-in did not find the file beside it, and another version of its data went unseen](dask-worker-lacks-a-plug-ins-data.md)
 - [With numbered buses and `step_s`, a row of data was taken for the header](data-row-taken-for-header.md)
 - [Times without a zone lost an hour where daylight saving begins](daylight-saving-looks-like-a-gap.md)
@@ -99,6 +127,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A dead ammeter that reads in steps stayed `trusted` on an idle island, and broke `caught`](dead-ammeter-on-an-idle-island.md)
 - [Times such as 01.00 settled the decimal mark, so 25.000 W became 25 W](decimal-mark-from-clock.md)
 - [A degraded node moved its setpoint when its first commit landed](degraded-node-jumps-at-first-commit.md)
+- [Driven converters parted the true shares, or kept a bus outside its limits](driven-converters-part-the-shares.md)
 - [`durable` was called broken if a slow write was out across the seam of two chunks](durable-breaks-at-chunk-seam.md)
 - [The judge missed an uncaught lie by a liar that was `hijacked` already](earlier-isolation-hides-an-uncaught-lie.md)
 - [A node that once told a plain lie could be isolated for readings alone, even after its reinstatement](earlier-lie-excuses-isolation-for-readings.md)
@@ -118,6 +147,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`export` left a broken sensor's readings blank, which gave its label away](export-blanks-a-broken-sensors-readings.md)
 - [`export` said that a plug-in attack lied when it only drove its converter](export-calls-a-driving-plug-in-a-liar.md)
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
+- [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
 - [`export` gave a share that was not sent, and called a driven converter a liar](export-wrong-sent-share-and-lying.md)
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
@@ -140,7 +170,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`gather` wrote and deleted through the links in a stranger's folder](gather-follows-symlinks.md)
 - [`gather --hosts` failed on all hosts but one when they shared a file system](gather-hosts-in-a-shared-folder-collides.md)
 - [`gather --hosts` copied a later run's logs into a finished folder](gather-hosts-leaves-another-runs-logs-in-a-folder.md)
+- [A `gather` in a guest's own `host-K` barred that host from rejoining](gather-in-a-guests-part-bars-its-rejoin.md)
 - [`gather NEW PART...` refused the hosts' own `--out` folders](gather-into-a-new-folder-is-refused.md)
+- [`gather` found no run whose only part had been set aside](gather-misses-a-lone-earlier-folder.md)
 - [`gather` silently never added the log of a host that had left in good order and rejoined](gather-never-adds-a-rejoined-hosts-log.md)
 - [A `gather` in mid-run barred that host from rejoining](gather-on-a-guest-bars-its-rejoin.md)
 - [`gather` refused a host's folder that held a later run's part beside the wanted one](gather-refuses-a-part-that-a-later-run-has-used.md)
@@ -154,6 +186,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A GraphML link with `in_service = False` was kept](graphml-keeps-links-out-of-service.md)
 - [In a loop of runs, a guest with a new `--out` joined the run that it had just left](guest-joins-the-last-run-under-a-new-out.md)
 - [A reinstatement that had reached only some hosts broke `caught` and `agreement`](half-delivered-reinstate-gives-false-broken.md)
+- [A healthy meter called itself `faulty` after a load drop, beside a small steady `spoof`](healthy-meter-blames-itself-after-a-load-drop.md)
 - [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
@@ -161,6 +194,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`spoof` with a voltage of 1,000 ended the run with a traceback](huge-spoof-crashes-the-run.md)
 - [Under an ignored SIGCHLD, a plug-in failed and a killed keeper passed for a finished one](ignored-sigchld-hides-a-dead-keeper.md)
 - [An option of `inf` ended a run whose parts host 0 started](infinite-option-fails-on-started-hosts.md)
+- [An injected crash or pause that never reached its host made the run inconclusive](injected-crash-in-a-partition-is-inconclusive.md)
 - [In a scenario with many events, an injected event began after its recorded round](injected-cut-starts-late-in-a-long-scenario.md)
 - [An injected hijack that spanned a scheduled reinstatement gave false "false isolations"](injected-hijack-meets-scheduled-reinstate.md)
 - [`inject` took a load that made the folder's scenario unusable](injected-load-cannot-be-repeated.md)
@@ -175,8 +209,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A refusal's JUnit file blocked the corrected command](junit-blocks-the-run-folder.md)
 - [`--junit` overwrote any file that began with `<`](junit-overwrites-html.md)
 - [A green JUnit file outlived a refused command](junit-stays-green-after-a-refused-command.md)
+- [A job that was refused for `ulimit -v` left an earlier green JUnit file](junit-stays-green-after-a-refused-limit.md)
 - [After a kill, a store with a newer isolation "lacked the reinstatement"](kill-after-a-second-hijack-is-called-broken.md)
+- [A controller that was killed by hand before its host's first round made the run inconclusive](kill-before-a-hosts-first-round-is-inconclusive.md)
 - [A kill just after a scheduled restart on an empty disk was judged `broken`](kill-just-after-a-wiped-restart-is-called-broken.md)
+- [After a killed `gather` and a rejoin, the next `gather` put stale stores over the live ones](killed-gather-rolls-back-live-stores.md)
 - [Beside a large converter with a dead ammeter, the others took hundreds of rounds to restore the mean](large-converter-with-a-dead-ammeter-holds-the-mean-off.md)
 - [A late `cut` was recorded from when its named node had it, though its neighbors carry out half of it](late-cut-is-in-force-at-one-end.md)
 - [A pause that began under a late crash kept its planned round](late-fork-server-gives-false-broken.md)
@@ -195,6 +232,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One broken line sensor, toward a bus without a converter, drove the grid unsafe for good](line-sensor-to-a-plain-bus-works-the-filter.md)
 - [A column `cables` divided each resistance, unasked](lines-cables-divide.md)
 - [A column that the scenario named lost to one that was guessed](lines-named-column-loses.md)
+- [A live run of a class lacked changes that Python keeps outside a `__dict__`, and undid deletions](live-class-misses-hidden-state-and-deletions.md)
 - [The live page lifted an isolation whose neighbors were paused, and counted four silent nodes for one](live-page-miscounts-nodes.md)
 - [The live page said "Live" of a dead run, and "ended" of a running one](live-page-says-live-of-a-dead-run.md)
 - [The live page sent a hijack again on Enter, and crashed a node for too short a time](live-page-sends-what-was-not-asked.md)
@@ -204,11 +242,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host that had lost its disk fetched its log back from only one backup](log-is-fetched-back-from-one-backup-only.md)
 - [The only healthy converter had to hold, and was blamed for the mean voltage](lone-healthy-node-is-not-excused-as-must-hold.md)
 - [A list in `columns` was refused for a table with a row for each time and meter](long-table-list-refused.md)
+- [One missed heartbeat elsewhere hid 16 s of a lost log](lost-log-goes-unseen-beside-a-missed-beat.md)
 - [A low `ulimit -v` made a run hang or crash](low-shell-limits-hang-or-crash.md)
 - [A stranger's manifest made `verify` read any file, or never end](manifest-makes-commands-read-any-file.md)
 - [With many links at each node, the mean voltage rang past round 200](many-links-make-the-voltage-ring.md)
 - [The manual's table of marks had `suspect` before `faulty`, and the controller the reverse](marks-table-order-is-wrong.md)
 - [Mass slander delayed leaving out a true liar](mass-slander-delays-an-exclusion.md)
+- [Meters in a minority kept their share estimates apart](meters-in-a-minority-ignore-their-error.md)
 - [With `time_format = "%M:%S"`, minute 24 was read as the next day](minute-24-is-taken-for-midnight.md)
 - [A host that missed a `stop`, and then met a scheduled lossy crash, gave a false `broken`](missed-stop-and-a-later-lossy-crash-break-durable.md)
 - [Three more tables with one plain reading were refused](more-tables-that-the-release-read-are-refused.md)
@@ -218,9 +258,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The next run continued the last one, if a guest had left that before its end](next-run-continues-the-last-one-after-a-guest-left.md)
 - [Old versions of NumPy and PyArrow were accepted, and crashed after the work was done](no-lower-bounds.md)
 - [With noisy or coarse ammeters, the share estimates of a quiet island parted](noisy-ammeters-part-the-estimates.md)
+- [A process went on running the old version of a module, if its package had native code](old-code-beside-native-code.md)
 - [A host that was restored from a snapshot was called `broken`, if a crash event had wiped its stores in between](old-disk-after-a-wiping-crash-is-called-broken.md)
 - [A replaced host's old disk put its stale stores over the final ones](old-disk-overwrites-the-final-stores.md)
 - [A part left from an earlier run, in which the machine had another index, voided the next run](old-guest-folder-voids-the-next-run.md)
+- [One step to nearly full load kept an island in a sag for 50 rounds](one-heavy-step-sags-without-a-cause.md)
 - [At a fixed pace, one wait of 11 rounds for a core made a run inconclusive](one-long-wait-at-a-fixed-pace.md)
 - [A pause of one round in a forgery switched `caught` off](one-round-gap-still-voids-a-forgers-duty.md)
 - [One round outside the assumptions switched `caught` off for a liar for good](one-round-outside-assumptions-voids-caught.md)
@@ -230,10 +272,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [With `verify --outside`, a gap of one round turned `broken` into `held`](outside-gap-of-one-round-excuses-agreement.md)
 - [An overload beside a large compromised converter was laid to the controllers](overload-beside-a-broken-sensor-has-no-cause.md)
 - [A bus table far past the limit was read whole before it was refused](oversize-table-memory.md)
+- [Some of the user's own modules were taken for libraries](own-modules-were-taken-for-libraries.md)
 - [A line that only a pandapower switch opens stayed closed](pandapower-switch-is-ignored.md)
 - [A Parquet profile with a column of bytes ended in a traceback](parquet-bytes-traceback.md)
 - [A Parquet column of durations was read as seconds, whatever its unit](parquet-duration-unit.md)
 - [A gap mark in a single-precision Parquet column became 100 kW of generation](parquet-float32-missing-ignored.md)
+- [A PART with some of the logs kept `gather` from restoring a store](part-with-logs-blocks-store-restore.md)
+- [A pause over a crash, both begun while the host was away, made the run inconclusive](pause-over-a-crash-at-a-rejoin-is-inconclusive.md)
 - [A plain `kill` of one controller ended the whole run](plain-kill-of-a-controller-ends-the-run.md)
 - [A policy's fields were missing from an attack's message, and from `previous` after a restart](plugin-fields-are-missing-from-some-messages.md)
 - [A plug-in that popped an option got it on one node, or on none](plugin-options-are-shared.md)
@@ -242,13 +287,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A path with `..` was looked for beside a link, not beside its target](program-path-through-symlink.md)
 - [While most converters were at a limit, an honest island swung by 4% for good](pv-at-night-makes-the-island-swing.md)
 - [A host that rejoined quickly was said to have run while it was dead](quick-rejoin-is-called-lost-rows.md)
+- [With long rounds, a host that rejoined at once made the run inconclusive](quick-rejoin-with-long-rounds-is-inconclusive.md)
 - [`range` was not judged for 60 rounds after the assumptions returned, and an estimate needed 30](range-rests-too-long-after-the-assumptions-return.md)
+- [Real packet loss between hosts gave a false `broken` for `caught`](real-packet-loss-gives-false-broken-caught.md)
 - [A refused host 0 left its `scenario.toml` behind, now and then](refused-host-0-leaves-its-scenario.md)
+- [In a live run, reinstating one of a liar's f + 1 accusers gave a false `broken` for `caught`](reinstated-accuser-gives-false-broken-caught-live.md)
 - [A healthy node was `faulty` for one more round after the liars beside it were reinstated](reinstated-liars-leave-a-self-doubt.md)
 - [Reinstating an honest accuser broke `caught`](reinstating-an-honest-accuser-breaks-caught.md)
 - [Reinstating one liar while its accomplice is down makes a sound run inconclusive](reinstating-one-liar-while-its-accomplice-is-down-exits-3.md)
 - [Reinstating the two liars beside a node broke `stale`](reinstating-two-spoofers-breaks-stale.md)
 - [After `gather --hosts`, a host said that it had rejoined, and ran no round](rejoin-after-gather-hosts-runs-no-round.md)
+- [A host that rejoined after a thousand injections missed its first rounds](rejoin-after-many-injections-is-inconclusive.md)
+- [One try to rejoin on a full disk ended the run on every host](rejoin-on-a-full-disk-ends-the-run.md)
 - [A host that rejoined on an outdated disk was judged as if it had kept everything](rejoin-on-an-old-disk-is-called-broken.md)
 - [A host that rejoined with another secret dropped its isolations](rejoin-with-another-secret-drops-isolations.md)
 - [With `step_s`, a repeated header of numbered buses was read as values](repeated-header-of-numbered-buses-is-a-step.md)
@@ -256,11 +306,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The folder of a replaced host that had run on overwrote the final stores](replaced-host-that-ran-on-overwrites-final-stores.md)
 - [A replacement that joined after a `stop` made `explain` say that the evidence does not stand](replacement-after-a-stop-makes-explain-cry-tampering.md)
 - [A replacement for host 0 gave two injected events one number](replacement-host-0-reuses-an-event-number.md)
+- [The controller under a replaying malware isolated its honest neighbors](replayer-isolates-its-honest-neighbors.md)
 - [The report called a stopped run of format 1 damaged](report-calls-a-stopped-old-run-damaged.md)
 - [A report was green over a failed gate, and showed zeros for a damaged run](report-hides-what-the-verdict-says.md)
 - [`report --figures` failed on a name with an emoji, and a narrow page lost its keys](report-labels-are-cut-badly.md)
 - [A long report drew an isolation before its hijack, and a peak in the wrong round](report-merges-rounds-into-falsehoods.md)
 - [Restarting a node that had been hijacked and reinstated by `inject` ended the run](restart-after-injected-reinstate-kills-the-run.md)
+- [A restart just after its plant's host had died gave a false `broken` for `durable`](restart-just-after-the-plant-stops-is-called-broken.md)
 - [A restart on a slow disk made the whole run inconclusive](restart-on-a-slow-disk-is-inconclusive.md)
 - [A restart that hung on its disk until the run's end was excused in silence](restart-that-never-ends-is-excused-in-silence.md)
 - [After one liar was reinstated, a restarted accomplice ran its attack twice](restarted-accomplice-lies-twice.md)
@@ -290,6 +342,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A second `gather` sealed a store that had been replaced by a later one](second-gather-vouches-for-a-replaced-store.md)
 - [A second `gather` sealed lost and altered stores into a new manifest](second-gather-vouches-for-lost-stores.md)
 - [A second hijack erased the plain lie of `spoof` with `spare`, and `caught` was called broken](second-hijack-erases-a-spoofs-plain-lie.md)
+- [A bus's generation vanished when its scenario was read again](second-reading-erases-generation.md)
 - [A second run on other hosts took over a running one](second-run-ousts-host-0-of-the-first.md)
 - [Beside `--policy`, an island's policy that was set by name was dropped](set-island-policy-by-name-is-dropped.md)
 - [`--set KEY=unset` with a misspelled key did nothing](set-unset-ignores-an-unknown-key.md)
@@ -298,7 +351,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A short crash whose kill came late lasted no round, and gave a false `broken`](short-crash-killed-late-gives-false-broken.md)
 - [A power loss could take all of a virtual run whose islands were short](short-islands-were-never-synced.md)
 - [Real syncs of 6 to 10 rounds gave a false `broken` on `caught`](short-slow-syncs-give-false-broken.md)
+- [A scheduled loss of a disk just before its host died gave a false `broken` for `durable`](short-wipe-in-a-hosts-last-moments-is-called-broken.md)
 - [The test of a closed terminal hung under `nohup`](sighup-test-hangs-under-nohup.md)
+- [A crash, kill or stop of a controller whose disk hung made the run inconclusive](signals-on-a-hung-disk-are-inconclusive.md)
 - [Slow code just after a freeze passed for the thaw](slow-code-passes-for-a-thaw.md)
 - [Behind a slow converter, a broken sensor was trusted for 100 rounds after each restart or pause](slow-converter-hides-a-broken-ammeter.md)
 - [Slow converters on a feeder no longer shared within 200 rounds](slow-converters-on-a-feeder-share-late.md)
@@ -306,13 +361,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A scheduled slow disk outlasted its delay while the pace rose](slow-disk-outlasts-its-delay-as-the-pace-rises.md)
 - [A steady delay between hosts broke `agreement`, and the controllers got the blame](slow-network-between-hosts-breaks-agreement.md)
 - [A program that needed 0.3 s to start made every restart of its node inconclusive](slow-starting-program-spoils-a-restart.md)
+- [With a fixed `--slowdown`, a slow way to the plant made a run inconclusive that should hold](slow-way-to-a-plant-at-a-fixed-pace-is-inconclusive.md)
 - [Six small faults around a run folder](small-faults-around-a-run-folder.md)
+- [Five small faults of a live run](small-faults-of-a-live-run.md)
 - [`compare` gave advice that it refused, and `--json` printed control characters](small-faults-of-compare.md)
 - [Very noisy voltmeters at a steep droop made the mean voltage swing](smoothed-voltmeters-make-the-mean-swing.md)
+- [The stores of a host's old snapshot kept those of its real disk out](snapshot-stores-shadow-the-real-disk.md)
+- [A unit that a heading spelled another way was passed over](spelled-units-in-headings-pass-unseen.md)
 - [A spike that a link's own delay took over 10 rounds was no measured fault](spike-on-a-slow-link-is-not-measured.md)
 - [An island that was cut into halves wandered out of its voltage limits](split-island-wanders-out-of-its-limits.md)
 - [`--ssh` with an open quote gave a traceback, and `~` in `--remote-python` was not expanded](ssh-options-with-a-quote-or-a-tilde.md)
 - [While its terminal took no output, a live run logged nothing](stalled-terminal-stops-the-log.md)
+- [`stealth` crashed a detector, or hardly lied to it](stealth-tries-its-lies-in-an-impossible-grid.md)
 - [With `step_s`, a row of gaps moved all later loads earlier](step-rows-gap-shifts.md)
 - [A `stop` in the round of an `inject` dropped the confirmed event](stop-drops-a-confirmed-event.md)
 - [With `--data`, `stop DIR` on a guest said that no run was going on](stop-on-a-guest-fails-with-data.md)
@@ -336,6 +396,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Six tables with one plain reading were refused](tables-that-the-release-read-are-refused.md)
 - [A test could skip in CI for want of a program](tests-could-skip-in-ci.md)
 - [Five tests hoped for a prompt machine or a free port](tests-hoped-for-a-prompt-machine.md)
+- [`fg`, a minute after the run's planned end, could give "the simulator failed"](thaw-after-the-end-is-a-simulator-failure.md)
 - [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
@@ -346,14 +407,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [With `step_s`, a title above a header of numbered buses was refused, and no key settled it](title-above-a-numbered-bus-is-refused.md)
 - [Two live tests passed by a hair, and could fail on a fast and quiet machine](two-live-tests-passed-by-a-hair.md)
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
-- [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
 - [A built-in policy ignored an option that it did not have](unknown-option-is-ignored.md)
 - [A time series as pandas saves it was refused](unnamed-time-index-is-refused.md)
 - [An unsafe grid was `inconclusive` if a plug-in had failed earlier on another island](unsafe-grid-struck-out-by-another-islands-failure.md)
+- [`gather --hosts` dropped the stores of a 0.2.0 host that had restarted](upgrade-drops-stores-of-a-restarted-host.md)
 - [The verdict said "policy screened" of a run in which every controller ran `trim`](verdict-names-a-policy-that-did-not-run.md)
 - [Beside converters at a limit, voltmeter steps parted the share estimates](voltmeter-steps-part-the-shares-beside-pv.md)
 - [Weak lines were missed beside a converter that is not free, and the controllers were blamed](weak-lines-are-missed-beside-a-converter-that-is-not-free.md)
 - [The number of workers ignored a CPU quota](workers-ignore-a-cpu-quota.md)
+- [A plug-in that waited by yielding its core passed for one that other programs kept from it](yielding-plug-in-passes-for-no-core.md)
 - [A load profile that was 0 throughout the run erased the generation of its bus](zero-load-profile-erases-generation.md)
