@@ -267,3 +267,10 @@ def test_a_forgery_of_one_round_is_marked_although_it_passes_the_gate():
 def test_such_a_forgery_is_marked_on_lossy_links_too():
     for seed in range(60):
         assert short_forgery(seed=seed, network={"loss": 0.2}).promises["caught"] != "broken"
+
+
+def test_a_node_that_was_outvoted_before_a_long_pause_is_not_faulty_after_it():
+    faults = [bias("w", "voltage", 0.03), bias("w", "current", -0.6)]
+    pause = {"at": 340, "until": 700, "do": "pause", "nodes": "w"}
+    events = [*(each | {"until": 350} for each in faults), pause]
+    assert attempt(island("awbcd", "wa wb ab bc cd", events, 720)).false_alarms == 0

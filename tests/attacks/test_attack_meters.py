@@ -63,6 +63,16 @@ def test_a_load_that_leaps_in_every_round_makes_no_meter_faulty(bus):
     assert metered(*leaps, rounds=400, ohm=0.15).false_alarms == 0
 
 
+@pytest.mark.parametrize(
+    "silence",
+    [{"do": "crash", "nodes": ["i/a"]}, {"do": "pause", "nodes": ["i/m"], "until": 600}],
+    ids=["its far end is down", "it is paused"],
+)
+def test_a_meter_that_is_mended_while_it_hears_nothing_is_trusted_again(silence):
+    trial = metered(broken("m", "bias", 0.025, until=350), silence | {"at": 330}, rounds=850)
+    assert (trial.failures, trial.false_alarms) == ([], 0)
+
+
 HIJACK = {"at": 250, "do": "hijack", "nodes": ["i/a"]}
 
 

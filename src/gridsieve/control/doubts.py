@@ -205,6 +205,8 @@ class Doubts:
 
     def doubts_itself(self) -> bool:
         """Two faults may cancel on the droop line, but not on the lines as well."""
+        if self._outvoted and self._sensors.round >= self._mine_until:  # as after a pause
+            self._take_stock(self._sensors.round)
         guessed = self._meter is not None and self._meter.fails()
         return self._sensors.faulty or self._outvoted or guessed
 

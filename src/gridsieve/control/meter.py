@@ -11,7 +11,13 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.control.ohm import drop_room, flows, ohm_room
-from gridsieve.control.params import FAULT_VOLTAGE, FREE_ROUNDS, NEVER, NEWS_VOLTAGE
+from gridsieve.control.params import (
+    FAULT_VOLTAGE,
+    FREE_ROUNDS,
+    NEVER,
+    NEWS_VOLTAGE,
+    READING_LIFE_ROUNDS,
+)
 from gridsieve.control.sensors import Sensors
 from gridsieve.control.site import Grid, Site
 
@@ -48,6 +54,7 @@ class End:
         self.leapt_at: i64 = NEVER
         self._blamed = False  # the meter, which alone had moved when they disagreed
         self._still_at: i64 = NEVER  # when the meter was last near the anchor, or borne out
+        self._followed_at: i64 = NEVER
         self._lasted = False
 
     def forget(self) -> None:
@@ -88,11 +95,18 @@ class End:
         return self._bore_out and self._move_from(self._newest, near, current) <= self._blur
 
     def follow(self, round: i64, near: float, current: float, borne_out: bool) -> bool:
-        """Take the meter's newest sample. True once a move for which it is blamed has lasted."""
-        if borne_out or self._move_from(self._anchor, near, current) <= _LEAST_MOVE:
+        """Take the meter's newest sample. True once a move for which it is blamed has lasted.
+
+        A silent far end cannot tell of a repair, so then the move must be seen to go on.
+        """
+        silent = round - self._newest.date > READING_LIFE_ROUNDS
+        back = self._move_from(self._anchor, near, current) <= _LEAST_MOVE
+        if borne_out or back or round - self._followed_at > _PASSING_ROUNDS:
             self._still_at = round
+        self._followed_at = round
+        self._blamed &= not (silent and back)
         lasts = self._blamed and round - self._still_at >= _PASSING_ROUNDS
-        self._lasted = lasts or (self._lasted and not borne_out)
+        self._lasted = lasts or (self._lasted and not (borne_out or silent))
         return self._lasted
 
     def _miss(self, pair: Pair) -> float:
