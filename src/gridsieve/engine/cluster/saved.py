@@ -64,6 +64,7 @@ class PartFile:
     def __init__(self, folder: Path) -> None:
         self.saved: Saved | None = None
         self._path = folder / sources.PART_FILE
+        self._synced: Saved | None = None
         try:
             self.saved = msgspec.json.decode(self._path.read_bytes(), type=Saved)
         except (FileNotFoundError, NotADirectoryError):
@@ -74,8 +75,10 @@ class PartFile:
     def change(self, **changes: Any) -> None:
         if self.saved is not None:
             self.saved = msgspec.structs.replace(self.saved, **changes)
+        if self.saved != self._synced:
             folders.make(self._path.parent)
             folders.replace(self._path, msgspec.json.encode(self.saved))
+            self._synced = self.saved
 
 
 class Past(NamedTuple):
