@@ -24,6 +24,29 @@ def test_no_frozen_setpoint_suits_both_ends_of_a_slow_write():
     assert held == also_held and stored != other
 
 
+def cut_off_with_a_write_out(lands):
+    """The node's status and setpoint in each round from then on, and what its disk is left with."""
+    rig = Rig().settle()
+    node, shown = rig["a"], []
+    node.disk.delay = 40
+    while node.write is None:
+        rig.run(1)
+    slow = node.write
+    rig.cut("ba ca da")
+    for _ in range(200):
+        node.disk.full = not (lands and node.write is slow)
+        rig.run(1)
+        shown.append((node.status, node.output.setpoint))
+    return shown, node.disk.setpoint
+
+
+def test_a_node_must_freeze_before_it_knows_which_setpoint_its_disk_will_keep():
+    """The worlds part in round 40. From round 20 on, ``hold`` allows it one setpoint in both."""
+    (shown, stored), (also_shown, other) = map(cut_off_with_a_write_out, (True, False))
+    assert shown == also_shown and stored != other
+    assert set(shown[20:]) == {("degraded", other)}
+
+
 def test_a_record_is_offered_to_a_full_disk_in_every_round():
     rig = Rig()
     rig.run(SETTLED)

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_rigs import ENDLESS, NAMES, scenario, stop_alone, wait_for
@@ -38,6 +39,9 @@ def slowly(self, **changes):
     change(self, **changes)
 PartFile.change = slowly
 """
+HUNG_SAVE = SLOW_SAVE.replace(
+    'time.sleep(os.path.exists("amiss"))', 'while os.path.exists("amiss"): time.sleep(0.01)'
+)
 SLOW_ORDERS = """
 from gridsieve.engine.cluster import channel, messages
 send = channel.Channel.send
@@ -156,6 +160,20 @@ def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
     for command in (first, *others):
         command.ends(0, 3)  # a log that is neither written nor sent may lose over 2 s
     assert scenarios.read_resolved(first.out / "scenario.toml").events == [event]
+
+
+def test_orders_do_not_wait_for_a_disk_that_hangs_if_another_host_has_them(three, amiss):
+    hosts = three(0, HUNG_SAVE)
+    amiss.touch()
+    with ThreadPoolExecutor() as pool:
+        try:
+            event = {"do": "load", "island": "isle-1", "scale": 1.1}
+            assert pool.submit(operator.inject, hosts[0].out, event).result(20).number == 0
+            end = pool.submit(operator.stop, hosts[0].out).result(20)
+        finally:
+            amiss.unlink()
+    hosts[0].ends(0)
+    assert hosts[0].summary["rounds_run"] == end
 
 
 def test_a_replacement_for_host_0_gives_no_number_twice(three, part, amiss):

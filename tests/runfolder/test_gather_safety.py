@@ -391,3 +391,14 @@ def test_a_users_folder_is_no_runs_for_the_names_in_it(shell, monkeypatch, file,
     said = shell(*command.format(hosts).split(), expect=2).stderr
     assert "not empty" in said or "another run" in said
     assert everything(shell.folder / "site") == before
+
+
+def test_a_users_copy_of_the_scenario_does_not_make_a_folder_the_runs(tmp_path):
+    site, part = tmp_path / "site", save(tmp_path / "part", host(0) + host(1))
+    site.mkdir()
+    (site / "scenario.toml").write_text(scenarios.dumps(SCENARIO))
+    (site / "report.html").write_text("mine")
+    with pytest.raises(InputError, match="not empty"):
+        gather(site, [part])
+    (site / "report.html").rename(site / "mine.html")
+    assert gather(site, [part]).complete

@@ -20,6 +20,7 @@ SCENARIO = ("scenario.toml", "profile-*.parquet")
 RECORDS = (*SCENARIO, "run.json", "keys.json", "state", *(f"{name}.parquet" for name in TABLES))
 LOGS = f"[0-9]*-[0-9]*-{'[0-9a-f]' * 8}.log"  # as ``Log`` gives them
 PART = "part.json"
+_KEPT = LOGS, PART, f"{folders.DRAFT}*", "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"  # in records
 VERDICT = ("summary.json", "report.html")
 _READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, "summary.json", "outside.toml")
 
@@ -37,9 +38,8 @@ def has_logs(folder: Path) -> bool:
 
 def has_foreign_records(folder: Path) -> bool:
     """Whether ``records`` holds what no run has put there. Users have folders of that name too."""
-    own = LOGS, PART, f"{folders.DRAFT}*"
-    entries = folder.glob(f"{FOLDER}/*")
-    return (folder / FOLDER).is_file() or any(not matches(path.name, own) for path in entries)
+    files = (path for path in folder.glob(f"{FOLDER}/**/*") if not path.is_dir())
+    return (folder / FOLDER).is_file() or any(not any(map(one.match, _KEPT)) for one in files)
 
 
 def require_plain(folder: Path) -> None:

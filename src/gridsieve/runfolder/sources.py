@@ -148,12 +148,20 @@ def _check_unnamed(folder: Path, found: Sources) -> None:
     elif "scenario.toml" in held:
         if not _is_of_these_logs(folder, found):
             raise InputError(f"{folder}: this is the folder of another run than those logs are of")
-    else:
-        of_hosts = any(one.parent == folder for one in found.folders[1:])
-        in_the_way = (*names.RECORDS, *names.VERDICT, names.MANIFEST) if of_hosts else ("*",)
-        foreign = names.has_foreign_records(folder)
-        if foreign or any(names.matches(name, in_the_way) for name in held - {FOLDER}):
-            raise folders.taken(folder)
+        if not (
+            is_run or saved_keys(folder).nodes
+        ):  # it may be the user's own copy of the scenario
+            _require_room(folder, held - {path.name for path in manifest.scenario_files(folder)})
+    elif any(one.parent == folder for one in found.folders[1:]):
+        _require_room(folder, held)
+    elif held - {FOLDER} or names.has_foreign_records(folder):
+        raise folders.taken(folder)
+
+
+def _require_room(folder: Path, held: set[str]) -> None:
+    written = (*names.RECORDS, *names.VERDICT, names.MANIFEST)
+    if names.has_foreign_records(folder) or any(names.matches(name, written) for name in held):
+        raise folders.taken(folder)
 
 
 def _is_of_these_logs(folder: Path, found: Sources) -> bool:

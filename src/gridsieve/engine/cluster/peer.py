@@ -284,19 +284,26 @@ class Cluster(Peers):
                 )
             self._has_every_event = not unheard
         injected = self._dispatcher.inject(table)
-        self._keep_orders(ASKING_S, OSError)  # host 0 takes events also while it is alone
+        if not self._keep_orders(ASKING_S, OSError) and (error := self._save()):
+            raise InputError(f"host 0 has the event, but cannot save it: {error.strerror}")
         return injected
 
     def _keep_orders(self, wait_s: float, excuse: type[OSError]) -> bool:
-        """Before any is confirmed, sync them here. Returns whether they would outlast this disk."""
-        orders = self._dispatcher.orders
-        if error := self._save():
-            raise InputError(f"this host has the order, but cannot save it: {error.strerror}")
-        return self._relay.has_passed_on(orders, wait_s, excuse)
+        """Wait for this disk and another host to have them. Returns whether such a host does.
+
+        No host is waited for once each has failed with the ``excuse``.
+        """
+        deadline, saving = time.monotonic() + wait_s, self._save_soon()
+        passed = self._relay.has_passed_on(self._dispatcher.orders, wait_s, excuse)
+        saving.join(max(0.0, deadline - time.monotonic()))
+        return passed
 
     def confirm_stop(self) -> None:
         """Only a host itself can say that it takes no part: a firewall too refuses connections."""
-        if self._dispatcher.orders.stop and not self._keep_orders(_CONFIRMING_S, Refusal):
+        stop = self._dispatcher.orders.stop
+        if stop and not (
+            self._keep_orders(_CONFIRMING_S, Refusal) or self._relay.all_fail(Refusal)
+        ):
             raise InputError(
                 "this host stops, but no other has answered. It tells them if they answer within "
                 "--wait. Else give `gridsieve stop` on one that still runs"
@@ -401,8 +408,10 @@ class Cluster(Peers):
             return Done()
         return Refused(f"{self._hosts.label(self._part.host)} holds no roll call")
 
-    def _save_soon(self) -> None:
-        Thread(target=self._save, daemon=True).start()
+    def _save_soon(self) -> Thread:
+        saving = Thread(target=self._save, daemon=True)
+        saving.start()
+        return saving
 
     def _save(self, **changes: bool) -> OSError | None:
         with self._saving:

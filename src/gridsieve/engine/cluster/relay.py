@@ -40,15 +40,19 @@ class Relay:
             return [host for host, told in self._told.items() if told is None]
 
     def has_passed_on(self, orders: Orders, wait_s: float, excuse: type[OSError]) -> bool:
-        """Whether another host has these, so that they outlast this one; or all have an excuse."""
+        """Whether another host has these, so that they outlast this one."""
 
         def passed() -> bool:
-            told = any(known and known.covers(orders) for known in self._told.values())
-            troubles = map(self._troubles.get, self._others)
-            return told or all(trouble and issubclass(trouble, excuse) for trouble in troubles)
+            return any(known and known.covers(orders) for known in self._told.values())
 
         with self._changed:
-            return self._changed.wait_for(passed, wait_s)
+            self._changed.wait_for(lambda: passed() or self.all_fail(excuse), wait_s)
+            return passed()
+
+    def all_fail(self, how: type[OSError]) -> bool:
+        """Whether the last try with each of the other hosts ended so."""
+        troubles = map(self._troubles.get, self._others)
+        return all(trouble and issubclass(trouble, how) for trouble in troubles)
 
     def close(self) -> None:
         with self._changed:

@@ -31,7 +31,7 @@ class Dispatcher:
 
     def __init__(self, scenario: Scenario) -> None:
         self.orders = Orders()
-        self.listeners: list[Callable[[bool], None]] = []
+        self.listeners: list[Callable[[bool], object]] = []
         self._scenario = scenario  # with the events that have been obeyed
         self._obeyed = 0
         self._unlogged: list[tuple[Injected, list[Observation]]] = []  # with the hijacks it ended
