@@ -55,3 +55,13 @@ too few runs to give a rate.
 The check itself raised five false alarms. It expected a liar to be isolated after its reinstatement,
 and a reinstated node to keep what its malware had signed. It counted hijacks as liars, took a slow
 sync of 6 rounds for a fault, and took a command that arrived after a partition for a move.
+
+## As strict as the judge
+
+It had timed only unbroken deadlines on a sound disk, given `range` a flat grace, and excused a slow disk for a whole write after its end. It now keeps the manual's bounds, and reads from the rows when that write landed.
+
+| runs | disagreements with the judge |
+|---|---|
+| 832 stored ones, fuzzed and its own, and 300 that leave the assumptions and return | None on a promise. Its checks of the plant did not know long lags or sensor steps, and it let every spike end the quiet. The judge counted rounds with no node running as judged. |
+| 800 fresh ones from seed 24400000 | None. Both call one `broken`, for a share beside a full disk. |
+| 100 with each baseline, and 40 live | None. |

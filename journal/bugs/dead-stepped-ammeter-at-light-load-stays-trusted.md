@@ -5,6 +5,6 @@
 A healthy ammeter with such steps reads 0 for good, so only the droop line can show the fault. That test allowed every converter the step of the island's smallest, which in shares is the coarsest.
 Each now has its own. The test is `test_a_large_converters_dead_ammeter_does_not_hide_in_a_small_ones_steps`.
 
-What is left is a share within about `voltage_noise / droop` of what a healthy sensor could hide. `caught` counts from that very edge, and the test must allow for the noise of its mean.
+What is left is a share within about `voltage_noise / droop` of what a healthy sensor could hide. `caught` allows 0.85 of that for the noise of a mean, and the controller's test needs 1.06.
 I tried 3 deviations in place of 6. Of ten seeds, three were still late, where five had been, and healthy sensors at the data sheet's edge would then fail about once in a thousand means.
 The xfail is `test_a_dead_ammeter_in_coarse_steps_is_marked_in_time_at_a_light_load`.

@@ -175,7 +175,8 @@ def test_healthy_coarse_sensors_can_be_as_far_off_the_droop_line_as_a_broken_amm
     assert run.judge().false_alarms == 0
 
 
-def test_a_voltmeters_error_can_hide_a_dead_ammeter_up_to_the_judges_bound(tmp_path):
+@pytest.mark.parametrize("noise", [0, 0.0005])
+def test_a_voltmeters_error_can_hide_a_dead_ammeter_up_to_the_judges_bound(tmp_path, noise):
     """The lines carry nothing, so no move of the setpoint would change the share."""
     sensors = {"resolution_a": 1.0, "resolution_v": 1e-4, "current_noise": 0, "voltage_noise": 0}
     amperes, droop, error = 50_000 / 380, 0.05, 0.001
@@ -185,21 +186,22 @@ def test_a_voltmeters_error_can_hide_a_dead_ammeter_up_to_the_judges_bound(tmp_p
         isle["buses"] = [{"name": str(at), "rating_kw": 50} for at in range(4)]
         isle["buses"][2]["load_a"] = share * amperes
         isle["lines"] = [line | {"ohm": 1e6} for line in isle["lines"]]
-        return world(tmp_path / name, *events, isle=isle, sensors=sensors, rounds=120)
+        return world(tmp_path / name, *events, isle=isle, sensors=sensors, rounds=400)
 
     first = loaded("idle", 0).read("plant").query("node == 'i/2'").iloc[0]
     gain, half_a_step = first.sensed_voltage / first.voltage, 0.49 / amperes
     hidden = 0.98 * (gain - 1 + error) / droop  # the other voltmeter is all but as low as may be
+    sensors["voltage_noise"] = noise
     low = event(0, "sensor", "i/2", sensor="voltage", fault="bias", size=-gain * droop * hidden)
     healthy = loaded("healthy", half_a_step, low)
     plant = healthy.read("plant")
-    assert (plant.sensed_voltage / plant.voltage - 1).abs().max() < error
+    assert (plant.sensed_voltage / plant.voltage - 1).abs().max() < error + 4 * noise
 
     dead = event(0, "sensor", "i/2", sensor="current", fault="dead")
     unnoticed = loaded("unnoticed", half_a_step + hidden, dead)
-    assert alike_until(healthy, unnoticed, 2) == 120
+    assert alike_until(healthy, unnoticed, 2) == 400
     holds(unnoticed)
-    noticeable = loaded("noticeable", half_a_step + hidden + 0.002, dead)
+    noticeable = loaded("noticeable", half_a_step + hidden + 0.002 + 1.4 * noise / droop, dead)
     noticeable.write("verdicts", noticeable.read("verdicts").query("verdict != 'faulty'"))
     fails(noticeable, "caught", "rounds until a sensor is faulty")
 

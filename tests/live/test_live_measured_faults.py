@@ -10,7 +10,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.history import Incarnation
 from gridsieve.runfolder.measured import measure
-from gridsieve.runfolder.segment import Host, Observation
+from gridsieve.runfolder.segment import Host, Observation, Start
 from gridsieve.runfolder.series import Gaps
 
 ROUNDS = 1000
@@ -27,7 +27,7 @@ def derive(*lives, events=(), injected=(), **gaps):
     lives += tuple(life(host) for host in {0, 1} - {own.host for own in lives})
     history = SimpleNamespace(
         rounds=ROUNDS,
-        start=SimpleNamespace(hosts=HOSTS),
+        start=Start(engine="live", hosts=HOSTS),
         injected=dict.fromkeys(injected),
         late={},
         incarnations={(own.host, own.first_round): own for own in lives},

@@ -111,7 +111,8 @@ def looks_idle(isle: Island, j: int) -> np.ndarray | bool:
     half = isle.grid.steps(sheet)[1][j] / 2
     share = isle.column["share"][:, j]
     error = window(isle.column["sensed_voltage"][:, j] - isle.column["voltage"][:, j], 49).mean()
-    shown = abs(share - error[0].to_numpy() / droop) - sheet["voltage_error"] / droop
+    hidden = sheet["voltage_error"] + 6 * sheet["voltage_noise"] / 50**0.5
+    shown = abs(share - error[0].to_numpy() / droop) - hidden / droop
     return (sheet["current_noise"] <= half) & (np.minimum(abs(share), shown) <= half)
 
 

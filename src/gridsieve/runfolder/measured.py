@@ -242,7 +242,7 @@ class _Host:
 class _Run:
     def __init__(self, scenario: Scenario, history: History, gaps: Gaps) -> None:
         self.failures: dict[str, tuple[int, str]] = {}  # by island
-        self._scenario = scenario
+        self._scenario, self._start = scenario, history.start
         self._gaps = gaps
         self._rounds = history.rounds
         placed = history.start.hosts if history.start else []
@@ -344,9 +344,7 @@ class _Run:
 
     def _was_heard(self, sender: int, span: slice) -> bool:
         """Whether any host may have heard this one in these rounds."""
-        peers = [
-            host for host in self.hosts if any(one.peer == sender for one in host.seen["missed"])
-        ]
+        peers = [self.hosts[peer] for peer in self._start.peers(sender)] if self._start else []
         for peer in peers:
             told = ~_widened(~peer.logged, _UNTOLD_ROUNDS, 0)
             told[-_UNTOLD_ROUNDS:] = False

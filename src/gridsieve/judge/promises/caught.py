@@ -27,6 +27,7 @@ from gridsieve.scenario.model import Event
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
 _PER_DROOP_ERROR = 3  # what the size for a current sensor grows by
+_UNLUCKY_SIGMAS = 6  # a mean is further off about once in a billion
 _NO_OPTION = (("late", 0), ("relay", True))
 
 
@@ -183,7 +184,10 @@ class Caught(Check):
         steady = np.convolve(error, np.ones(PHYSICS))[: len(error)]
         steady /= np.minimum(chunk.rounds + 1, PHYSICS)
         share, droop = chunk.share[:, node], case.island.droop
-        shown = np.abs(share - steady / droop) - sensors.voltage_error / droop
+        hidden = sensors.voltage_error + _UNLUCKY_SIGMAS * sensors.voltage_noise / math.sqrt(
+            PHYSICS
+        )
+        shown = np.abs(share - steady / droop) - hidden / droop
         result: Array = np.minimum(np.abs(share), shown) <= step / 2
         return result
 
