@@ -417,3 +417,31 @@ def test_datagrams_without_the_links_key_cost_one_signature_check_a_round():
     _shared.cache_clear()
     rig.run(1)
     assert 0 < _shared.cache_info().misses < 10
+
+
+def test_a_neighbors_bad_signatures_cost_one_check_until_it_has_a_new_key():
+    rig = Rig(4, "ab bc cd").settle()
+
+    def forge(packet):
+        carrying(random.Random(rig.round).randbytes(64) + true[64:])(packet)
+
+    true = sign_isolation(old_keyring(rig, "d"), 2, 1, "so", [])
+    rig.lie("ab", forge)
+    checked = rig.run(50)["b"].controller.isolation
+    assert checked.forgeries == 1
+    rig.mend()
+    rig.hand(rig.order("a"), "abcd")
+    rig.run(10).lie("ab", carrying(true))
+    rig.run(3)
+    assert [each.reason for each in checked.records.values() if not each.is_order] == ["so"]
+
+
+def test_pieces_of_two_records_that_an_honest_neighbor_mixes_are_no_forgery():
+    """A liar can give two records the same start, by which their pieces are told apart."""
+    rig = Rig(4, "ab bc cd").settle()
+    one, other = (
+        sign_isolation(old_keyring(rig, "c"), k, 1, "so", [bytes([k]) * 500]) for k in (1, 3)
+    )
+    isolation = rig["a"].controller.isolation
+    assert not isolation.hear(one[:384] + other[384:])
+    assert isolation.forgeries == 0

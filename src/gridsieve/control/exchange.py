@@ -97,6 +97,7 @@ class Peer:
         self.offers: dict[int, Offer] = {}  # by topic
         self.pages: list[bytes] = []
         self.unfinished: dict[bytes, list[bytes]] = {}
+        self.forged_under = b""  # the link's key when it handed over a bad signature
         self._ends = me, index
 
     def refresh(self, records: dict[int, Record], link_key: bytes) -> None:
@@ -188,7 +189,7 @@ class Exchange:
                     offer.their_rank = offer.rank
         if len(data) > 0 and first_in_round:
             try:
-                self._read(peer, data)
+                self._read(peer, self._keyring.links[slot], data)
             except struct.error:
                 return
 
@@ -283,17 +284,22 @@ class Exchange:
             for peer, link_key in zip(self._peers, self._keyring.links, strict=True):
                 peer.refresh(self._isolation.records, link_key)
 
-    def _read(self, peer: Peer, data: bytes) -> None:
+    def _read(self, peer: Peer, link_key: bytes, data: bytes) -> None:
+        """An honest node passes on only what it has checked. So after one bad signature nothing
+        more is taken from the neighbor, until an order gives one of the two a new key."""
         first, last, count = _PAGE.unpack_from(data)
         at: int = _PAGE.size + count * _ENTRY.size
         listed: dict[int, int] = dict(_ENTRY.iter_unpack(data[_PAGE.size : at]))
         for _ in range(_PIECES_PER_DATAGRAM):
-            if at >= len(data):
+            if at >= len(data) or peer.forged_under == link_key:
                 break
             label, number, pieces, length = _PIECE.unpack_from(data, at)
             at += _PIECE.size + length
             if number < pieces <= _MOST_PIECES and length <= _PIECE_BYTES:
+                forgeries = self._isolation.forgeries
                 self._assemble(peer, label + bytes([pieces]), number, data[at - length : at])
+                if self._isolation.forgeries != forgeries:
+                    peer.forged_under = link_key
         self._refresh()
         peer.compare(first, last, listed)
 

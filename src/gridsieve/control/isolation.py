@@ -31,6 +31,7 @@ class Isolation:
         self.excluded = [False] * size  # more than f of its neighbors have isolated it
         self.crowded = [False] * size  # it has isolated more than f, as no healthy node need
         self.version: i64 = 0  # grows whenever any of these may have changed
+        self.forgeries: i64 = 0  # the records that it has heard with a bad signature
         self._site = site
         self._keyring = keyring
         self.rekeyed: list[int] = []
@@ -63,7 +64,10 @@ class Isolation:
             record = Record(signed)
         except Malformed:
             return False
-        if not self._is_news(record) or not self._is_authentic(record):
+        if not self._is_news(record):
+            return False
+        if not self._is_authentic(record):
+            self.forgeries += 1
             return False
         me = self._site.index
         near = record.accuser == me or record.accuser in self._site.neighbors
