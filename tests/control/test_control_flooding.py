@@ -11,7 +11,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gridsieve.control import seal
-from gridsieve.control.packet import encode_packet
+from gridsieve.control.packet import Packet, encode_packet
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
     FLOOD_ROUNDS,
@@ -239,6 +239,46 @@ def test_a_datagram_carries_as_many_pairs_as_fit():
         rig.lie(name + "a", lambda packet, pair=pair: setattr(packet, "readings", pair))
     origins = [reading.origin for reading in rig.run(2).packet("af").readings]
     assert [origins.count(NAMES.index(name)) for name in "bcd"] == [2, 2, 2]
+
+
+def two_at_a_time(flooding, round, sender):
+    """The origins in the next datagram of the last link, which records all but fill."""
+    packet = Packet(sender.message)
+    packet.records = bytes(1200)
+    flooding.fill(round, len(sender.site.neighbors) - 1, packet)
+    return "".join(NAMES[reading.origin] for reading in packet.readings)
+
+
+def take(rig, flooding, names, ahead):
+    packet = rig.packet("ba")
+    for name in names:
+        packet.readings = [rig.reading(name, rig.round, 1.0, 0.5, ahead=ahead)]
+        flooding.take_readings(rig.round, 0, packet)
+        flooding.check_some(rig.round)
+
+
+@pytest.fixture
+def hub():
+    rig = Rig(9, " ".join("a" + name for name in "bcdefghi")).run(230)
+    assert not rig.packet("ai").readings
+    return rig, rig["a"].controller.links.flooding
+
+
+def test_on_a_full_link_a_newer_reading_takes_the_place_of_the_one_that_waits(hub):
+    rig, flooding = hub
+    take(rig, flooding, "cdefgh", TURNS_AHEAD - 1)
+    take(rig, flooding, "c", TURNS_AHEAD)
+    sent = [two_at_a_time(flooding, rig.round + k, rig["a"].controller) for k in range(3)]
+    assert sent == ["cd", "ef", "gh"]
+
+
+def test_on_a_full_link_news_goes_ahead_of_what_is_sent_again(hub):
+    rig, flooding = hub
+    take(rig, flooding, "defgh", TURNS_AHEAD)
+    sent = [two_at_a_time(flooding, rig.round + k, rig["a"].controller) for k in range(4)]
+    take(rig, flooding, "c", TURNS_AHEAD)
+    sent.append(two_at_a_time(flooding, rig.round + 4, rig["a"].controller))
+    assert sent == ["de", "fg", "h", "de", "cf"]
 
 
 def test_a_flood_of_forgeries_costs_the_checks_of_one_datagram():

@@ -5,7 +5,8 @@ its entry until the next. Both are passed on, a third is dropped unchecked, and 
 So whatever order readings come in, connected nodes end with the same board.
 
 Each change gets the next number in a log. A datagram covers a stretch of that log, and one receipt
-on each link says how much of it the neighbor has without a gap.
+on each link says how much of it the neighbor has without a gap. What a link has never carried goes
+ahead of that stretch, in the order in which its origins first had news.
 """
 
 from typing import Final, final
@@ -42,6 +43,7 @@ class Origin:
         self.second: Reading | None = None  # a second reading for the standing one's turn
         self.number: i64 = 0  # its place in the log
         self.holders: i64 = _NOBODY  # those known to have what stands
+        self.unsent: i64 = _NOBODY  # those for whom it waits in ``Receipts.news``
         self.unchecked: Reading | None = None
         self.relays: i64 = _NOBODY  # those who handed that in
 
@@ -57,6 +59,7 @@ class Receipts:
         self.sent: i64 = 0
         self.drained = True  # the last datagram reached the end of the log
         self.progress_at: i64 = 0
+        self.news: list[Origin] = []  # with a reading that this link has yet to carry
 
 
 @final
@@ -184,20 +187,14 @@ class Flooding:
         if overdue or link.acknowledged >= link.sent:
             link.sent, link.progress_at = link.acknowledged, round
         packet.echo, packet.received, packet.after = link.incarnation, link.received, link.sent
-        log, neighbor = self._log, self._neighbors[slot]
+        log, news = self._log, link.news
+        while news and self._put(news[0], slot, packet):
+            news.pop(0).unsent &= ~(1 << slot)
         at: i64 = len(log)
         while at > 0 and log[at - 1].number > link.sent:
             at -= 1
-        while at < len(log):
-            origin = log[at]
-            reading, second = self.standing[origin.index], origin.second
-            if reading is not None and origin.index != neighbor and not origin.holders >> slot & 1:
-                if not packet.has_room_for(1 if second is None else 2):
-                    break
-                packet.readings.append(reading)
-                if second is not None:
-                    packet.readings.append(second)
-            link.sent = origin.number
+        while at < len(log) and self._put(log[at], slot, packet):
+            link.sent = log[at].number
             at += 1
         link.drained = at == len(log)
         packet.upto = link.sent
@@ -216,10 +213,23 @@ class Flooding:
                 drops = with_drop(drops, place, line.resistance * current, flows(grid, current))
         return drops
 
+    def _put(self, origin: Origin, slot: i64, packet: Packet) -> bool:
+        """Add what the neighbor may lack of this origin. False if there is no room for it."""
+        reading, second = self.standing[origin.index], origin.second
+        lacks = origin.index != self._neighbors[slot] and not origin.holders >> slot & 1
+        if reading is not None and lacks and reading not in packet.readings:
+            if not packet.has_room_for(1 if second is None else 2):
+                return False
+            packet.readings.append(reading)
+            if second is not None:
+                packet.readings.append(second)
+        return True
+
     def _start_over(self, slot: i64, incarnation: i64) -> None:
         self._receipts[slot] = Receipts(incarnation)
         for origin in self._origins:
             origin.holders &= ~(1 << slot)
+            origin.unsent &= ~(1 << slot)
 
     def _offer(self, round: i64, slot: i64, reading: Reading) -> None:
         """Queue a reading for its check, if it is news."""
@@ -279,6 +289,10 @@ class Flooding:
             self._log.pop(self._place_in_log(origin))
         self._log.append(origin)
         self._last_number = origin.number = self._last_number + 1
+        for slot in range(i64(len(self._receipts))):
+            if not origin.unsent >> slot & 1:
+                origin.unsent |= 1 << slot
+                self._receipts[slot].news.append(origin)
 
     def _place_in_log(self, origin: Origin) -> i64:
         """``list.index`` would fetch each one that it passes, to compare it."""
