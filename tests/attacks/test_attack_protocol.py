@@ -196,14 +196,10 @@ def test_liars_cannot_swing_each_others_converters_faster_than_the_filter_follow
     assert trial.outside == []
 
 
-# Known misses. The journal says why each is not mended.
-
-
 def miss(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@miss("a hijacked node that is down still signs, through an accomplice that has its key")
 def test_the_keys_of_liars_that_are_down_make_no_majority():
     down = {"at": 120, "do": "crash", "nodes": "ab"}
     events = [hijack("L", 100, "Heir"), hijack("ab", 100, "Leak"), down, hijack("e", 150, "Leak")]
@@ -215,10 +211,7 @@ def test_a_bus_recovers_in_time_from_a_great_step_beside_a_crashed_controller():
     unbroken(island("wLabc", "wa ab bc aL", [{"at": 250, "do": "crash", "nodes": "L"}, step], 500))
 
 
-OUTLASTS = miss("a false reading counts for 130 rounds, though its sensor is mended")
-
-
-@pytest.mark.parametrize(("at", "seed"), [pytest.param(300, 1, marks=OUTLASTS), (346, 17)])
+@pytest.mark.parametrize(("at", "seed"), [(300, 1), (346, 17)])
 def test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority(at, seed):
     fault = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.005}
     events = [

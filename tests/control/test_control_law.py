@@ -6,15 +6,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 from control_rig import Rig
-from hypothesis import assume, given
+from hypothesis import given
 from hypothesis import strategies as st
 from librt.vecs import vec
 
 import gridsieve
 from docs import generate
 from gridsieve.control import params
-from gridsieve.control.board import Board
-from gridsieve.control.consensus import Estimator, Hull, average
+from gridsieve.control.consensus import average
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.reading import drop_at, with_drop
 from gridsieve.control.secondary import filtered, wanted_move
@@ -52,78 +51,6 @@ def site():
     return Rig(7)["a"].site
 
 
-@given(st.lists(st.floats(0.9, 1.1), min_size=1, max_size=4), st.lists(VALUES, max_size=3))
-def test_whatever_a_minority_posts_the_safe_share_stays_within_the_healthy(site, healthy, lies):
-    board, round = Board(site), params.RANGE_WINDOW_ROUNDS  # nobody is awaited any more
-    for node, value in enumerate(healthy + lies):
-        board.post(node, round, value, value, 0, 1.0, 0.5)
-    board.refresh(round)
-    assert board.low_share >= min(healthy) and board.high_share <= max(healthy)
-    if len(healthy) == 4:
-        assert min(healthy) <= board.low_voltage <= board.high_voltage <= max(healthy)
-
-
-@given(st.lists(st.floats(0.9, 1.1), min_size=4, max_size=4), st.lists(VALUES, max_size=3))
-def test_nor_does_the_safe_voltage_leave_them_while_nodes_are_awaited(site, healthy, lies):
-    board = Board(site)
-    for node, value in enumerate(healthy + lies):
-        board.post(node, 0, value, value, 0, 1.0, 0.5)
-    board.refresh(0)
-    assert board.low_voltage >= min(healthy) and board.high_voltage <= max(healthy)
-
-
-def test_at_the_start_a_liar_that_is_heard_first_draws_no_voltage_toward_nominal(site):
-    board = Board(site)
-    board.post(site.index, 0, 0.96, 0.5, 0, 0.96, 0.5)
-    board.post(site.neighbors[0], 0, 1.04, 0.5, 0, 0.96, 0.5)
-    board.refresh(0)
-    assert board.high_voltage <= 0.96
-
-
-@given(st.data(), st.lists(st.sampled_from([None, 0.2, 0.5, 0.8]), min_size=7, max_size=7))
-def test_the_links_vouch_for_no_share_beyond_the_healthy(site, data, shares):
-    """Any nodes may be missing, and any liars inside the assumptions may be known or not."""
-    grid, board = site.grid, Board(site)
-    liars = data.draw(
-        st.sets(st.sampled_from([k for k in range(7) if k != site.index]), max_size=3)
-    )
-    assume(all(len(liars & {*grid.links[k]}) <= grid.f for k in range(7) if k not in liars))
-    shares[site.index] = 0.5
-    healthy = [share for k, share in enumerate(shares) if k not in liars and share is not None]
-    for node, share in enumerate(shares):
-        if node in liars:
-            share = data.draw(st.sampled_from([None, -1.0, 2.0]))
-            board.note_standing(node, False, False, data.draw(st.booleans()))
-        if share is not None:
-            board.post(node, 0, 1.0, share, 0, 1.0, 0.5)
-    board.refresh(0)
-    assert board.vouched_low() >= min(healthy) and board.vouched_high() <= max(healthy)
-
-
-def test_more_than_f_neighbors_vouch_for_a_share_that_counting_cannot(site):
-    board = Board(site)
-    board.post(site.index, 0, 1.0, 0.9, 0, 1.0, 0.9)
-    for node in site.neighbors[: site.grid.f + 1]:
-        board.post(node, 0, 1.0, 0.4, 0, 1.0, 0.9)
-    board.refresh(0)
-    assert board.vouched_low() == 0.4 < board.low_share
-
-
-def test_what_the_links_vouch_for_is_reported_only_after_a_readings_life(site):
-    board, estimator, message = Board(site), Estimator(site.grid), Message(site.index)
-    message.voltage, message.share, start = 1.0, 0.9, params.RANGE_WINDOW_ROUNDS
-    for round in range(2 * start):
-        board.post(site.index, round, 1.0, 0.9, 0, 1.0, 0.9)
-        for node in site.neighbors[: site.grid.f + 1]:
-            board.post(node, round, 1.0, 0.9 if round < start else 0.4, 0, 1.0, 0.9)
-        board.refresh(round)
-        message.round = round
-        estimator.fill(board, message)
-        if round < start + params.READING_LIFE_ROUNDS:
-            assert message.low_share == 0.9
-    assert message.low_share == 0.4
-
-
 @pytest.mark.parametrize(
     ("mean", "own", "flags", "way"),
     [
@@ -140,16 +67,6 @@ def test_a_minority_answers_only_a_mean_near_the_limits_that_its_own_bus_bears_o
     message = Message(0)
     message.est_voltage, message.voltage, message.flags, message.lift = mean, own, flags, 0.0
     assert np.sign(wanted_move(site.grid, message, 0.0)) == way
-
-
-def test_a_safe_interval_is_forgotten_in_time_however_many_rounds_are_skipped():
-    memory = params.SAFE_BLOCKS * params.BLOCK_ROUNDS
-    for stride in (1, 7, memory, 1000):
-        hull = Hull()
-        hull.widen(0, -5.0, 5.0)
-        for round in range(stride, memory + stride + 1, stride):
-            hull.widen(round, 0.0, 1.0)
-            assert (hull.low, hull.high) == ((-5, 5) if round < memory else (0, 1))
 
 
 @given(st.floats(-0.25, 0.25), st.floats(-0.25, 0.25), st.integers(0, 4))

@@ -15,23 +15,19 @@ from gridsieve.control.board import Board
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.overload import Overload
 from gridsieve.control.params import (
-    BLOCK_ROUNDS,
     EASE_PER_ROUND,
-    FLOOD_BLOCKS,
     INPUT_WEIGHT,
-    LARGEST,
-    LIFE_BLOCKS,
     MARGIN,
     NEVER,
     OFFSET_PER_ROUND,
     REACH_SHARE,
-    SAFE_BLOCKS,
     SAG_VOLTAGE,
     between,
     clip,
 )
 from gridsieve.control.secondary import is_limited, most_share
 from gridsieve.control.site import Grid
+from gridsieve.control.vouching import HIGH, LOW
 
 _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
 
@@ -53,60 +49,21 @@ def average(
 
 
 @final
-class Hull:
-    """The least and the greatest of the ends that it was given in the last few blocks of rounds."""
-
-    def __init__(self, blocks: i64 = SAFE_BLOCKS) -> None:
-        self._blocks = blocks
-        self.low = LARGEST
-        self.high = -LARGEST
-        self._lows = vec[float]([LARGEST] * blocks)
-        self._highs = vec[float]([-LARGEST] * blocks)
-        self._block: i64 = NEVER
-
-    def widen(self, round: i64, low: float, high: float) -> None:
-        block = round // BLOCK_ROUNDS
-        if block != self._block:
-            self._drop_old(block)
-        at = block % self._blocks
-        self._lows[at], self._highs[at] = min(self._lows[at], low), max(self._highs[at], high)
-        self.low, self.high = min(self.low, low), max(self.high, high)
-
-    def _drop_old(self, block: i64) -> None:
-        for new in range(max(self._block, block - self._blocks) + 1, block + 1):
-            self._lows[new % self._blocks], self._highs[new % self._blocks] = LARGEST, -LARGEST
-        self._block, self.low, self.high = block, LARGEST, -LARGEST
-        for at in range(self._blocks):
-            self.low, self.high = min(self.low, self._lows[at]), max(self.high, self._highs[at])
-
-
-@final
 class Estimator:
-    """Turns the board's figures into a message's inputs and bounds."""
+    """Turns the board's figures into a message's inputs, and the room for its steering."""
 
     def __init__(self, grid: Grid) -> None:
         self._grid = grid
         self._round: i64 = NEVER
         # The board's figures, eased.
         self._mean_offset = self._lasting_gap = self._aim_gap = self._lift = 0.0
-        self._low_voltage = self._high_voltage = 1.0
         self._overload = Overload(grid)
-        # What has been safe of late.
-        self._voltages, self._shares = Hull(), Hull()
-        self._reinstated: i64 = 0
-        self._unsure = Hull(LIFE_BLOCKS)  # what the shares' safe interval has left out of late
-        self._stood = Hull(FLOOD_BLOCKS)  # the same for the voltages
 
     def fill(self, board: Board, message: Message) -> None:
         """The message's inputs come as the node's sample, with less of its noise."""
-        voltage, share, round = message.voltage, message.share, message.round
-        ease = EASE_PER_ROUND
-        if self._round == NEVER:
-            ease = 1.0
-            self._unsure.widen(round, -LARGEST, LARGEST)
+        share, round = message.share, message.round
+        ease = 1.0 if self._round == NEVER else EASE_PER_ROUND
         self._round = round
-        if board.reinstated != self._reinstated:  # liars may have been a majority until now
-            self._reinstated, self._voltages, self._shares = board.reinstated, Hull(), Hull()
         offset = board.profile.mean_offset + board.leeway
         self._mean_offset += max(ease, OFFSET_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
@@ -114,9 +71,6 @@ class Estimator:
         doubts_itself = message.flags & SENSOR_FAULT != 0
         restores = board.majority and not doubts_itself
         self._lift += ease * ((1.0 if restores else 0.0) - self._lift)
-        lowest, highest, common = self._voltage_interval(board, round)
-        self._low_voltage += ease * (min(lowest, common) - self._low_voltage)
-        self._high_voltage += ease * (max(highest, common) - self._high_voltage)
 
         message.overdraws = self._overload.should_rise(board) and restores
 
@@ -155,9 +109,9 @@ class Estimator:
         # With many nodes missing, counting alone vouches for too little, and the links must.
         low, high = board.low_share, board.high_share
         if board.median_share < min(low, share):
-            low = min(low, board.vouched_low())
+            low = min(low, board.vouching.share(LOW))
         elif board.median_share > max(high, share):
-            high = max(high, board.vouched_high())
+            high = max(high, board.vouching.share(HIGH))
         gains = self._grid.gains  # what the damping takes of a move must not slow a creep further
         reach = REACH_SHARE / gains.pace + gains.noise_room(message.sender)
         message.room_down, message.room_up = -reach, reach
@@ -171,32 +125,6 @@ class Estimator:
         theirs = pull(message.last_share, message.quoted_shares, message.aim_share)
         message.room_down = max(message.room_down, min(lasting, -REACH_SHARE) + min(theirs, 0.0))
         message.room_up = min(message.room_up, max(lasting, REACH_SHARE) + max(theirs, 0.0))
-
-        # A reading outlasts its fault, so a mended node and a new liar can pass for two liars at
-        # once. The links therefore vouch for an estimate only if they have for a reading's life.
-        voltages, shares, unsure = self._voltages, self._shares, self._unsure
-        unsure.widen(round, max(high, share), min(low, share))
-        low, high = min(board.low_share, unsure.high), max(board.high_share, unsure.low)
-        shares.widen(round, min(low, share), max(high, share))
-        lowest, highest = max(lowest, board.patient_low), min(highest, board.patient_high)
-        voltages.widen(round, min(lowest, voltage), max(highest, voltage))
-        message.low_voltage, message.high_voltage = voltages.low, voltages.high
-        message.low_share, message.high_share = shares.low, shares.high
-
-    def _voltage_interval(self, board: Board, round: i64) -> tuple[float, float, float]:
-        """The safe interval, and a voltage that connected nodes can all report.
-
-        A node may have come back just as another was hijacked. Until a flood has brought its
-        reading, the board allows for too few liars. So what rests on that count must outlast one.
-        """
-        self._stood.widen(round, board.high_voltage, board.low_voltage)
-        low, high = min(board.sure_low, self._stood.high), max(board.sure_high, self._stood.low)
-        common = board.common_voltage
-        if -LARGEST < high < board.high_voltage:
-            common = min(common, high)
-        if board.low_voltage < low < LARGEST:
-            common = max(common, low)
-        return low, high, common
 
     def _hasten_when_full(self, message: Message) -> None:
         """The filter sheds until the estimate says that all are as loaded, which deepens a sag.
@@ -238,11 +166,3 @@ class Estimator:
         # The estimate trails a step by some rounds, in which all would only shed.
         sag = off - clip(off, -SAG_VOLTAGE, SAG_VOLTAGE)
         message.input_voltage += between(1.0 + off - message.last_voltage, 0.0, sag)
-
-    def in_range(self, message: Message) -> tuple[float, float]:
-        """The estimates to report. The eased interval is the same at all nodes, so they agree."""
-        voltage = clip(message.est_voltage, self._low_voltage, self._high_voltage)
-        return (
-            clip(voltage, message.low_voltage, message.high_voltage),
-            clip(message.est_share, message.low_share, message.high_share),
-        )

@@ -49,7 +49,8 @@ class Supposition:
     def __init__(self, grid: Grid, healthy: i64, in_reach: vec[bool]) -> None:
         """Only those in reach count toward a minority."""
         self._grid, self._healthy, self._in_reach = grid, healthy, in_reach
-        self._reachable: i64 = 0
+        self.count: i64 = 0  # of the compromised
+        self.reachable: i64 = 0
         self._compromised = vec[bool]([False] * grid.size)
         self._counts = vec[i64]([0] * grid.size)  # of compromised neighbors
 
@@ -57,15 +58,19 @@ class Supposition:
         """It is compromised, and so is anybody who then has over ``f`` such neighbors."""
         if not self._compromised[node]:
             self._compromised[node] = True
-            self._reachable += i64(self._in_reach[node])
+            self.count += 1
+            self.reachable += i64(self._in_reach[node])
             for other in self._grid.links[node]:
                 self._counts[other] += 1
                 if self._counts[other] > self._grid.f:
                     self.add(other)
 
+    def takes_in_the_healthy(self) -> bool:
+        return self._compromised[self._healthy]
+
     def refuted(self) -> bool:
         """Whether that takes in the healthy node itself, or half of the island."""
-        return self._compromised[self._healthy] or 2 * self._reachable >= self._grid.size
+        return self.takes_in_the_healthy() or 2 * self.reachable >= self._grid.size
 
 
 def refuted(grid: Grid, node: int, opponents: set[int]) -> bool:

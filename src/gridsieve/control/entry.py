@@ -1,8 +1,11 @@
 """One node's place on the board."""
 
+from math import inf
 from typing import final
 
 from mypy_extensions import i64
+
+from gridsieve.control.params import BLOCK_ROUNDS, READING_LIFE_ROUNDS
 
 
 @final
@@ -21,9 +24,25 @@ class Entry:
         self.hijacked = False  # by this node's own proof, or the records of more than f
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
-        self.overdue = False  # its reading has just run out, so the next may only be late
         self.delay: i64 = 0  # the rounds that its reading took to come
-        self.awaited = True  # its node started or got a new key at that date, and is not yet heard
+        self.two_faced = False  # it signed two readings for its last turn
+        self.past: list[tuple[int, float, float]] = []  # each reading's arrival, voltage and share
 
     def is_heard(self) -> bool:
         return self.live and not self.left_out
+
+    def remember(self) -> None:
+        """Keep its reading, and the earlier ones that have been its newest within a life."""
+        arrival, past = self.date + self.delay, self.past
+        past.append((arrival, self.voltage, self.share))
+        while len(past) > 1 and past[1][0] < arrival - READING_LIFE_ROUNDS - BLOCK_ROUNDS:
+            past.pop(0)
+
+    def greatest_since(self, round: i64, of_voltage: bool, sign: float) -> float:
+        """Of what it has said since that round, times the sign. Infinite if it had said nothing."""
+        greatest = -inf
+        for arrival, voltage, share in reversed(self.past):
+            greatest = max(greatest, sign * (voltage if of_voltage else share))
+            if arrival <= round:
+                return greatest
+        return inf

@@ -281,10 +281,8 @@ class Flooding:
         else:
             self.standing[node], origin.second, origin.holders = reading, None, holders
             my_voltage, my_share = sensors.steady_voltage_at(date), sensors.share_at(date)
-            self._board.post(
-                node, date, reading.voltage, reading.share, reading.drops, my_voltage, my_share
-            )
-            self._board.note_arrival(node, round)
+            voltage, share, drops = reading.voltage, reading.share, reading.drops
+            self._board.post(node, date, voltage, share, drops, my_voltage, my_share, round - date)
         if origin.number:
             self._log.pop(self._place_in_log(origin))
         self._log.append(origin)

@@ -26,6 +26,10 @@ FAULT_VOLTAGE: Final = 0.02
 """The same for a voltmeter."""
 NOISE_SIGMAS: Final = 4.0
 """A healthy sensor's noise is cut off here."""
+LINK_ROUNDS: Final = 7
+"""For a reading to cross one link of a piece at worst, on average: 5 rounds late, at 20% loss."""
+UNLUCKY_ROUNDS: Final = 20
+"""That losses may add to that average over a whole path."""
 
 # Free.
 
@@ -122,8 +126,6 @@ SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS
 """That are remembered, with one left over for that skew."""
 STEADY_SAMPLES: Final = BLOCK_ROUNDS - MOST_AHEAD_ROUNDS + 1
 """A smoothed reading lies among so many samples: what that block leaves beside the skew."""
-LIFE_BLOCKS: Final = READING_LIFE_ROUNDS // BLOCK_ROUNDS + 1
-"""That always span a reading's life."""
 FLOOD_BLOCKS: Final = FLOOD_ROUNDS // BLOCK_ROUNDS + 1
 """That always span a flood."""
 OVERDUE_ROUNDS: Final = UNCOMMITTED_ROUNDS - 4

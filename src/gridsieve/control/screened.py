@@ -5,6 +5,7 @@ from typing import Any
 
 from mypy_extensions import mypyc_attr
 
+from gridsieve.control.bounds import Bounds
 from gridsieve.control.consensus import Estimator, average
 from gridsieve.control.message import Message
 from gridsieve.control.own import Own
@@ -22,6 +23,7 @@ class Screened(Policy):
         self._grid = site.grid
         self._estimator = Estimator(site.grid)
         self._pacing = Pacing(site.grid)
+        self._bounds = Bounds()
         self._steers_by_the_law = type(self).steer is Screened.steer
         self.quotes_truly = type(self).prepare is Screened.prepare
         self.keeps_messages = type(self) is not Screened
@@ -36,9 +38,11 @@ class Screened(Policy):
         if own.joined_at == own.round:  # its own samples from before may be a hijacked node's
             self._estimator = Estimator(self._grid)
             self._pacing = Pacing(self._grid)
+            self._bounds = Bounds()
         message.input_voltage, message.input_share = own.steady_voltage, own.steady_share
         self._estimator.fill(own.board, message)
         self._pacing.adjust(own, message)
+        self._bounds.fill(own.board, message)
 
     def rule(self, message: Message) -> tuple[float, float]:
         aim = message.input_voltage
@@ -52,7 +56,7 @@ class Screened(Policy):
         )
 
     def report(self, message: Message) -> tuple[float, float]:
-        return self._estimator.in_range(message)
+        return self._bounds.in_range(message)
 
     def steer(self, own: Own, message: Message) -> float:
         return self._setpoint(message)
