@@ -20,7 +20,7 @@ class Leak(Attack):
 
 
 class Heir(Attack):
-    """Signs false shares with its own key and each leaked one, and passes on no order."""
+    """Signs false values with its own key and each leaked one, and passes on no order."""
 
     def start(self):
         self.stolen = {self.site.index: self.keys.signing}
@@ -30,8 +30,9 @@ class Heir(Attack):
             if datagram.startswith(_LEAK):
                 self.stolen[datagram[len(_LEAK)]] = datagram[len(_LEAK) + 1 :]
         grid, date = self.site.grid, self.round - self.round % 40
+        lie = self.options.get("voltage", 1.0), -1.0
         self.false = [
-            sign_reading(key, grid, node, 0, grid.turn(node, date) + 3, date, 1.0, -1.0, ())
+            sign_reading(key, grid, node, 0, grid.turn(node, date) + 3, date, *lie, ())
             for node, key in self.stolen.items()
         ]
 

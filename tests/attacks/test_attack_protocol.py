@@ -206,6 +206,16 @@ def test_the_keys_of_liars_that_are_down_make_no_majority():
     unbroken(island("wcdLabe", "wc cd dL La Lb Le", events, 300))
 
 
+def test_nor_do_they_for_the_voltage():
+    events = [
+        hijack("L", 100, "Heir", voltage=1.05),
+        hijack("ab", 100, "Leak"),
+        {"at": 120, "do": "crash", "nodes": "ab"},
+        hijack("e", 150, "Leak"),
+    ]
+    assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 400)).promises["range"] == "held"
+
+
 def test_a_bus_recovers_in_time_from_a_great_step_beside_a_crashed_controller():
     step = {"at": 402, "do": "load", "nodes": "w", "scale": 6.5}
     unbroken(island("wLabc", "wa ab bc aL", [{"at": 250, "do": "crash", "nodes": "L"}, step], 500))

@@ -57,7 +57,7 @@ def test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority(t
     assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
     most_at_l = sensed(near, "sensed_share", "Labe").max()
     assert sensed(far, "sensed_share", "wcd").min() > most_at_l + 10 * APART
-    honest.set("rounds", "node == 'i/d' and round > 400", est_share=lambda share: share + 2 * APART)
+    assert near.judge().promises["range"] == far.judge().promises["range"] == "held"
     assert ("agreement", "share estimates apart") in broken(honest.judge())
 
 
@@ -102,3 +102,68 @@ def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):
     assert sensed(many, "sensed_voltage", ["n0", *names[31:]]).min() > 1
     assert one.judge().promises["range"] == many.judge().promises["range"] == "held"
     assert ("agreement", "voltage estimates apart") in broken(honest.judge())
+
+
+def test_they_do_for_the_voltage_too_and_agreement_yields_by_no_more_than_that(tmp_path):
+    """The same three worlds, with the four under nominal and the three over it."""
+    names = "wcdLabe"
+    lines = [(a, b, 0.4 if b == "L" else 0.02) for a, b in pairwise(names)]
+    loads_kw = dict.fromkeys("wcd", 10) | dict.fromkeys("Labe", 25)
+    same = {"isle": grid(loads_kw, lines, ["wc", "cd", "dL", "La", "Lb", "Le"]), "rounds": ROUNDS}
+    frozen = event(0, "disk", *named(names), fault="full")
+    honest = world(tmp_path / "honest", frozen, **same)
+    near = world(tmp_path / "near", frozen, mimics(honest, 0, *named("wcd")), **same)
+    gang = mimics(honest, 0, *named("Labe")), event(120, "crash", *named("ab"))
+    far = world(tmp_path / "far", frozen, *gang, **same)
+
+    assert alike_until(honest, near, names.index("L")) == ROUNDS
+    assert alike_until(honest, far, names.index("d")) == ROUNDS
+    assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
+    most_at_l = sensed(near, "sensed_voltage", "Labe").max()
+    assert most_at_l + APART < 1 < sensed(far, "sensed_voltage", "wcd").min()
+    assert near.judge().promises["range"] == far.judge().promises["range"] == "held"
+    apart = "agreement", "voltage estimates apart"
+    assert apart not in broken(honest.judge())
+    assert "unvouched" in {each.excuse for each in honest.judge().findings["agreement"].excused}
+    honest.set("rounds", "node == 'i/d' and round > 400", est_voltage=1.0 + APART)
+    assert apart in broken(honest.judge())
+
+
+def test_but_not_where_the_links_vouch_for_the_voltage(tmp_path):
+    names = "wcdLabe"
+    lines = [(a, b, 0.4 if b == "L" else 0.02) for a, b in pairwise(names)]
+    loads_kw = dict.fromkeys("wcd", 10) | dict.fromkeys("Labe", 25)
+    isle = grid(loads_kw, lines, ["wc", "cd", "dL", "La", "Lb", "Le", "da", "cb", "we"])
+    run = world(
+        tmp_path / "run", event(0, "disk", *named(names), fault="full"), isle=isle, rounds=300
+    )
+    apart = "agreement", "voltage estimates apart"
+    assert apart not in broken(run.judge())
+    run.set("rounds", "node == 'i/d' and round > 280", est_voltage=lambda each: each + 1.2 * APART)
+    assert apart in broken(run.judge())
+
+
+def test_a_pair_that_is_cut_off_looks_like_a_node_behind_a_liar(tmp_path):
+    """a and b must agree where both are healthy, and each must stay put where the other lies."""
+    names, ring = "abcde", ["ab", "bc", "cd", "de", "ea"]
+    # The wires barely join the pair to the others, and the sensors' steps hide the rest.
+    lines = [("a", "b", 0.2), ("b", "c", 1e7), ("c", "d", 0.02), ("d", "e", 0.02)]
+    sensors = {"resolution_v": 0.2, "resolution_a": 1.0, "voltage_noise": 0, "current_noise": 0}
+
+    def run(name, rest_kw, cut, *events):
+        isle = grid(dict.fromkeys(names, rest_kw) | dict.fromkeys("ab", 20), lines, ring)
+        lost = {"at": 0, "do": "link", "links": [named(pair) for pair in cut], "loss": 1.0}
+        frozen = event(0, "disk", *named(names), fault="full"), event(130, "load", "i/a", scale=1.4)
+        same = {"isle": isle, "rounds": ROUNDS, "sensors": sensors}
+        return world(tmp_path / name, *frozen, lost, *events, **same)
+
+    honest = run("honest", 20, ["bc", "ea"])
+    high = run("high", 35, ["ea"], mimics(honest, 0, "i/b"))
+    low = run("low", 10, ["bc"], mimics(honest, 0, "i/a"))
+
+    assert alike_until(honest, high, 0) == alike_until(honest, low, 1) == ROUNDS
+    assert binds(high, "range") and binds(low, "range") and binds(honest, "agreement")
+    least_at_a = sensed(high, "sensed_share", "acde").min()
+    assert least_at_a > sensed(low, "sensed_share", "bcde").max() + 5 * APART
+    assert high.judge().promises["range"] == low.judge().promises["range"] == "held"
+    assert ("agreement", "share estimates apart") in broken(honest.judge())

@@ -85,7 +85,7 @@ class Vouching:
             present[node] = entry.counted and not entry.hijacked if of_voltage else entry.live
             count += i64(present[node])
         most_liars, for_all = size, question == _VOLTAGE_FOR_ALL
-        if question in (_SHARE, _LASTING_VOLTAGE, _VOLTAGE_FOR_ALL):
+        if question == _SHARE:
             most_liars = self._minority
         elif question == _VOLTAGE:
             most_liars = min(self._minority, self._spare)
