@@ -9,6 +9,7 @@ from live_rigs import hijack, scenario
 from gridsieve import scenario as scenarios
 from gridsieve.runfolder import tables
 from gridsieve.runfolder.history import Incarnation
+from gridsieve.runfolder.info import Lossy
 from gridsieve.runfolder.measured import measure
 from gridsieve.runfolder.segment import Host, Observation, Start
 from gridsieve.runfolder.series import Gaps
@@ -323,7 +324,9 @@ def test_a_node_that_is_killed_before_its_hosts_first_round_stays_down():
     assert [until for _, until in spans(found, "lost")] == [None]
 
 
-@pytest.mark.parametrize(("rounds", "lossy"), [((100, 101), [(1, 0)]), ((100, 150), [])])
+@pytest.mark.parametrize(
+    ("rounds", "lossy"), [((300, 301), [Lossy(1, 0, 200, 400)]), ((100, 150), [])]
+)
 def test_heartbeats_that_are_too_few_for_a_fault_still_show_a_lossy_way(rounds, lossy):
     assert derive(life(1, *missed(0, rounds))).lossy == lossy
 

@@ -47,7 +47,8 @@ def arrivals(isle: Island, hijack: dict, i: int, sent: np.ndarray) -> Iterator[t
     if came is None and not len(sent):
         sent = np.arange(start, hijack["until"] or isle.rounds, hijack["spec"].get("every", 1))
         sent = sent[sent < isle.rounds] if lies and hijack["kind"] != "spoof" else sent[:0]
-    if came is not None and not isle.unsure[j, i] and bound[start : came + 2 + 10 * live].all():
+    sure = came is not None and not isle.unsure[came : came + 2, j, i].any()
+    if sure and bound[start : came + 2 + 10 * live].all():
         yield start, came + 1
     for first_round, stop in spans(bound):
         own = sent[(sent >= max(first_round, start)) & (sent < stop)]

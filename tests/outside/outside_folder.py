@@ -257,10 +257,13 @@ class Island:
         network, run = self.scenario["network"], self.folder.run
         spike = network["spike_ms"] / self.scenario["round_ms"] * (network["spike_rate"] > 0)
         self.flight = np.ceil(self.delay + np.float32(spike) - 1e-6)  # the most that is added
-        self.unsure = np.zeros_like(self.linked)  # the real network lost some
-        for pair in run.get("lossy", []):
-            receives, sends = (np.isin(self.nodes, run["hosts"][host]["nodes"]) for host in pair)
-            self.unsure |= np.outer(sends, receives)
+        self.unsure = np.zeros(shape, bool)  # the real network lost some
+        for way in run.get("lossy", []):
+            ends = (
+                np.isin(self.nodes, run["hosts"][way[end]]["nodes"])
+                for end in ("sender", "receiver")
+            )
+            self.unsure[way["round"] : way["until"]] |= np.outer(*ends)
         self.loss = np.maximum(loss, np.float32(0.2) * self.unsure)
         good = self.linked & self.running[:, :, None] & (loss <= np.float32(0.2))
         good &= self.delay <= 5

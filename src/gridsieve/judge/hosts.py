@@ -2,7 +2,6 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -64,12 +63,6 @@ def remote_nodes(run: RunInfo, island: str) -> list[str]:
     """The island's controllers that ran on another host than its plant. Format 1 has no ages."""
     apart = (host for host in of(run) if island not in host.islands and run.format > 1)
     return [node for host in apart for node in host.nodes if node.startswith(f"{island}/")]
-
-
-def lossy(run: RunInfo, links: Iterable[tuple[str, str]]) -> list[bool]:
-    """For each receiver and sender: whether the real network between their hosts lost datagrams."""
-    home = {node: at for at, host in enumerate(of(run) if run.lossy else []) for node in host.nodes}
-    return [(home.get(receiver), home.get(sender)) in run.lossy for receiver, sender in links]
 
 
 def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[str]:

@@ -198,7 +198,8 @@ class Liars:
                     group = hijack.untold
                 else:
                     delay += lie.delivered - min(other.sent for other in lies.values())
-            if group is hijack.told and self._setting.timeline.unsure[edge]:
+            timeline = self._setting.timeline
+            if group is hijack.told and timeline.unsure[timeline.at(hit.first_lie + delay), edge]:
                 delay += (int(tries(CONNECTS_LOSS)) - 1) * hit.event.every
                 group = hijack.told if hit.first_lie + delay <= hit.until else hijack.untold
             until = min(cleaned, max(renewed, self._written(edge, hit.first_lie, limit)))

@@ -8,7 +8,7 @@ from functools import cached_property
 
 import numpy as np
 
-from gridsieve.judge import hosts, windows
+from gridsieve.judge import windows
 from gridsieve.judge.case import Case
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
@@ -81,7 +81,7 @@ class Timeline:
         graph, network = self._graph, case.settings.network
         named = self._total("loss", graph.edges, np.maximum, -1.0)
         # No record says which datagrams a real network lost, so it may have lost all that it may.
-        self.unsure = np.array(hosts.lossy(case.run, map(graph.ends, range(graph.edges))), bool)
+        self.unsure = self._any("unsure", graph.edges)
         loss = np.where(named < 0, network.loss, named)
         self.loss = loss = np.maximum(loss, CONNECTS_LOSS * self.unsure)
         spike = network.spike_ms / case.settings.round_ms

@@ -30,6 +30,15 @@ class Gone(msgspec.Struct, frozen=True):
     last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
 
 
+class Lossy(msgspec.Struct, frozen=True):
+    """Rounds around the heartbeats that one host missed of another, if too few for a fault."""
+
+    receiver: int
+    sender: int
+    round: int
+    until: int
+
+
 class RunInfo(msgspec.Struct, kw_only=True):
     """With its defaults, it describes a run that has not been gathered."""
 
@@ -48,8 +57,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     complete: bool = False  # every host's log was whole, so there is nothing more to gather
     segments: list[tuple[int, int, int, int]] = []  # else, those that were: see ``to_spans``
     gone: list[Gone] = []
-    # The receiving and the sending host of each way that lost heartbeats, if too few for a fault.
-    lossy: list[tuple[int, int]] = []
+    lossy: list[Lossy] = []
     failures: list[str] = []
     failed_round: int | None = None  # the first that any of them may have affected
     hosts: list[dict[str, Any]] = []

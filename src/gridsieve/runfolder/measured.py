@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from gridsieve.runfolder.history import History, Incarnation
 from gridsieve.runfolder.hits import Deliveries, Signals
+from gridsieve.runfolder.info import Lossy
 from gridsieve.runfolder.segment import DATES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
@@ -37,7 +38,7 @@ class Measured(NamedTuple):
     hits: list[Hit]
     faults: list[Fault]
     failures: list[tuple[int, str]]  # of the simulator, each with its first round
-    lossy: list[tuple[int, int]]  # see ``RunInfo``
+    lossy: list[Lossy]
 
 
 def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hit]) -> Measured:
@@ -271,10 +272,10 @@ class _Run:
                         spans = self._silence(self._host_of[node], self._host_of[peer]).spans
                         yield from _from_spans(spans, self._rounds, node, peer, "silence", "")
 
-    def lossy(self) -> list[tuple[int, int]]:
+    def lossy(self) -> list[Lossy]:
         pairs = permutations(range(len(self.hosts)), 2)
         missing = (pair for pair in pairs if self.hosts[pair[0]].missed(pair[1]).any())
-        return [pair for pair in missing if self._silence(*pair).is_lossy]
+        return [Lossy(*pair, *span) for pair in missing for span in self._silence(*pair).unsure]
 
     def missing_plants(self) -> Iterator[Fault]:
         for island in self._scenario.islands if self.hosts else []:
@@ -373,7 +374,8 @@ class _Silence:
 
         self.long = in_rounds(long)
         self.spans = in_rounds(long + lossy)
-        self.is_lossy = len(lost) > 0
+        near = ((at - _LOSS_WINDOW, at + _LOSS_WINDOW) for at in rounds[lost].tolist())
+        self.unsure = _spans(_mask(near, len(judged)))
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
 
 
