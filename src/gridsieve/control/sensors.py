@@ -228,10 +228,10 @@ class Sensors:
             self.reference = _on_scale(voltage + self._smooth_drop)
             least = -_FULL_SCALE if sample.at_floor else current
             most = _FULL_SCALE if sample.at_ceiling else current
-            # Its setpoint wanders with the voltmeter, and must not free it by chance.
-            wander = _SETPOINT_SIGMAS * grid.accuracy.voltage_noise / grid.droop
-            asked -= wander * (float(sample.at_ceiling) - float(sample.at_floor))
-            self.share = self.asked_share = clip(asked - self._mismatch_share, least, most)
+            asked -= self._mismatch_share
+            inward = float(sample.at_ceiling) - float(sample.at_floor)
+            asked -= inward * _clearance(grid, inward * current, inward * asked)
+            self.share = self.asked_share = clip(asked, least, most)
         else:
             # No more than the fixed errors explain, so that no transient is remembered.
             most = max(room - self._noise_room, 0.0) / grid.droop
@@ -248,6 +248,17 @@ class Sensors:
             far = voltage - self._heeded[line] * self._resistances[line] * self.lines[line]
             low, high = min(low, far), max(high, far)
         self.low_voltage, self.high_voltage = _on_scale(low), _on_scale(high)
+
+
+def _clearance(grid: Grid, limit: float, asked: float) -> float:
+    """What a converter at this ceiling takes off its asked share, so that it rests higher.
+
+    The setpoint wanders with the voltmeter, and must not free it by chance. But the limit may end
+    while the node holds, so the clearance fades out well before the converter's rating.
+    """
+    wander = _SETPOINT_SIGMAS * grid.accuracy.voltage_noise / grid.droop
+    most = clip((grid.share_limit - limit) / 3.0, 0.0, wander)
+    return clip(2.0 * most - (asked - limit), 0.0, most)
 
 
 def _smoothed(last: float, reading: float, noise: float) -> float:
