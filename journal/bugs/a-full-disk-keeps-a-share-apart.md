@@ -1,13 +1,21 @@
 # A converter on a full disk kept its true share apart
 
-The fuzzer found it. The node may not move, and the others restored the voltage instead of matching it.
+The fuzzer found it. The node may not move, and the others restored the voltage instead of matching it. Where most disks were full, the frozen converters set the aim, and the rest did not restore the mean.
 
-**Open.** Most of it is mended. A reading now says that its node is frozen, and the mean yields by up to 0.006 to suit it. Of 100 islands with one full disk and a load step, 16 failed and 3 do.
-Any liar can claim a full disk, so one liar can now move the mean that far. With the 0.004 that several can add, that is the whole tolerance. A shift of 0.008 mended no more of the 100.
-A shift that could not suit them only used up the tolerance, so it fades where they need over 0.01.
-The shift alone was too slow on small islands, as [the old aim held the voltage](../lag-out-of-the-loops.md#the-aim-holds-the-voltage).
+A reading now says that its node is frozen, and the mean yields by up to 0.009 to suit it. A shift that cannot suit them only uses up the tolerance, so it fades where they need over 0.01.
+At a small droop the shift leads, as the lift is slow there, and [the old aim held the voltage](../lag-out-of-the-loops.md#the-aim-holds-the-voltage).
+Where half or more are frozen and no shift suits their median, the rest steer to their own. Asking that no shift suit any of them made that flicker, as the lines' drops move.
 
-A share still stays apart if it needs a mean between 0.006 and 0.01 off. And where most converters are frozen, they set the aim, so the rest do not restore the mean. I made no attempt at that.
+| 60 generated islands with a load step | failed with a shift of 0.006 | fail now |
+|---|---|---|
+| one full disk | 13 | 4 |
+| half or more | 40 | 4 |
 
-The tests are the kept case of this name, `test_the_mean_yields_to_suit_a_converter_on_a_full_disk` and `test_liars_on_full_disks_keep_the_mean_within_its_tolerance`.
-The expected failures are `test_a_full_disk_that_needs_nearly_all_of_the_means_tolerance` and `test_the_mean_is_restored_although_most_disks_are_full`.
+The cost is that any liar can claim a full disk, and move the mean by 0.009. Four more that raised their voltages took it to 0.0094, where it had been 0.0066. None of the attacks that I tried passed 0.01, but nothing rules that out.
+An ordinary fault that breaks a promise weighs more.
+
+**Open** where the frozen converter needs about all of the tolerance, or a little more. Its share then stays apart, or the mean is still just outside after 200 rounds, which is new.
+With a shift of 0.01, even the test that needs nearly all of it failed. Fading three times as steeply parted the share estimates instead.
+At a droop of 0.01 a wide gap also still closes too late.
+
+The tests are the kept case of this name and those on full disks in `test_control_rest.py`. The expected failure is `test_a_full_disk_that_needs_all_of_the_means_tolerance`.

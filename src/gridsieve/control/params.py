@@ -92,8 +92,8 @@ GATE_SHARE: Final = 0.4 * FAULT_SHARE
 """The same for the share."""
 UNVOUCHED_SHARE: Final = 0.5 * 0.005
 """How far the aim may lie from the median of all nodes: half of what estimates may differ by."""
-SHIFT_VOLTAGE: Final = MARGIN - 0.004
-"""Of the mean, to suit a frozen converter. Any liar may claim to be one, and several add 0.004."""
+SHIFT_VOLTAGE: Final = 0.9 * MARGIN
+"""Of the mean, to suit a frozen converter. Any liar may claim to be one, and get as much."""
 WANDER_SHARE: Final = MARGIN / 6.0
 """The deviation that noise may give a true share: three of them either way span a margin."""
 WANDER_VOLTAGE: Final = NEWS_VOLTAGE / 10.0
