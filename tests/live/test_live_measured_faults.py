@@ -301,6 +301,16 @@ def test_a_restart_that_never_ends_is_excused_only_by_its_disk(stages, until):
     assert spans(found, "slow_sync") == [(900, None)] * (until == ROUNDS)
 
 
+@pytest.mark.parametrize("lingered", [False, True])
+def test_and_one_that_never_begins_only_by_a_killed_process_that_was_seen_to_linger(lingered):
+    crash = {"at": 800, "until": 900, "do": "crash", "nodes": [B]}
+    seen = [Observation("step", 800, node=B, detail="800")]
+    seen += [Observation("lingering", 900, node=B)] * lingered
+    found = derive(life(1, *seen), events=[crash])
+    assert rounds_of(found) == [(0, 800, ROUNDS if lingered else 900)]
+    assert spans(found, "slow_sync") == [(900, None)] * lingered
+
+
 def test_a_pause_that_outlasts_a_crash_begins_with_the_kill_of_a_host_that_rejoins():
     pause = {"at": 120, "until": 450, "do": "pause", "nodes": [B]}
     steps = [

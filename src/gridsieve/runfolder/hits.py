@@ -50,6 +50,7 @@ class Signals:
         self._homes = homes
         self._told, self._ready = _by_node(hosts, "step"), _by_node(hosts, "ready")
         self._opening, self._opened = _by_node(hosts, "opening"), _by_node(hosts, "opened")
+        self._lingering = _by_node(hosts, "lingering")
         self._rounds = rounds
         self._events: dict[str, dict[int, Event]] = defaultdict(dict)  # by node and number
         for number, event in enumerate(scenario.events):
@@ -95,15 +96,14 @@ class Signals:
     def _find_steps(self, node: str) -> list[tuple[int, int | None]]:
         """Each step's planned round, and the real one if it was taken."""
         told = {int(seen.detail): seen.round for seen in reversed(self._told[node])}
+        lingered = {seen.round for seen in self._lingering[node]}  # the killed process did not end
         steps: list[tuple[int, int | None]] = []
         for step in timeline.steps_of(self._seed, 0, node, list(self._events[node].values())):
             real = told.get(step.round)
             if real is not None and step.action == "start":
                 real = self._back(node, step.round, real)
-            elif step.action == "start" and steps[-1][1] is not None:
-                logged = self._homes[node].logged[step.round :]
-                if logged.size and logged.all():  # a start waits for the killed process to end
-                    self._stuck.setdefault(node, step.round)
+            elif step.round in lingered and self._homes[node].logged[step.round :].all():
+                self._stuck.setdefault(node, step.round)
             steps.append((step.round, self._rounds if node in self._stuck else real))
         return steps
 

@@ -104,6 +104,7 @@ class ForkServer:
         self._paused: set[int] = set()  # by the scenario
         self._stopped: set[int] = set()  # by somebody else
         self._dying: set[int] = set()  # the ids of those that somebody else has killed
+        self._lingering: set[int] = set()  # the ids of the killed that have held up a start
         self._looked = 0.0  # when it last looked into the controllers that lag
         self._started = False
         self._spent_s = 0.0  # by the reaped, less what everybody had spent before the start
@@ -327,6 +328,11 @@ class ForkServer:
         if now < before + _LOOK_ROUNDS:
             return
         self._looked = now
+        for worker, step in self._starts:
+            late = now > step.round + _LOOK_ROUNDS
+            if late and worker in self._killed and self._pids[worker] not in self._lingering:
+                self._lingering.add(self._pids[worker])
+                self.tell(Observation("lingering", step.round, node=self._children[worker].name))
         for worker in (self._holds.keys() & self._pids.keys()) - self._killed - self._paused:
             done = self._pages.get(worker, DONE)
             if worker in self._stopped or done < now - _LOOK_ROUNDS:
