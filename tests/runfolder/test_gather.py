@@ -111,6 +111,9 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
     a, b = raw.Notes(first.append), raw.Notes(second.append)
     b.lie(6, 1, 0, "sent", 0)
     b.claim(6, 1, 0, 0, b"too short")
+    b.claim(7, 1, 0, 0, bytes(64), bytes(64))
+    b.claim(8, 1, 0, 0, bytes(64), bytes(64))
+    second[-1] = second[-1][:-32]  # as an older log has it, without the honest estimates
     b.verdict(7, 1, 0, "trusted", "replaced within its round", -1)
     b.verdict(7, 1, 0, "stale", "silent", -1)
     b.lie(21, 1, 0, "sent", 0)
@@ -130,7 +133,11 @@ def test_notes_become_verdicts_claims_lies_scores_and_events(tmp_path):
         (23, "isle/a", "isle/b", "hijacked", 'a "lie"\n', 23),
     ]
     assert rows(tmp_path, "left_out") == [(24, *NODES, True)]
-    assert rows(tmp_path, "claims") == [(6, "isle/b", "isle/a", 0, *[None] * 6)]
+    assert rows(tmp_path, "claims") == [
+        (6, "isle/b", "isle/a", 0, *[None] * 6),
+        (7, "isle/b", "isle/a", 0, *[0.0] * 6),
+        (8, "isle/b", "isle/a", 0, *[0.0] * 4, None, None),
+    ]
     assert rows(tmp_path, "lies") == [(0, "isle/b", "isle/a", 6, 22)]
     assert rows(tmp_path, "scores") == [
         (21, *NODES, "doubt", 0.1),
