@@ -229,3 +229,17 @@ def test_logging_an_altered_store_does_not_seal_it(tmp_path):
     put_store(own, "isle/b", image(90))
     gather(own, [offered(tmp_path / "altered", host(1, end=None), image(90))])
     assert store.read(own / "state/isle/b").setpoint == 1.04
+
+
+@pytest.mark.parametrize("into", ["its folder", "another", "its folder, whose tables stay"])
+def test_a_store_with_a_torn_page_keeps_what_a_rejoin_has_added(tmp_path, into):
+    part, left = tmp_path / "part", host(1, range(50), end="interrupted")
+    left[-1].stores = [(0, 1, image(40))]
+    gathered(part, left)
+    if "stay" in into:
+        flip(log.files(part)[0], 100)
+    path = put_store(save(part, host(1, range(60, 100), end=None)), "isle/b", image(90, [b"liar"]))
+    flip(path, 30)
+    own = save(tmp_path / "own", host(0)) if into == "another" else part
+    gather(own, [part])
+    assert store.read(own / "state/isle/b").notices == [b"liar"]

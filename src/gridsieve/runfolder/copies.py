@@ -44,12 +44,15 @@ class Disk:
     replaced: dict[str, int]  # by node, the round in which another start took over from this disk's
 
     def has_lost(self, node: str, data: bytes | None) -> bool:
-        """Whether a sealed store is gone, or has changed other than by its controller's writes."""
+        """Whether a sealed store is gone, or has changed though its controller has not written it.
+
+        One that was written since is a later copy, also if it is damaged.
+        """
         if self.digests.get(_name(node)) in (None, _digest(data)):
             return False
         if data is None or node not in self.ran_on or _is_foreign(data, self.mark, node):
             return True
-        return store.parse(data).damaged or store.last_write(data)[0] < self.rounds
+        return store.last_write(data)[0] < self.rounds
 
 
 def require_own(folder: Path, mark: Mark, sealed: Container[str] = ()) -> None:
