@@ -5,7 +5,7 @@
 But its working quotes the receiver. A node isolates a neighbor that gives its old words a new date, once it has [a sign](replayer-isolates-its-honest-neighbors.md) that its own host is not the replayer.
 The tests are in `tests/attacks/test_attack_replay.py`. It costs 8 kB for each neighbor. `explain` has only the observer's word for this proof.
 
-While the only sign was a message heard twice, a neighbor that missed the first `age` rounds never isolated the replayer. Of 600 replays, many of them made to be hard, 171 broke `caught` then, and 14 do now, 12 of them with sensors that have no noise.
+While the only sign was a message heard twice, a neighbor that missed the first `age` rounds never isolated the replayer. Of 600 replays, many of them made to be hard, 171 broke `caught` then, and 10 do now, 8 of them with sensors that have no noise.
 
 I considered three other proofs:
 

@@ -10,8 +10,9 @@ A node now acts on such a quote only on a sign that no honest neighbor of a repl
 | sign | why an honest sender never gives it |
 |---|---|
 | The message does not fit the gate that it issues, or does not go on from the last. | Both follow from its code. |
-| It repeats a sample, and the voltmeter has noise and no steps. | Such a sensor never reads the same twice. |
+| It repeats a message, and the voltmeter has noise and no steps. | Such a sensor never reads the same twice. |
+| It repeats a message that was heard just once, and whose estimates were moving. | Without noise, a node repeats itself at rest, or in a cycle again and again. Only the first turn of a cycle that is exact to the bit could pass for this, and no run had one. |
 | Another neighbor quotes that very round truly, and the node said those words only once. | A replayer sends the same to all. |
 
-In 600 replays, with and without noise, the second form accused an honest node once and this one never.
+I first left the third sign out, and a tester showed replays that then got away. In 600 replays, with and without noise, the second form accused an honest node once and this one never.
 The tests are `test_a_replayers_own_controller_isolates_no_neighbor_*`.

@@ -7,9 +7,9 @@ from gridsieve import api
 from gridsieve.tools.fuzz.trial import attempt
 
 
-def metered(*events, behind=False, beside="a", load_kw=15, ohm=0.04, **top):
+def metered(*events, behind=False, beside="a", load_kw=15, ohm=0.04, more=(), **top):
     """The meter's one line leads to a, whose own lines lead to buses without a node."""
-    lines = ["ap", "pb", "bc", "cd"]
+    lines = ["ap", "pb", "bc", "cd", *more]
     isle = {
         "name": "i",
         "buses": [
@@ -63,14 +63,23 @@ def test_a_load_that_leaps_in_every_round_makes_no_meter_faulty(bus):
     assert metered(*leaps, rounds=400, ohm=0.15).false_alarms == 0
 
 
+@pytest.mark.parametrize("scale", [1, 0])
 @pytest.mark.parametrize(
     "silence",
     [{"do": "crash", "nodes": ["i/a"]}, {"do": "pause", "nodes": ["i/m"], "until": 600}],
     ids=["its far end is down", "it is paused"],
 )
-def test_a_meter_that_is_mended_while_it_hears_nothing_is_trusted_again(silence):
-    trial = metered(broken("m", "bias", 0.025, until=350), silence | {"at": 330}, rounds=850)
+def test_a_meter_that_is_mended_while_it_hears_nothing_is_trusted_again(silence, scale):
+    step = {"at": 345, "do": "load", "nodes": ["i/x"], "scale": scale}
+    events = broken("m", "bias", 0.025, until=350), silence | {"at": 330}, step
+    trial = metered(*events, rounds=850, ohm=0.2)
     assert (trial.failures, trial.false_alarms) == ([], 0)
+
+
+def test_a_bias_that_noisy_voltmeters_hide_now_and_then_is_marked_in_time():
+    site = {"more": ["bx", "dx"], "beside": "b", "sensors": {"voltage_noise": 0.002}}
+    for seed in range(8):
+        assert metered(broken("m", "bias", 0.021), seed=seed, rounds=400, **site).failures == []
 
 
 HIJACK = {"at": 250, "do": "hijack", "nodes": ["i/a"]}

@@ -87,6 +87,15 @@ def test_a_replay_is_isolated_by_a_node_with_no_other_neighbor(age, unheard, sen
     assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_such_a_node_knows_a_message_that_it_has_heard_although_no_sensor_has_noise(seed, tmp_path):
+    replay = hijack("L", 350, "replay", plays="message") | {"age": 100}
+    deaf = {"at": 345, "until": 355, "do": "cut", "nodes": "L", "one_way": True}
+    sensors = {"voltage_noise": 0, "current_noise": 0}
+    verdict = isolations(tmp_path, [replay, deaf], 420, LEAF, sensors=sensors, seed=seed)[0]
+    assert verdict.promises["caught"] == "held"
+
+
 @miss("its messages fit each other and their gates, as an honest neighbor of a replayer's do")
 def test_a_node_with_no_other_neighbor_isolates_a_replay_that_began_unheard_at_rest(tmp_path):
     replay = hijack("L", 350, "replay", plays="message") | {"age": 1}

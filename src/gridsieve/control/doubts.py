@@ -140,8 +140,8 @@ class Doubts:
         else:
             if self._meter is not None:
                 self._meter.compare(far, date, voltage)
-            if self._at_odds and -inf < self._miss(far, date, voltage, voltage) <= 0.0:
-                self._sided_at[far] = date
+            if self._at_odds:
+                self._note_side(far, date, self._miss(far, date, voltage, voltage))
 
     def watch_reading(
         self, origin: i64, date: i64, voltage: float, doubts: tuple[int, ...]
@@ -334,8 +334,13 @@ class Doubts:
             self._at_odds.setdefault(origin, date)
             self._missed_at[origin] = date
         else:
-            self._sided_at[origin] = max(self._sided_at[origin], self._agreed_at[origin])
+            self._note_side(origin, date, miss)
             self._clear(origin)
+
+    def _note_side(self, far: i64, date: i64, miss: float) -> None:
+        """A fault at the edge of the room keeps Ohm's law now and then, but not by this much."""
+        if -inf < miss <= -self._grid.accuracy.voltage_tolerance(1.0):
+            self._sided_at[far] = max(self._sided_at[far], date)
 
     def _watch_beyond(self, witness: Reading) -> None:
         """While another far end bears this node's voltage out, only a line's sensor can be off.

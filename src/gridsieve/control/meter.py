@@ -6,6 +6,7 @@ own move. This is a guess, which a liar can mislead by hiding a true move of its
 the meter `faulty`, but is not signed: no board leaves anybody out for it.
 """
 
+from math import sqrt
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -16,6 +17,7 @@ from gridsieve.control.params import (
     FREE_ROUNDS,
     NEVER,
     NEWS_VOLTAGE,
+    NOISE_SIGMAS,
     READING_LIFE_ROUNDS,
 )
 from gridsieve.control.sensors import Sensors
@@ -29,7 +31,8 @@ _LEAST_MOVE: Final = FAULT_VOLTAGE - 1.5 * NEWS_VOLTAGE
 
 def _blur(grid: Grid) -> float:
     """The least change of a voltage that counts. A fixed error is no part of a change."""
-    return max(2.0 * grid.accuracy.voltage_tolerance(0.0), NEWS_VOLTAGE)
+    noise = NOISE_SIGMAS * sqrt(2.0) * grid.accuracy.voltage_noise
+    return max(noise + 2.0 * grid.accuracy.voltage_rounding, NEWS_VOLTAGE)
 
 
 @final
@@ -49,13 +52,14 @@ class End:
         self._grid, self._blur = grid, _blur(grid)
         self._newest = self._anchor = Pair(NEVER, 0.0, 0.0, 0.0)  # moves count from the anchor
         self._anchored = False  # not while the fault is at the far end
-        self._bore_out = False  # the newest agreed, and the meter had not moved alone
+        self._bore_out = False  # the newest agreed, and the two ends had moved alike
         self.disagreed_at: i64 = NEVER
         self.leapt_at: i64 = NEVER
         self._blamed = False  # the meter, which alone had moved when they disagreed
         self._still_at: i64 = NEVER  # when the meter was last near the anchor, or borne out
-        self._followed_at: i64 = NEVER
         self._lasted = False
+        self._near = self._drop = 0.0  # in the meter's newest sample
+        self._jumped_at: i64 = NEVER
 
     def forget(self) -> None:
         """The fault is at that end, until they agree again."""
@@ -71,17 +75,19 @@ class End:
         agrees = self._miss(now) <= room
         mine, theirs = self._move_from(anchor, now.near, now.current), abs(now.far - anchor.far)
         alone = self._anchored and mine > 2.0 * theirs + blur
-        self._bore_out = agrees and not alone
+        alike = not self._anchored or mine <= theirs + blur / 2.0  # noise must not bridge the two
+        self._bore_out = agrees and alike
         if not agrees:
             self.disagreed_at = now.date
         if now.date == last.date + 1 and abs(now.far - last.far) > blur:
             self.leapt_at = now.date
         if self._blamed:
-            if not agrees or (alone and now.date - self.disagreed_at < FREE_ROUNDS):
+            if not agrees or (not alike and now.date - self.disagreed_at < FREE_ROUNDS):
                 return
             self.forget()
         # A drift adds up only from an anchor that stays, so it takes a load to move that.
-        loaded = max(theirs, self._resistance * abs(now.current - anchor.current)) > blur
+        drop = self._resistance * abs(now.current - anchor.current)
+        loaded = drop > blur or theirs > max(blur, mine / 2.0)
         if not self._anchored:
             self._anchor, self._anchored = now, agrees or last.date == NEVER
         elif not agrees and theirs > mine + blur:
@@ -97,16 +103,19 @@ class End:
     def follow(self, round: i64, near: float, current: float, borne_out: bool) -> bool:
         """Take the meter's newest sample. True once a move for which it is blamed has lasted.
 
-        A silent far end cannot tell of a repair, so then the move must be seen to go on.
+        A silent far end cannot tell of a repair, so any jump since its last word may be one.
         """
-        silent = round - self._newest.date > READING_LIFE_ROUNDS
+        drop, heard_at = self._resistance * current, self._newest.date
+        if max(abs(near - self._near), abs(drop - self._drop)) > NEWS_VOLTAGE:
+            self._jumped_at = round
+        self._near, self._drop = near, drop
+        if self._blamed and heard_at < min(self._jumped_at, round - READING_LIFE_ROUNDS):
+            self.forget()
         back = self._move_from(self._anchor, near, current) <= _LEAST_MOVE
-        if borne_out or back or round - self._followed_at > _PASSING_ROUNDS:
+        if borne_out or back:
             self._still_at = round
-        self._followed_at = round
-        self._blamed &= not (silent and back)
         lasts = self._blamed and round - self._still_at >= _PASSING_ROUNDS
-        self._lasted = lasts or (self._lasted and not (borne_out or silent))
+        self._lasted = lasts or (self._lasted and not borne_out)
         return self._lasted
 
     def _miss(self, pair: Pair) -> float:

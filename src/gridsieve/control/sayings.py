@@ -8,7 +8,7 @@ acts only on a sign that the fault is not its own, and none of these can come fr
 that has heard what all the others heard:
 
 - the message does not fit its own gate, or does not continue from the sender's last;
-- it repeats a noisy sample, which the sender gave for another round;
+- it repeats another round's message, which had a noisy sample or was not at rest;
 - another message quotes that very round truly.
 """
 
@@ -25,6 +25,7 @@ from gridsieve.control.site import Site, place_of
 
 _KEPT_ROUNDS: Final = 1024
 _QUOTED_ROUNDS: Final = 64  # over the age of any quote in a timely message
+_ROUNDING: Final = 1e-14  # by which estimates may move at rest
 
 
 @final
@@ -32,14 +33,14 @@ class Speaker:
     """One neighbor's own words."""
 
     def __init__(self, noisy: bool) -> None:
-        self._samples = vec[float]([nan] * (_KEPT_ROUNDS if noisy else 0))
+        self._noisy = noisy
+        self._heard = vec[float]([nan] * _KEPT_ROUNDS)  # by the date of the sample
         self._incarnation: i64 = 0
         self._round: i64 = NEVER
         self._estimates = 0.0
 
     def note(self, message: Message) -> None:
-        if self._samples:
-            self._samples[message.sensed_at % _KEPT_ROUNDS] = _words(message)
+        self._heard[message.sensed_at % _KEPT_ROUNDS] = _words(message)
         if not message.flags & JOINING:
             self._incarnation, self._round = message.incarnation, message.round
             self._estimates = message.est_voltage + message.est_share
@@ -48,10 +49,16 @@ class Speaker:
         follows = message.incarnation == self._incarnation and message.round == self._round + 1
         if follows and message.last_voltage + message.last_share != self._estimates:
             return True
-        words, own_place = _words(message), message.sensed_at % _KEPT_ROUNDS
-        return not message.flags and any(
-            each == words and place != own_place for place, each in enumerate(self._samples)
-        )
+        return not message.flags and self._repeats(message)
+
+    def _repeats(self, message: Message) -> bool:
+        """Without noise, an honest node repeats itself at rest, or in a cycle again and again."""
+        words = _words(message)
+        times = _count(self._heard, words)
+        times -= i64(self._heard[message.sensed_at % _KEPT_ROUNDS] == words)
+        step = abs(message.est_voltage - message.last_voltage)
+        step += abs(message.est_share - message.last_share)
+        return times > 0 if self._noisy else times == 1 and step > _ROUNDING
 
 
 @final
@@ -94,7 +101,7 @@ class Sayings:
                 quote = message.quoted_voltages[place] + message.quoted_shares[place]
                 if quote == self._said[round % _KEPT_ROUNDS]:
                     self._quoted[at] = True
-                elif self._times_said(quote):
+                elif _count(self._said, quote):
                     self._misquoted[at] |= 1 << slot
                     return True
         return False
@@ -103,15 +110,16 @@ class Sayings:
         """If this node has said the same twice, even a replayer may quote it truly."""
         for at in range(i64(_QUOTED_ROUNDS)):
             disputed = self._quoted[at] and self._misquoted[at] >> slot & 1 != 0
-            if disputed and self._times_said(self._said[self._rounds[at] % _KEPT_ROUNDS]) == 1:
+            if disputed and _count(self._said, self._said[self._rounds[at] % _KEPT_ROUNDS]) == 1:
                 return True
         return False
 
-    def _times_said(self, words: float) -> i64:
-        times: i64 = 0
-        for each in self._said:
-            times += i64(each == words)
-        return times
+
+def _count(values: vec[float], value: float) -> i64:
+    times: i64 = 0
+    for each in values:
+        times += i64(each == value)
+    return times
 
 
 def _words(message: Message) -> float:
