@@ -12,4 +12,6 @@ Another function in its place is replaced whole, and parts that it lacks are rem
 
 **Cost.** A class's file holds each function twice. An item whose key is a script's own object, in a dictionary that cannot be pickled, is still not compared.
 
+**What failed.** Opening closures made a decorator that keeps a C library end a live run; a model that tested the fix found that. A closure that cannot be sent whole is now left to its function, with a warning.
+
 **Test.** `tests/firmware/test_plug_in_globals.py::test_a_change_arrives_wherever_python_keeps_it`.

@@ -8,4 +8,6 @@ Found by a model that tested the connectors. Against the manual's own detector i
 
 **Cost.** Results of `stealth` against a plug-in detector change. A detector that rejects a grid at rest still gets no lie.
 
+**What failed.** The first mend left the board empty, so a `prepare` that divides by its median ended the run. A model that tested the fix found that.
+
 **Test.** `tests/attacks/test_stealth_on_a_detector.py`.

@@ -117,17 +117,22 @@ def load(file: str) -> Any:
             if _CLASS in group.places:
                 raise
             lacking += group.places
-    left = _left_to_loaders(lacking, modules, words) if lacking else set()
-    if spare := [parts.dotted(names) for names in lacking if left.isdisjoint(names[1:])]:
-        warnings.warn(
-            f"changed, but seemingly unused and not sent: {', '.join(spare)}", stacklevel=1
-        )
-    if anew := [parts.dotted(names) for names in (*lacking, *changes) if left & {*names[1:]}]:
-        warnings.warn(f"not sent, as their module makes them anew: {', '.join(anew)}", stacklevel=1)
+    # Only its own function can fill a closure, so that is its loader.
+    closures = {parts.closure_of(names) for names in lacking} - {None}
+    shared = [names for names in lacking if parts.closure_of(names) is None]
+    left = _left_to_loaders(shared, modules, words) if shared else set()
+    anew = [n for n in (*lacking, *changes) if left & {*n[1:]} or parts.closure_of(n) in closures]
+    spare = [names for names in lacking if names not in anew]
+    for cause, places in (
+        ("changed, but seemingly unused and not sent", spare),
+        ("not sent, as their module makes them anew", anew),
+    ):
+        if places:
+            warnings.warn(f"{cause}: {', '.join(map(parts.dotted, places))}", stacklevel=1)
     for names, value in changes.items():
         owner, old = parts.at(roots, names[:-1]), parts.at(roots, names)
         fits = owner is not ABSENT and not any(names[: len(one)] == one for one in lacking)
-        if fits and left.isdisjoint(names[1:]) and old is not value:
+        if fits and names not in anew and old is not value:
             parts.replace(owner, names[-1], value)
     return parts.at(roots, _CLASS)
 

@@ -3,6 +3,7 @@
 import ast
 import hashlib
 import os
+import re
 import sys
 from collections.abc import Container
 from contextlib import ExitStack, suppress
@@ -16,6 +17,7 @@ from types import ModuleType
 from gridsieve.errors import InputError
 
 _INSTALLED = {"site-packages", "dist-packages"}
+_EDITS_PATH = re.compile(rb"sys\.path|from sys import|addsitedir")
 _STANDARD = Path(os.__file__).parent
 
 _kept: dict[str, str | None] = {}  # by module, the digest of its file when it was imported
@@ -94,6 +96,14 @@ def drop(name: str) -> None:
     module, (parent, _, last) = sys.modules.pop(name, None), name.rpartition(".")
     if module and getattr(sys.modules.get(parent), "__dict__", {}).get(last) is module:
         delattr(sys.modules[parent], last)
+
+
+def own_folders(file: Path, added: list[str]) -> list[str]:
+    """Those that a plug-in put on the path for its own modules. A library's must stay with it."""
+    modules = local_imports(file).values() if added else ()
+    if not any(_EDITS_PATH.search(one.read_bytes()) for one in (file, *modules)):
+        return []
+    return [one for one in added if any(m.is_relative_to(Path(one).absolute()) for m in modules)]
 
 
 def drop_folder(folder: str) -> None:

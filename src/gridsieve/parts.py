@@ -75,6 +75,11 @@ def outline(value: object) -> str:
     return f"{type(value).__qualname__} {detail}"
 
 
+def closure_of(place: Names) -> Names | None:
+    """The place of the function in whose closure this lies."""
+    return place[: place.index("cell_contents") - 1] if "cell_contents" in place else None
+
+
 def dotted(names: Names) -> str:
     return ".".join(map(str, names))
 

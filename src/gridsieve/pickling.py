@@ -150,6 +150,10 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             None if isinstance(one, str) and _TRACKING_ID.fullmatch(one) else one
             for one in arguments
         )
+        if issubclass(value, Enum):  # cloudpickle sends only their names and values
+            held, *rest, setter = state
+            members = {one.name: _attributes(one) for one in value}
+            state = [(setter, held, members), *rest, _set_enum]
         return make, tuple(untracked), *state
 
 
@@ -207,6 +211,17 @@ def _imported_by(code: CodeType) -> Iterator[str]:
             yield (module := step.argval)
         elif step.opname == "IMPORT_FROM":
             yield f"{module}.{step.argval}"
+
+
+def _attributes(member: Enum) -> dict[str, object]:
+    return {name: one for name, one in vars(member).items() if not name.endswith("_")}
+
+
+def _set_enum(kind: type[Enum], state: tuple[Any, ...]) -> None:
+    setter, held, members = state
+    setter(kind, held)
+    for name, attributes in members.items():
+        vars(kind[name]).update(attributes)
 
 
 def _make_cached(function: FunctionType, parameters: dict[str, Any]) -> object:

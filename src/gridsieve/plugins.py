@@ -167,6 +167,6 @@ def _run(path: Path, source: bytes) -> dict[str, Any]:
     finally:
         for name in imports.local_modules().keys() - before:
             imports.changes.callback(imports.drop, name)
-        for folder in (one for one in sys.path if one not in folders):
+        for folder in imports.own_folders(path, [one for one in sys.path if one not in folders]):
             imports.changes.callback(imports.drop_folder, folder)
     return vars(module)

@@ -28,8 +28,9 @@ class Mine(Screened):
     [
         "message['amperes'] * grid.volts / 1000 / grid.ratings[neighbor.index]",
         "own.sample.share * (1 + 0 * own.line_amperes[0] / own.volts)",
+        "own.board.median_share",
     ],
-    ids=["a field", "its sensors"],
+    ids=["a field", "its sensors", "its board"],
 )
 def test_stealth_lies_up_to_a_detectors_limit(tmp_path, share):
     (tmp_path / "mine.py").write_text(DETECTOR.format(share=share))

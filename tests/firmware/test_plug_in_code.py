@@ -317,3 +317,15 @@ def test_an_edited_module_beside_native_code_is_not_run_as_it_was(script, tmp_pa
             print(error)
     """
     assert "library.settings has changed since it was imported" in script(body)
+
+
+@pytest.mark.parametrize("own", ["", "import sys; sys.path.append('elsewhere')"])
+def test_a_library_keeps_the_folder_that_it_put_on_the_path(script, tmp_path, own):
+    (tmp_path / "site-packages/vendor").mkdir(parents=True)
+    (tmp_path / "site-packages/vendor/vendored.py").write_text("LIMIT = 7.0")
+    kit = "import sys; sys.path += [__file__.replace('kit.py', 'vendor')]"
+    (tmp_path / "site-packages/kit.py").write_text(kit)
+    late = DETECTOR.replace("* LIMIT", "* __import__('vendored').LIMIT")
+    (tmp_path / "detector.py").write_text(f"import kit; {own}{late}")
+    body = "sys.path.append('site-packages'); print([used('detector.py:Mine') for _ in 'ab'])"
+    assert script(body) == "[[7.0], [7.0]]"

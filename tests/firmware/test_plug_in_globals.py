@@ -431,3 +431,38 @@ def test_a_live_run_imports_only_what_a_function_that_it_calls_does(script, tmp_
     body = "import detector, results; results.LIMIT = 7; print(elsewhere(detector.Mine))"
     assert script(ELSEWHERE, body) == "7"
     assert (tmp_path / "imports.txt").read_text() == "." * (1 + called)
+
+
+ONCE = """
+import ctypes, functools
+
+def once(function):
+    loaded = value = None
+    @functools.wraps(function)
+    def wrapper():
+        nonlocal loaded, value
+        if not loaded:
+            loaded, value = True, function()
+        return value
+    return wrapper
+
+@once
+def library(): return ctypes.CDLL(None)
+"""
+
+
+def test_a_closure_that_holds_a_c_library_loads_it_again(script, tmp_path):
+    (tmp_path / "detector.py").write_text(ONCE + DETECTOR.replace("* LIMIT", "* library().abs(-7)"))
+    body = "import detector; detector.library(); print(elsewhere(detector.Mine))"
+    assert script(ELSEWHERE, body) == "7"
+
+
+def test_the_members_of_a_cells_enum_keep_their_attributes(script):
+    level = """
+        import enum
+        class Level(enum.Enum):
+            HIGH = 1
+            def __init__(self, value): self.limit = 7 * value
+    """
+    cell = DETECTOR.replace("* LIMIT", "* Level.HIGH.limit")
+    assert script(ELSEWHERE, level, cell, "print(elsewhere(Mine))") == "7"

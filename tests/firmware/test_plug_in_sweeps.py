@@ -187,3 +187,15 @@ def test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name(script, tmp_pat
 def test_a_sweep_resumes_whatever_ids_and_addresses_its_class_has(script, helper):
     parts = "import random, typing", helper, DETECTOR.replace("* LIMIT", "* bool(Helper())")
     assert [script(*parts, SWEEP, "print(swept(Mine, 1))") for _ in range(2)] == ["0", "1"]
+
+
+@pytest.mark.xfail(strict=True, reason="generated code holds the hash of a string")
+def test_a_sweep_resumes_beside_a_frozen_class_of_attrs(script, tmp_path, monkeypatch):
+    frozen = "import attrs\n@attrs.frozen\nclass Settings:\n    limit: float = 1.0\n"
+    source = frozen + DETECTOR.replace("* LIMIT", "* Settings().limit")
+    (tmp_path / "detector.py").write_text(source)
+    reused = []
+    for seed in "12":
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        reused.append(script(SWEEP, "import detector; print(swept(detector.Mine, 1))"))
+    assert reused == ["0", "1"]

@@ -29,6 +29,9 @@ def test_a_spreadsheets_error_in_any_language_is_no_comment(site, mark, more):
         ("PowerMW", 'unit = "mw"'),
         ("LoadkW", 'unit = "kw"'),
         ("MW_total", 'unit = "mw"'),
+        ("10-kW array (W)", 'unit = "w"'),
+        ("Roof (W facing) (kW)", 'unit = "kw"'),
+        ("PV kW (% of peak)", "multiply = 0.01"),
         ("kilowatts", 'unit = "kw"'),
         ("Load (percent)", "multiply = 0.01"),
     ],
@@ -82,3 +85,8 @@ def test_a_switch_opens_no_line_by_its_position(site):
     files = {"line.csv": LINES.to_csv(index=False), "switch.csv": SWITCH.to_csv()}
     with pytest.raises(InputError, match="save it with its index"):
         site.build(files, lines={"file": "line.csv", "switches": "switch.csv"})
+
+
+def test_an_hour_of_the_year_is_an_hour(site):
+    text = table("hour_of_year,shop", "0|1|2|3")
+    assert site.day(text, time="hour_of_year", **KW) == [10, 50, 30, 5]

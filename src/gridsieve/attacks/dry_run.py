@@ -70,6 +70,11 @@ def _at_rest(policy: Policy, own: Own, round: int) -> Message:
     own.sample = Sample(round, _VOLTAGE, _SHARE, setpoint, setpoint, lines)
     own.steady_voltage, own.steady_share = _VOLTAGE, _SHARE
     own.say(_VOLTAGE, _SHARE)
+    board = own.board
+    board.majority, board.median_share = True, _SHARE
+    board.low_share = board.high_share = _SHARE
+    for entry in board.entries:
+        entry.date, entry.voltage, entry.share, entry.counted = round, _VOLTAGE, _SHARE, True
     m = Message(site.index, 1, round, round)
     m.voltage = m.lowest_voltage = m.highest_voltage = _VOLTAGE
     m.last_voltage = m.input_voltage = m.low_voltage = m.high_voltage = _VOLTAGE

@@ -66,7 +66,7 @@ class Quantities:
         words = table.units.get(column, "" if self._is_name(heading) else spaced(heading))
         for spelled, symbol in _SYMBOLS.items():
             words = re.sub(spelled, symbol, words)
-        stated = _STATED_UNIT.search(words)
+        *_, stated = None, *_STATED_UNIT.finditer(words)  # any before the last is part of a name
         if not stated or stated[0] == self._unit or self._converts(stated[0]):
             return
         cause = f"the column {shown(heading)} is in {stated[0]}"

@@ -30,7 +30,7 @@ _HEADING = re.compile(
     r"|seconds|minutes?|hours?"
 )
 # What has a unit's word in it, but gives no unit: "time of day", "day 1", an interval of "15 min".
-_NO_UNIT = re.compile(r"\btime|\bof (the )?day|\bday (\d+|time)|\d+[ -]?[^\W\d]+")
+_NO_UNIT = re.compile(r"\btime|\bof (the )?(day|week|month|year)|\bday (\d+|time)|\d+[ -]?[^\W\d]+")
 _OTHER_UNIT = re.compile(r"half|quarter|[nuμ]s(ec)?|(micro|nano)\w*|(week|month|year)s?")
 _UNDER_AN_HOUR = ("min", "mins", "minute", "minutes", "sec", "second", "seconds", "times", "ms")
 _NUMBER = re.compile(r"[+-]?[\d ]*[.,]?\d+(?:[eE][+-]?\d+)?")
