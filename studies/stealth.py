@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow.parquet as pq
 from msgspec import structs
 from numpy.typing import NDArray
 
@@ -49,6 +50,7 @@ class Outcome(NamedTuple):
     spread: Harm
     peak: float  # added to the greatest healthy share
     plain_spread: float  # the mean without the colluders
+    named: bool  # one was isolated or left off a board; a passing `suspect` bounds no harm
 
 
 def scenario_for(
@@ -79,18 +81,29 @@ def scenario_for(
     )
 
 
-def _truth(job: tuple[Scenario, list[str]]) -> tuple[Verdict, Series, Series, float]:
+def _truth(job: tuple[Scenario, list[str]]) -> tuple[Verdict, Series, Series, float, bool]:
     """For each round, the mean voltage of the converters and the healthy shares' spread.
 
-    Last comes the greatest healthy share.
+    Last come the greatest healthy share, and whether a liar was named.
     """
     scenario, liars = job
     nodes = scenario.islands[0].nodes
     with running(scenario) as run:
         plant = run.table("plant", columns=["voltage", "share"])
+        named = _any_named(run)
     voltage, share = (column.to_numpy().reshape(-1, len(nodes)) for column in plant.columns)
     healthy = share[:, [node not in liars for node in nodes]]
-    return run.verdict, voltage.mean(axis=1), np.ptp(healthy, axis=1), healthy[ONSET:].max()
+    return run.verdict, voltage.mean(axis=1), np.ptp(healthy, axis=1), healthy[ONSET:].max(), named
+
+
+def _any_named(run: api.Run) -> bool:
+    path = run.folder / "left_out.parquet"
+    rows = pq.read_table(path).to_pylist() if path.exists() else []
+    off_a_board = {row["subject"] for row in rows if row["left_out"]}
+    return any(
+        liar.isolated_by or (liar.left_out_by and liar.node in off_a_board)
+        for liar in run.verdict.liars
+    )
 
 
 def _harm(added: Series, scenario: Scenario) -> Harm:
@@ -115,14 +128,15 @@ def compare(plan: Plan, scenarios: Sequence[Scenario]) -> list[Outcome]:
     results = plan.each(_truth, distinct + jobs)
     peace = list(itertools.islice(results, len(distinct)))
     outcomes = []
-    for scenario, twin, (verdict, voltage, spread, peak) in zip(
+    for scenario, twin, (verdict, voltage, spread, peak, named) in zip(
         scenarios, twins, results, strict=True
     ):
-        _, plain_voltage, plain_spread, plain_peak = peace[distinct.index(twin)]
+        _, plain_voltage, plain_spread, plain_peak, _ = peace[distinct.index(twin)]
         moved = _harm(np.abs(voltage - plain_voltage), scenario)
         widened = _harm(spread - plain_spread, scenario)
         calm = _harm(plain_spread, scenario).mean
-        outcomes.append(Outcome(scenario, verdict, moved, widened, float(peak - plain_peak), calm))
+        rise = float(peak - plain_peak)
+        outcomes.append(Outcome(scenario, verdict, moved, widened, rise, calm, named))
     return outcomes
 
 
@@ -172,10 +186,6 @@ def signers(plan: Plan) -> list[Scenario]:
     return scenarios
 
 
-def _named(outcome: Outcome) -> bool:
-    return any(liar.left_out_by for liar in outcome.verdict.liars)
-
-
 def _connected(scenario: Scenario) -> bool:
     """Whether the healthy nodes reach each other without the liars."""
     standing = Standing(scenario.islands[0], scenario)
@@ -187,7 +197,7 @@ def _check(plan: Plan, outcome: Outcome, voltage: float = VOLTAGE_OF_ANY_LIE) ->
     scenario = outcome.scenario
     title = f"{scenario.name}, seed {scenario.seed}"
     plan.demand(scenario, outcome.verdict, ("range", "agreement", "stale", "safe"))
-    if _named(outcome) or not _connected(scenario):
+    if outcome.named or not _connected(scenario):
         return
     for what, harm, limit in (
         ("mean voltage", outcome.voltage, voltage),
@@ -245,7 +255,7 @@ def unnamed(plan: Plan) -> None:
     for outcome in outcomes:
         _check(plan, outcome, VOLTAGE if lie(outcome.scenario) <= SMALL_LIE else VOLTAGE_OF_ANY_LIE)
     for title, named in (("none named", False), ("one or more named", True)):
-        if group := [outcome for outcome in outcomes if _named(outcome) == named]:
+        if group := [outcome for outcome in outcomes if outcome.named == named]:
             summarize(title, group, lambda scenario: str(lie(scenario)))
 
 

@@ -9,3 +9,6 @@ The test is `test_a_forgery_of_one_round_is_marked_although_it_passes_the_gate`.
 
 This fails if the messages on both sides of the forgery are lost: `test_such_a_forgery_is_marked_on_lossy_links_too` is the xfail.
 A forger of one's own can also keep its last estimate and forge its input, which is free. The gate then only bounds it.
+
+The built-in liars that ride the gate's edge leap too, when a load step widens it, and are then briefly `suspect`. That bounds none of their harm, but the studies took it for being named,
+and stopped checking their limits. They now count only an isolation, or a liar that a board leaves out.
