@@ -11,6 +11,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.grid import LOWEST_VOLTAGE
 from gridsieve.judge.terms import NEAR_LIMIT, OK, PHYSICS, Array
 from gridsieve.judge.verdict import Cause
 
@@ -19,7 +20,6 @@ _FULL = 0.95  # of the limit on shares
 _STEP = 0.05  # of the smallest rating
 _STEP_ROUNDS = 3
 _FLOW_PASSES = 6
-_LOWEST_VOLTAGE = 0.7  # keeps the load flow of a hopeless grid finite
 _BISECTIONS = 20
 _DROOP_PASSES = 60
 _ON_LINE = 1e-4  # of a share
@@ -142,7 +142,7 @@ class Causes:
         for part in np.split(np.arange(len(rows)), changes) if len(rows) else ():
             impedance = self._grid.impedance(closed[part[0]])
             for _ in range(_FLOW_PASSES):
-                at = voltage[part].clip(_LOWEST_VOLTAGE)
+                at = voltage[part].clip(LOWEST_VOLTAGE)
                 flow = -(power[part] / at + current[part] + resistance[part] * at)
                 flow[:, :size] += others_kw[part]
                 demand_kw[part] = -flow.sum(axis=1)

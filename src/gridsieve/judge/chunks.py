@@ -9,7 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
-from gridsieve.judge import windows
+from gridsieve.judge import readings, windows
 from gridsieve.judge.grid import Loads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN, Cursor, Rows
@@ -107,7 +107,21 @@ class Chunk:
     def loads(self) -> Loads:
         case = self.setting.case
         now = conditions(case.settings, case.island, self.first, self.stop, case.late)
-        return Loads(self.setting.grid, now)
+        if not case.settings.rig:
+            return Loads(self.setting.grid, now)
+        return readings.loads(case.settings, self.setting.grid, now, self.bus_voltage, self.share)
+
+    @cached_property
+    def true_voltage(self) -> Array:
+        """By bus. A rig's records hold only readings, whose noise is not the grid's."""
+        return self._true(self.bus_voltage, self.setting.case.settings.sensors.voltage_noise)
+
+    @cached_property
+    def true_share(self) -> Array:
+        return self._true(self.share, self.setting.case.settings.sensors.current_noise)
+
+    def _true(self, recorded: Array, noise: float) -> Array:
+        return readings.steadied(recorded, noise) if self.setting.case.settings.rig else recorded
 
     @cached_property
     def at_floor(self) -> Array:

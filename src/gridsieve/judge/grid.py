@@ -10,6 +10,7 @@ from gridsieve.scenario.conditions import Conditions
 from gridsieve.scenario.model import Island
 
 LOADING = 0.9  # of what the converters can give or take: the most that promise 2 covers
+LOWEST_VOLTAGE = 0.7  # keeps the load flow of a hopeless grid finite
 _ROUNDING = 1e-9
 
 
@@ -41,15 +42,19 @@ class StatedGrid:
         result: Array = self.beside[self._sensed]
         return result
 
+    def laplacian(self, closed: Array) -> Array:
+        """What turns the buses' voltages into their net injections."""
+        a, b = self.ends
+        conductance = self._conductance * closed
+        result = np.zeros((len(self.names), len(self.names)))
+        for cells, sign in (((a, a), 1), ((b, b), 1), ((a, b), -1), ((b, a), -1)):
+            np.add.at(result, cells, sign * conductance)
+        return result
+
     def impedance(self, closed: Array) -> Array:
         """What turns the buses' net injections into their voltages, up to a common offset."""
         if (key := closed.tobytes()) not in self._impedances:
-            a, b = self.ends
-            conductance = self._conductance * closed
-            laplacian = np.zeros((len(self.names), len(self.names)))
-            for cells, sign in (((a, a), 1), ((b, b), 1), ((a, b), -1), ((b, a), -1)):
-                np.add.at(laplacian, cells, sign * conductance)
-            self._impedances = {key: np.linalg.pinv(laplacian, hermitian=True)}
+            self._impedances = {key: np.linalg.pinv(self.laplacian(closed), hermitian=True)}
         return self._impedances[key]
 
     def unwitnessed(self, healthy: Array, closed: Array) -> Array:
@@ -65,9 +70,15 @@ class StatedGrid:
 
 
 class Loads:
-    """How an island's loads and its converters' limits stand and move in a span of rounds."""
+    """How an island's loads and its converters' limits stand and move in a span of rounds.
 
-    def __init__(self, grid: StatedGrid, conditions: Conditions) -> None:
+    Loads that were read have ``unsure_kw``, by bus and then for their sum: the swing that the
+    readings alone could show. The sum is read far more surely than a single bus.
+    """
+
+    def __init__(
+        self, grid: StatedGrid, conditions: Conditions, unsure_kw: Array | None = None
+    ) -> None:
         self.conditions = conditions
         load = conditions.load_kw
         least, most = (
@@ -76,13 +87,16 @@ class Loads:
         )
         # A limit that moves within the rating is a load that moves.
         moving = [values[:, (values != values[0]).any(axis=0)] for values in (load, least, most)]
-        self._moving = np.hstack(moving) / grid.rating_kw[grid.is_converter].min()
+        total, smallest_kw = load.sum(axis=1), grid.rating_kw[grid.is_converter].min()
+        self._moving = np.hstack(moving) if unsure_kw is None else np.column_stack([load, total])
+        self._moving /= smallest_kw
+        self._unsure = 0.0 if unsure_kw is None else unsure_kw / smallest_kw
         self.stir = self.moved(QUIET)
-        total = load.sum(axis=1)
         self.excessive = total > LOADING * most.sum(axis=1) + _ROUNDING
         self.excessive |= total < LOADING * least.sum(axis=1) - _ROUNDING
 
     def moved(self, before: int) -> Array:
         """The most that one bus's load moved in each round and some before, in smallest ratings."""
-        result: Array = windows.swing(self._moving, before).max(axis=1, initial=0)
+        swing = windows.swing(self._moving, before)
+        result: Array = swing.max(axis=1, initial=0, where=swing > self._unsure)
         return result.round(9)

@@ -4,7 +4,7 @@ from itertools import chain
 
 import numpy as np
 
-from gridsieve.judge import assumptions, windows
+from gridsieve.judge import assumptions, readings, windows
 from gridsieve.judge.causes import Causes, near_a_limit
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.graph import together
@@ -71,7 +71,11 @@ class Agreement(Check):
         voltage_step, share_step = _blind_steps(setting)
         self._mean_limit = max(MEAN_VOLTAGE_LIMIT, voltage_step / 2)
         self._share_limit = max(SHARE_BASE_LIMIT, share_step)
-        self._share_limit += 2 * setting.case.settings.sensors.current_error
+        sensors = setting.case.settings.sensors
+        self._share_limit += 2 * sensors.current_error
+        if setting.case.settings.rig:
+            self._mean_limit += readings.blur(sensors.voltage_noise)
+            self._share_limit += 2 * readings.blur(sensors.current_noise)
         piece, graph = self.timeline.piece, self.graph
         self._mates = piece[:, graph.observer] == piece[:, graph.subject]
 
@@ -111,7 +115,7 @@ class Agreement(Check):
 
     def _mean_voltage(self, chunk: Chunk, whole: Array) -> Array:
         is_converter = self.setting.grid.is_converter
-        mean = np.where(whole, chunk.voltage[:, : is_converter.sum()].mean(axis=1), np.nan)
+        mean = np.where(whole, chunk.true_voltage[:, : is_converter.sum()].mean(axis=1), np.nan)
         off, limit = np.abs(mean - 1)[:, None], np.full(len(mean), self._mean_limit)
         if not chunk.healthy.all():
             closed = chunk.loads.conditions.line_closed
@@ -133,8 +137,9 @@ class Agreement(Check):
         """One at its upper limit may be lower than the others, and one at its lower, higher."""
         now, counted = chunk.loads.conditions, chunk.healthy & whole[:, None]
         counted &= self.setting.grid.is_converter
-        highs = np.where(counted & (chunk.share > now.min_share + NEAR_LIMIT), chunk.share, np.nan)
-        lows = np.where(counted & (chunk.share < now.max_share - NEAR_LIMIT), chunk.share, np.nan)
+        share = chunk.true_share
+        highs = np.where(counted & (share > now.min_share + NEAR_LIMIT), share, np.nan)
+        lows = np.where(counted & (share < now.max_share - NEAR_LIMIT), share, np.nan)
 
         def spread(highs: Array, lows: Array) -> Array:
             result: Array = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)

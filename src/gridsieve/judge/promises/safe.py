@@ -111,8 +111,8 @@ class Safe(Check):
             (late & chunk.plant_present & chunk.honest & grid.is_converter)[new],
         )
         self.ledger.exercised |= bool(counted[0].any())
-        voltage, low = self._judge(chunk, self._voltages, chunk.bus_voltage, counted[0], strict)
-        share, high = self._judge(chunk, self._shares, chunk.share, counted[1], strict)
+        voltage, low = self._judge(chunk, self._voltages, chunk.true_voltage, counted[0], strict)
+        share, high = self._judge(chunk, self._shares, chunk.true_share, counted[1], strict)
         lowest, highest, most = (_greatest(values) for values in (-voltage, voltage, np.abs(share)))
         harm = Harm(unsafe_rounds=int((low | high).sum()))
         if lowest and highest:
