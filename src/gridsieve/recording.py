@@ -85,7 +85,7 @@ def _check_rig(scenario: Scenario, allowed: bool) -> None:
         raise InputError("a rig needs pymodbus. Install gridsieve[rig]")
     from gridsieve.firmware import loan
 
-    loan.read_registers(scenario, rig)
+    loan.check(scenario, rig)
 
 
 def _check_room(scenario: Scenario, out: Path) -> None:

@@ -12,6 +12,7 @@ import time
 from contextlib import suppress
 from unittest import mock
 
+import psutil
 import pytest
 from firmware_rigs import eventually, working_in
 from msgspec.structs import replace
@@ -219,3 +220,50 @@ def test_a_rig_that_answers_slowly_gets_each_setpoint(shell, bench, gateway):
 def test_a_rig_that_refuses_every_write_passes_no_run(shell, gateway):
     gateway.alter = refusing(lambda count: True)
     assert "does not keep its setpoints" in shell(*gateway.drive, expect=3).stderr
+
+
+@pytest.mark.serial
+def test_a_slow_rig_sets_the_pace(shell, bench, gateway):
+    gateway.hold = slowly(0.03)
+    summary = json.loads(shell(*gateway.drive, "--rounds=150").stdout)
+    assert summary["slowdown"] >= 4.5
+    assert len(bench.writes()) > 20
+
+
+@pytest.mark.serial
+def test_a_rig_that_is_too_slow_for_a_fixed_pace_passes_no_run(shell, gateway):
+    gateway.hold = slowly(0.06)
+    done = shell(*gateway.drive, "--rounds=190", "--slowdown=2", expect=3)
+    assert "never had its plant" in " ".join(json.loads(done.stdout)["inconclusive"])
+    assert "the way to the rig needs --slowdown" in done.stderr
+    assert "rounds to answer" in done.stderr
+
+
+def test_a_rig_stays_reserved_while_the_launcher_stands_in(shell, bench):
+    from gridsieve.firmware import loan
+
+    scenario = gridsieve.load(shell.folder / "rig.toml", overrides={"rig.port": bench.port})
+
+    def put_back(*_, in_doubt):
+        with pytest.raises(gridsieve.InputError, match="another run is driving it"):
+            loan.borrowed(scenario, scenario.rig).__enter__()
+        return "the launcher stood in"
+
+    with (
+        mock.patch.object(loan, "_put_back", put_back),
+        pytest.raises(gridsieve.SimulatorError, match="the launcher stood in"),
+        loan.borrowed(scenario, scenario.rig),
+    ):
+        (keeper,) = (
+            one for one in psutil.Process().children() if loan.__name__ in "".join(one.cmdline())
+        )
+        keeper.kill()
+
+
+def test_a_second_run_asks_nothing_of_a_rig_that_is_taken(shell, gateway):
+    from gridsieve.firmware import loan
+
+    scenario = gridsieve.load(shell.folder / "rig.toml", overrides={"rig.port": gateway.port})
+    with loan.borrowed(scenario, scenario.rig):
+        gateway.silent = True  # as a server for one client is to a second
+        assert "another run is driving it" in shell(*gateway.drive, expect=2).stderr

@@ -6,6 +6,7 @@ the rig. So the keeper knows when no more can be sent, and whether one may still
 """
 
 import hashlib
+import os
 import pickle
 import select
 import signal
@@ -17,6 +18,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
+from weakref import WeakSet
 
 from gridsieve.engine.live.group import environment, python
 from gridsieve.engine.live.interrupts import Interrupts
@@ -28,9 +30,25 @@ from gridsieve.scenario.model import Register, Rig, Scenario, WordAddress
 
 _PATIENCE_S = 10.0  # for a rig that is out of reach, and for a write that is held up on its way
 _RETRY_S = 0.2
+_TIMINGS = 3  # the first has to connect
 _PLAUSIBLE_VOLTAGE = 0.5, 1.5
 _SENT, _ACCEPTED = b"?."
 _FINISHED = "\0"  # the keeper's last word; a caller that ignores SIGCHLD gets no exit status
+_RESERVATIONS = WeakSet[socket.socket]()
+
+
+def _close_reservations() -> None:
+    for listener in _RESERVATIONS:
+        listener.close()
+
+
+os.register_at_fork(after_in_child=_close_reservations)  # a caller's child may outlive the run
+
+
+def check(scenario: Scenario, rig: Rig) -> None:
+    """Refuse a rig that is taken, before a second client can disturb it, and then a wrong table."""
+    with _reserve(rig, "launcher"), _reserve(rig):
+        read_registers(scenario, rig)
 
 
 def read_registers(scenario: Scenario, rig: Rig) -> Words:
@@ -53,6 +71,18 @@ def read_registers(scenario: Scenario, rig: Rig) -> Words:
     return words
 
 
+def exchange_s(rig: Rig) -> float:
+    """How long a round's requests take, if each write is answered as fast as a read."""
+    requests = [*blocks(rig.registers), *blocks(_setpoints(rig))]
+    times = []
+    with closing(Device(rig)) as device, suppress(Lost):  # the run will tell of that
+        for _ in range(_TIMINGS):
+            began = time.monotonic()
+            device.read(requests)
+            times.append(time.monotonic() - began)
+    return min(times, default=0.0)
+
+
 @contextmanager
 def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
     """A `Borrower` may write setpoints in this block, in a process that has ended when it does.
@@ -60,7 +90,7 @@ def borrowed(scenario: Scenario, rig: Rig) -> Iterator[None]:
     No signal cuts the wait for the keeper short, or takes the place of its failure.
     """
     interrupts = Interrupts()
-    with interrupts.listening():
+    with interrupts.listening(), _reserve(rig, "launcher"):  # which stands in for a killed keeper
         with _reserve(rig) as descriptors:
             found = read_registers(scenario, rig)
             keeper = subprocess.Popen(
@@ -121,21 +151,23 @@ def _setpoints(rig: Rig) -> list[Register]:
     return [one for one in rig.registers if one.signal == "setpoint"]
 
 
-def _addresses(rig: Rig) -> list[str]:
+def _addresses(rig: Rig, holder: str = "rig") -> list[str]:
     """A socket's name for each setpoint register. The keeper listens at the first."""
     try:
         host = min(found[4][0] for found in socket.getaddrinfo(rig.host, rig.port))
     except OSError as error:
-        raise SimulatorError(f"{Device(rig).name}: {error.strerror}") from None
+        raise InputError(f"cannot read {Device(rig).name}: {error.strerror}") from None
     names = (repr((host, rig.port, *one.cells[0])).encode() for one in _setpoints(rig))
-    return [f"\0gridsieve/rig/{hashlib.sha256(name).hexdigest()}" for name in names]
+    return [f"\0gridsieve/{holder}/{hashlib.sha256(name).hexdigest()}" for name in names]
 
 
 @contextmanager
-def _reserve(rig: Rig) -> Iterator[list[int]]:
+def _reserve(rig: Rig, holder: str = "rig") -> Iterator[list[int]]:
     """A second run would find the first one's setpoints, and leave the rig at those."""
     with ExitStack() as stack:
-        held = {one: stack.enter_context(socket.socket(socket.AF_UNIX)) for one in _addresses(rig)}
+        addresses = _addresses(rig, holder)
+        held = {one: stack.enter_context(socket.socket(socket.AF_UNIX)) for one in addresses}
+        _RESERVATIONS.update(held.values())
         try:
             for address, listener in held.items():
                 listener.bind(address)

@@ -50,6 +50,7 @@ class RigPlant:
         self._round_s = scenario.round_ms / 1000
         self._ready_at = 0.0  # for the next request
         self._trouble: str | None = None
+        self._was_slow = False
         for index in range(island.size):
             plant.setpoints[index] = math.nan  # a converter keeps its own until it is given one
 
@@ -60,10 +61,21 @@ class RigPlant:
             if (began := position()) > round + 1:
                 return False  # the past cannot be read
             self._exchange(round)
-            if self._trouble is None and position() - began < _SLOW_ROUNDS:
-                return True
+            if self._trouble is None:
+                if (took := position() - began) < _SLOW_ROUNDS:
+                    return True
+                self._tell_slow(round, took)
         self._tell(Observation("no_rig", round, max(round, math.ceil(position())) + 1))
         return False
+
+    def _tell_slow(self, round: int, took: float) -> None:
+        if not self._was_slow:
+            self._was_slow = True
+            words = (
+                f"round {round}: {self._device.name} took {took:.1f} rounds to answer, and from "
+                f"{_SLOW_ROUNDS:g} on it counts as lost. If it stays so, give a larger --slowdown"
+            )
+            self._tell(Observation("note", round, detail=words))
 
     def _exchange(self, round: int) -> None:
         words: Words = {}

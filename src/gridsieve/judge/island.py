@@ -17,6 +17,7 @@ from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.steering import Steering
+from gridsieve.judge.terms import TIMELY
 from gridsieve.judge.verdict import (
     Incident,
     IslandVerdict,
@@ -102,5 +103,19 @@ def judge_island(case: Case) -> IslandOutcome:
         steps=steps,
         unsettled=unsettled,
         damage=damage,
-        problems=[*case.problems, *attendance.problems(), *caught.liars.problems()],
+        problems=[
+            *case.problems,
+            *attendance.problems(),
+            *caught.liars.problems(),
+            *_never_steered(setting),
+        ],
     )
+
+
+def _never_steered(setting: Setting) -> list[str]:
+    """A measured fault excuses its rounds, but one that leaves no others leaves no test."""
+    timeline = setting.timeline
+    plantless = np.asarray(timeline.plantless.all(axis=1))
+    longest = max((until - start for start, until in timeline.spells(~plantless)), default=0)
+    words = f"{setting.case.island.name} never had its plant for over {TIMELY} rounds in a row"
+    return [words] if plantless.any() and longest <= TIMELY else []

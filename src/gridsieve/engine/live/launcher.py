@@ -106,13 +106,15 @@ def run(
     workers: int | None = None,
 ) -> None:
     """Run on this machine alone, and fill ``out``."""
+    part = Part(scenario, out, slowdown)
     with ExitStack() as exits:
         if scenario.rig:
             from gridsieve.firmware import loan
 
             exits.enter_context(loan.borrowed(scenario, scenario.rig))
+            part.rig_s = loan.exchange_s(scenario.rig)
         exits.enter_context(gathering(out, workers))
-        Launcher(Part(scenario, out, slowdown), Peers(), progress).run()
+        Launcher(part, Peers(), progress).run()
 
 
 @contextmanager
@@ -289,12 +291,13 @@ class Launcher:
             pacing.least_slowdown(start_s, calm_s, count, scenario.round_ms, scenario.rounds)
             for count in (cores, usable)
         )
-        self._least = least
-        far = pacing.network_slowdown(self._peers.round_trip_s(), scenario.round_ms)
+        far = pacing.network_slowdown(part.rig_s or self._peers.round_trip_s(), scenario.round_ms)
+        self._least = max(least, far)
         wanted = max(pacing.first_slowdown(least, crowded), far)
         slowdown, moment = self._agree(part.slowdown or wanted)
         if slowdown < far and far > 1:
-            self._progress.note(f"the way to a plant on another host needs --slowdown {far:g}")
+            plant = "the rig" if scenario.rig else "a plant on another host"
+            self._progress.note(f"the way to {plant} needs --slowdown {far:g}")
         if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
         return slowdown, moment + lead_s + part.period(slowdown)
