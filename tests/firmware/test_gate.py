@@ -198,3 +198,24 @@ def test_a_job_that_is_refused_its_memory_leaves_no_green_file(shell):
     with shell.start("run", "small.toml", "--out=out", "--junit=j.xml", preexec_fn=limit) as job:
         job.communicate()
     assert (job.returncode, 'errors="1"' in junit.read_text()) == (2, True)
+
+
+@pytest.mark.parametrize(
+    ("rounds", "until", "status"), [(380, 390, 4), (390, 390, 4), (400, 420, 0)]
+)
+def test_a_shortened_gate_needs_the_ends_that_the_full_one_has(shell, rounds, until, status):
+    expecting(shell, 'held = ["range"]')
+    crash = f'event=[{{at=300,until={until},do="crash",nodes=["isle/0"]}}]'
+    shell(*VIRTUAL, "--set", crash, "--rounds", rounds, expect=status)
+    assert cases(shell, "failure") == ["every event is run"] * bool(status)
+
+
+def test_a_run_that_is_stopped_before_its_restart_passes_no_gate(shell):
+    expecting(shell, 'held = ["range"]')
+    crash = 'event=[{at=20,until=90000,do="crash",nodes=["isle/0"]}]'
+    with shell.start(*RUN, "--rounds", 100_000, "--set", crash, "--open-ended") as process:
+        eventually(lambda: logged_rounds(shell.folder / "out") >= 100)
+        process.terminate()
+        process.communicate()
+    assert process.returncode == 4
+    assert "every event is run" in cases(shell, "failure")

@@ -66,9 +66,10 @@ def judge(expect: Expect, scenario: Scenario, verdict: Verdict, unrun: set[int])
 
 
 def _last_change(scenario: Scenario) -> int:
-    """The round in which the last event begins, or the last row of a profile."""
+    """The round in which the last event begins or ends, or the last row of a profile."""
     rows = (array("i", series.rounds)[-1] for series in scenario.series)
-    return max([*(event.at for event in scenario.events), *rows], default=-1)
+    marks = (at for event in scenario.events for at in (event.at, event.until or 0))
+    return max([*(at for at in marks if at < scenario.rounds), *rows], default=-1)
 
 
 def _promises(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:

@@ -158,7 +158,11 @@ class History:
         for number in sorted(self.injected):
             scenario = extended(scenario, self.injected[number])
         if scenario.open_ended:
-            rounds = max(1, self.rounds, *(event.at + 1 for event in scenario.events))
+            due = [event.at for event in scenario.events]
+            if scenario.expect:  # a gate needs their ends too
+                ends = (event.until or 0 for event in scenario.events)
+                due += [until for until in ends if until < scenario.rounds]
+            rounds = max(1, self.rounds, *(at + 1 for at in due))
             return msgspec.structs.replace(scenario, rounds=rounds, open_ended=False)
         return scenario
 

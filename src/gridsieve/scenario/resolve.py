@@ -102,7 +102,10 @@ def resolve(
         notify(f"dropped {dropped} {what} in {document.rounds} rounds")
     if document.expect:
         expect.check(document.expect, place / "expect")
-        document.expect.dropped_events += dropped
+        ends = (event.until or 0 for event in listed if event.at < document.rounds)
+        if unended := sum(document.rounds <= until < written_rounds for until in ends):
+            notify(f"dropped the end of {unended} of the events after {document.rounds} rounds")
+        document.expect.dropped_events += dropped + unended
     longest = max(written_rounds, document.rounds)
     driven = series.read(document.series, built, longest, base, place / "series")
     for number, profile in enumerate(document.profile):
