@@ -277,3 +277,8 @@ def test_a_process_that_is_ending_is_not_left_behind(tmp_path, monkeypatch):
         patch.setattr(os, "readlink", ending)
         left = working_in(tmp_path)
     assert left == []
+
+
+def test_check_refuses_a_program_that_is_not_built(shell):
+    program = 'program=[{nodes=["isle/0"],command=["./program"]}]'
+    assert "is it built?" in shell("check", "small.toml", "--set", program, expect=2).stderr

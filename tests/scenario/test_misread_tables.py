@@ -378,3 +378,36 @@ def test_a_table_far_past_the_limit_is_refused_before_it_is_built(site):
     pq.write_table(pa.table({"from": ["a"] * 200_000}), site.folder / "l.parquet")
     with pytest.raises(InputError, match="100,000 rows"):
         site.build({}, lines="l.parquet")
+
+
+@pytest.mark.parametrize(
+    ("times", "format", "hours"),
+    [
+        ("Mon 06:00|Sat 08:00", "%a %H:%M", 122),
+        ("28.02. 23:00|29.02. 01:00|01.03. 00:00", "%d.%m. %H:%M", 25),
+        ("01.07. 23:00|02.07. 01:00", "%d.%m. %H:%M", 2),
+    ],
+)
+def test_times_without_a_year_keep_their_days(site, times, format, hours):
+    rows = "".join(f"{time},{at + 1}\n" for at, time in enumerate(times.split("|")))
+    keys = {"time_format": format, "timezone": "Europe/Oslo", "compress": 360_000}
+    (series,) = site.build({"p.csv": f"time,shop\n{rows}"}, keys).series
+    assert memoryview(series.rounds).cast("i")[-1] == hours
+
+
+def test_times_without_a_year_are_refused_where_the_clocks_may_change(site):
+    with pytest.raises(InputError, match="depends on the year"):
+        text = "time,shop\n29.03. 01:00,1\n29.03. 03:00,2\n"
+        site.day(text, time_format="%d.%m. %H:%M", timezone="Europe/Oslo")
+
+
+@pytest.mark.parametrize("heading", ["P-", "-P", "P"])
+def test_a_heading_with_another_sign_is_another_column(site, heading):
+    with pytest.raises(InputError, match=r"column.*P\+"):
+        site.day(f"time,{heading}\n00:00,1\n01:00,2\n", columns={"shop": "P+"})
+
+
+def test_a_large_table_may_have_a_space_before_a_quote(site):
+    rows = "".join(f'{at}, "shop", {DAY[at // 3600 % 4]}\n' for at in range(20_000))
+    assert len(rows) > 2**18
+    assert site.day(f"time,bus,kw\n{rows}", bus_column="bus", value_column="kw", **KW) == DAY

@@ -42,7 +42,9 @@ def check(source: str, overrides: dict[str, object]) -> Answer:
     """Validate a scenario, and say what each island can withstand."""
     scenario = api.load(source, overrides=overrides, notify=terminal.note)
     precheck(scenario, source, plug_ins=False)
+    from gridsieve.firmware import program
     from gridsieve.tools import check
 
+    program.check(scenario)
     result = check.analyse(scenario)
     return Answer(result, check.describe(result))

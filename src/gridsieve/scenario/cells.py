@@ -18,6 +18,7 @@ _NUMBERS = {
 }
 _UNNAMED = re.compile(r"__index_level_0__|Unnamed: 0")  # what pandas calls an index without a name
 _HUMP = re.compile(r"(?<=[a-z]{2})(?=k[WV]|(?!(?<=k)[WV])[A-Z])")
+_SIGN = re.compile(r"\+|(?<=[^\W_])-(?![^\W_])|(?<![^\W_])-(?=[^\W_])")
 _TYPOGRAPHY = str.maketrans({0x2212: "-", 0x2013: "-", 0x2019: "'", 0xA0: " ", 0x202F: " "})
 
 
@@ -31,7 +32,13 @@ def find(heading: str, headings: Sequence[str]) -> list[int]:
     """The columns that have exactly this heading, or else this heading in another style."""
     (heading,) = without_index_name([heading])
     exact = [at for at, other in enumerate(headings) if other == heading]
-    return exact or [at for at, other in enumerate(headings) if plain(other) == plain(heading)]
+    return exact or [at for at, other in enumerate(headings) if _signed(other) == _signed(heading)]
+
+
+@cache
+def _signed(heading: str) -> tuple[str, list[str]]:
+    """A sign is no styling: ``P+`` and ``P-`` are a meter's two directions."""
+    return plain(heading), _SIGN.findall(tidy(heading))
 
 
 def speller(known: Collection[str]) -> Callable[[str], str]:

@@ -337,6 +337,8 @@ class Table:
 
     def _read_in_bulk(self, content: bytes, header_line: int) -> bool:
         """Read a large file that has nothing but full rows. False if it has anything else."""
+        if b' "' in content:  # Arrow takes a quote after a space for part of the text
+            return False
         names = [str(column) for column in range(len(self.headings))]
         try:
             table = pyarrow.csv.read_csv(

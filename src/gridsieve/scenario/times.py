@@ -1,6 +1,7 @@
 """A profile's times: counts of some unit, clock times or dates. A doubtful one is refused."""
 
 import re
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
@@ -45,6 +46,9 @@ _DAYLIGHT_SAVING = (  # a zone for each of the widely used rules
     *("Europe/Oslo", "Europe/London", "Europe/Helsinki"),
     *("America/New_York", "Australia/Sydney", "Pacific/Auckland"),
 )
+_YEAR = re.compile("%[YyGcxFD]")
+_COMMON_YEAR, _LEAP_YEAR = 1900, 1912  # for times that have none; both begin on a Monday
+_RECENT_YEARS = range(2000, 2028)  # in which each date falls on each weekday
 _SAMPLE_TIMES = 1000  # that a suggested format is tried on
 _SPREADSHEET_DAYS = (30_000, 60_000)  # 1982 to 2064
 _EPOCH_S = 1e9  # a Unix time of 2001; as minutes, this would be 1,900 years
@@ -90,6 +94,9 @@ class Times:
         counted = _NUMBER.fullmatch(first) and not own[1:]
         self.kind = "count" if counted else "clock" if _CLOCK.fullmatch(first) else "date"
         self._moment = cache(partial(_parse, reading.format))
+        self._yearless = bool(reading.format and not _YEAR.search(reading.format))
+        if self._yearless and not all(map(self._moment, self.texts)):  # as 29 February is not
+            self._moment = cache(partial(_parse, reading.format, year=_LEAP_YEAR))
         self._counts, self._unit, self.assumed = np.zeros(0), 1.0, False
         heading = spaced(f"{table.headings[self._column]} ({table.units.get(self._column, '')})")
         if self.kind == "count":
@@ -142,7 +149,22 @@ class Times:
             raise self._table.at(rows[at + 1], self._column).error(f"{cause}; sort by time{hint}")
         if self.kind == "date" and not self._reading.zone:
             self._check_daylight_saving(rows, found)
+        elif self._yearless and self._reading.zone and len(rows):
+            self._check_any_year(rows, self._reading.zone)
         return found
+
+    def _check_any_year(self, rows: Sequence[int], zone: ZoneInfo) -> None:
+        """Refuse times without a year, if in some year the clocks change among them."""
+        moments = [self._moment(self.texts[row]) for row in rows]
+        local = [moment for moment in moments if moment and not moment.tzinfo]
+        sample = local[:: len(local) // _SAMPLE_TIMES + 1] + local[-1:]
+        spans = [moment - datetime(moment.year, 1, 1) for moment in sample]
+        for year in _RECENT_YEARS:
+            if len({(datetime(year, 1, 1, tzinfo=zone) + span).utcoffset() for span in spans}) > 1:
+                raise self.doubt(
+                    f"on both sides of a change of the clocks in {zone}, which depends on the year;"
+                    ' write the year too, or give the timezone "UTC" if the clocks do not change'
+                )
 
     def _check_daylight_saving(self, rows: Sequence[int], seconds: NDArray[np.float64]) -> None:
         """Refuse times without a zone that lack just the hour in which clocks are put forward."""
@@ -253,9 +275,9 @@ class Times:
             raise where().error(cause)
         if moment.tzinfo:
             return moment.timestamp()
-        time = moment.replace(tzinfo=zone or UTC).timestamp()
+        once = moment.replace(tzinfo=zone or UTC).timestamp()
         # When the clocks go back, an hour comes twice.
-        return time if time > before else moment.replace(tzinfo=zone or UTC, fold=1).timestamp()
+        return once if once > before else moment.replace(tzinfo=zone or UTC, fold=1).timestamp()
 
     def _likely_formats(self) -> str:
         """The usual formats that fit the table, to paste. Only the user can choose among them."""
@@ -277,7 +299,7 @@ def _zone_name(format: str | None, text: str) -> str:
     return str(names[-1]) if names else ""
 
 
-def _parse(format: str | None, text: str) -> datetime | None:
+def _parse(format: str | None, text: str, year: int = _COMMON_YEAR) -> datetime | None:
     if not format and _FRACTION.match(text):
         return None
     if name := _zone_name(format, text):
@@ -287,12 +309,14 @@ def _parse(format: str | None, text: str) -> datetime | None:
         clock = clock.zfill(6 if bare[2] else 4)
         text = f"{date}{space}{clock[:2]}:{clock[2:]}"
         format = f"{format[: bare.start()]}{bare[1]}%H:%M{bare[2] or ''}"
-    if format and not re.search("%[YyGcxFD]", format):  # Python 3.15 demands a year
-        text, format = f"{text} 1900", f"{format} %Y"
+    if format and not _YEAR.search(format):  # Python 3.15 demands a year
+        text, format = f"{text} {year}", f"{format} %Y"
     for written, days in ((text, 0), _MIDNIGHT.subn("00", text)):  # 24:00 may be a minute
         with suppress(ValueError, OverflowError, re.error):
             moment = (
                 datetime.strptime(written, format) if format else datetime.fromisoformat(written)
             )
+            if format and re.search("%[aAuw]", format) and not re.search("%[dejUWVcxFD]", format):
+                days += time.strptime(written, format).tm_wday  # which `datetime` drops
             return moment + timedelta(days)
     return None
