@@ -234,7 +234,7 @@ def test_a_slow_rig_sets_the_pace(shell, bench, gateway):
 def test_a_rig_that_is_too_slow_for_a_fixed_pace_passes_no_run(shell, gateway):
     gateway.hold = slowly(0.06)
     done = shell(*gateway.drive, "--rounds=190", "--slowdown=2", expect=3)
-    assert "never had its plant" in " ".join(json.loads(done.stdout)["inconclusive"])
+    assert "never had its rig" in " ".join(json.loads(done.stdout)["inconclusive"])
     assert "the way to the rig needs --slowdown" in done.stderr
     assert "rounds to answer" in done.stderr
 

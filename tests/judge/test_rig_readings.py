@@ -72,6 +72,7 @@ def test_loads_beyond_the_ratings_are_the_cause_though_none_was_stated(tmp_path)
     assert {one.cause for one in incidents if one.breaks} == {"overload"}
 
 
-def test_a_run_that_never_had_its_plant_is_no_all_clear(still):
-    still.measure("no_plant", 2, None, *(f"i/{node}" for node in range(8)))
-    assert still.judge().inconclusive == ["i never had its plant for over 10 rounds in a row"]
+def test_a_run_that_never_had_its_rig_is_no_all_clear(tmp_path):
+    run = as_rig(tmp_path)
+    run.measure("no_plant", 2, None, *(f"bench/{bus}" for bus in "abcde"))
+    assert run.judge().inconclusive == ["bench never had its rig for over 10 rounds in a row"]

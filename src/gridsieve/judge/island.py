@@ -117,5 +117,5 @@ def _never_steered(setting: Setting) -> list[str]:
     timeline = setting.timeline
     plantless = np.asarray(timeline.plantless.all(axis=1))
     longest = max((until - start for start, until in timeline.spells(~plantless)), default=0)
-    words = f"{setting.case.island.name} never had its plant for over {TIMELY} rounds in a row"
-    return [words] if plantless.any() and longest <= TIMELY else []
+    words = f"{setting.case.island.name} never had its rig for over {TIMELY} rounds in a row"
+    return [words] if setting.case.settings.rig and plantless.any() and longest <= TIMELY else []
