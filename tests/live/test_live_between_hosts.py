@@ -1,5 +1,6 @@
 """Orders and logs reach the other hosts through cuts, slow disks and slow networks."""
 
+import re
 import shutil
 import signal
 import sys
@@ -157,8 +158,13 @@ def test_a_confirmed_event_outlasts_host_0(three, part, amiss, disk):
     first = part(0, 3, *PACE)
     first.says("started")
     operator.stop(first.out)
-    for command in (first, *others):
-        command.ends(0, 3)  # a log that is neither written nor sent may lose over 2 s
+    for command in others:
+        command.ends(0)
+    first.process.wait(120)
+    # Its log was neither written nor sent, so over 2 s of that may be lost.
+    reasons = first.summary["inconclusive"]
+    assert all(re.fullmatch(r"host 0 .* no log here has all of those rows", one) for one in reasons)
+    first.ends(3 if reasons else 0)
     assert scenarios.read_resolved(first.out / "scenario.toml").events == [event]
 
 

@@ -402,3 +402,20 @@ def test_a_users_copy_of_the_scenario_does_not_make_a_folder_the_runs(tmp_path):
         gather(site, [part])
     (site / "report.html").rename(site / "mine.html")
     assert gather(site, [part]).complete
+
+
+def test_a_kill_at_any_step_leaves_no_store_of_a_replaced_host_in_place_of_its_spares(tmp_path):
+    start, isolated = save(tmp_path / "start", host(0, end=None)), image(80, [b"liar"])
+    put_store(start, "isle/a", image(95))
+    (start / "records/part.json").write_text('{"nodes": {"isle/a": [0, 0]}, "incarnation": 0}')
+    spare, resumed = save(tmp_path / "spare", host(0, range(40, 100), end=None)), 0
+    put_store(spare, "isle/a", isolated)
+    for step in itertools.count():
+        own = shutil.copytree(start, tmp_path / str(step))
+        if not killed_at(step, own, [spare]):
+            break
+        if (own / ".gathering" / manifest.FILE_NAME).exists():
+            gather(own, sync=False)  # the spare's folder may be gone
+            assert (own / "state/isle/a/store").read_bytes() == isolated, step
+            resumed += 1
+    assert resumed > 5

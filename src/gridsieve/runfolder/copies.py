@@ -136,12 +136,13 @@ def restore(own: Disk, parts: list[Path], logged: Iterable[bytes], *, sync: bool
             folders.replace(own.folder / name, data, sync=sync)
 
 
-def drop_overtaken(draft: Path, folder: Path) -> None:
-    """Take each store out of the draft of which the folder has a later copy."""
+def drop_overtaken(draft: Path, replaced: dict[str, int]) -> None:
+    """Take each store out of the draft of which its folder has a later copy that counts."""
     for path in draft.glob(_name("*/*")):
         drafted = store.last_write(path.read_bytes())
-        if any(store.last_write(own) > drafted for own in _read(folder / path.relative_to(draft))):
-            path.unlink()
+        for own in _read(draft.parent / path.relative_to(draft)):
+            if store.last_write(own) > drafted and not outlived(own, replaced.get(_node(path))):
+                path.unlink()
 
 
 def _node(path: Path) -> str:

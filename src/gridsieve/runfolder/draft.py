@@ -44,10 +44,10 @@ def discard(draft: Path) -> None:
         shutil.rmtree(draft)
 
 
-def resume(folder: Path, *, sync: bool) -> None:
+def resume(folder: Path, replaced: dict[str, int], *, sync: bool) -> None:
     """Finish what a kill has left. A host may have rejoined since, so its later stores stay."""
     for draft in waiting(folder):
-        copies.drop_overtaken(draft, folder)
+        copies.drop_overtaken(draft, replaced)
         move_in(draft, sync=sync)
     discard(folder / names.DRAFT)
 

@@ -78,7 +78,7 @@ def gather(
     The caller holds ``folders.running``. It may pass the folder's ``scenario``, to save a reading.
     """
     found = find(folder, parts)
-    drafts.resume(folder, sync=sync)
+    drafts.resume(folder, _disk(folder, found).replaced, sync=sync)
     before, listed = saved_info(folder), manifest.listed(folder)
     altered = manifest.differences(folder, listed)
     kept = before or RunInfo(engine="unknown")
