@@ -13,7 +13,8 @@ from librt.vecs import vec
 import gridsieve
 from docs import generate
 from gridsieve.control import params
-from gridsieve.control.consensus import average
+from gridsieve.control.board import Board
+from gridsieve.control.consensus import Estimator, average
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.reading import drop_at, with_drop
 from gridsieve.control.secondary import filtered, wanted_move
@@ -162,3 +163,22 @@ def test_a_misspelled_option_of_a_baseline_is_refused_by_name(tmp_path):
     tables = stepped(1) | {"control": {"policy": "threshold", "options": {"share_limt": 1}}}
     with pytest.raises(gridsieve.InputError, match=re.escape("share_limt: no such option")):
         simulate(tmp_path / "run", tables)
+
+
+def test_only_a_sudden_move_of_its_own_share_clips_a_nodes_input(site):
+    board, estimator, start = Board(site), Estimator(site.grid), params.RANGE_WINDOW_ROUNDS
+    for node in range(site.grid.size):
+        board.post(node, start, 1.0, 0.5, 0, 1.0, 0.25)
+    board.refresh(start)
+
+    def input_at(round, share):
+        message = Message(site.index, round=round)
+        message.voltage = message.input_voltage = 1.0
+        message.lowest_voltage = message.highest_voltage = 1.0
+        message.share = message.input_share = share
+        message.steering = True
+        estimator.fill(board, message)
+        return message.input_share
+
+    assert {input_at(start + age, 0.25 - 0.001 * age) for age in range(80)} == {0.5}
+    assert input_at(start + 80, 0.07) < 0.45

@@ -23,7 +23,7 @@ PRICES = f"purchase,from,to,price\n{RING},diesel,roof,900\n"
 def studied(module_shell):
     (module_shell.folder / "quay.toml").write_text(QUAY)
     (module_shell.folder / "prices.csv").write_text(PRICES)
-    words = "study quay.toml --prices prices.csv --out out --workers 2 --json"
+    words = "study quay.toml --prices prices.csv --out out --workers 2 --trials 96 --json"
     return json.loads(module_shell(*words.split()).stdout)
 
 
