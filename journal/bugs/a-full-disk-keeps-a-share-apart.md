@@ -18,4 +18,4 @@ An ordinary fault that breaks a promise weighs more.
 With a shift of 0.01, even the test that needs nearly all of it failed. Fading three times as steeply parted the share estimates instead.
 At a droop of 0.01 a wide gap also still closes too late.
 
-The tests are the kept case of this name and those on full disks in `test_control_rest.py`. The expected failure is `test_a_full_disk_that_needs_all_of_the_means_tolerance`.
+The tests are the kept case of this name and those on full disks in `test_control_rest.py`. The expected failures are `test_a_full_disk_that_needs_all_of_the_means_tolerance` and `test_a_wide_gap_to_a_full_disk_closes_in_time_at_a_small_droop`.

@@ -421,3 +421,11 @@ def test_a_cut_off_pair_of_slow_converters_keeps_up():
         bus |= {"rating_kw": kw, "load_a": amperes}
     tables |= lag(100) | {"sensors": {"current_noise": 0.005}}
     assert attempt(gridsieve.build(tables)).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="the lift is slow at a small droop")
+def test_a_wide_gap_to_a_full_disk_closes_in_time_at_a_small_droop():
+    events = event(200, "disk", "a", fault="full"), event(310, "load", "abcde", scale=0.2)
+    loads = dict.fromkeys("abcde", 28)
+    tables = written(loads, chain("abcdea", 0.01), *events, rounds=700, droop=0.01)
+    assert attempt(gridsieve.build(tables)).failures == []
