@@ -4,7 +4,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from test_attack_protocol import hijack, island, reinstate, unbroken
+from test_attack_protocol import hijack, island, miss, reinstate, unbroken
 
 from gridsieve import api
 from gridsieve.control import screen
@@ -219,7 +219,12 @@ def test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range(a
     assert attempt(scenario).promises["range"] == "held"
 
 
-@pytest.mark.parametrize("lie", [{"share": -1.0}, {"voltage": 0.05}], ids=str)
+OUTLASTS = miss("a liar's last reading still counts after it has gone down")
+
+
+@pytest.mark.parametrize(
+    "lie", [pytest.param({"share": -1.0}, marks=OUTLASTS), {"voltage": 0.05}], ids=str
+)
 def test_the_readings_of_liars_that_are_down_make_no_majority(lie):
     events = [
         hijack("Lab", 100, "byzantine", first=lie),

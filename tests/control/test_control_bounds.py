@@ -88,17 +88,17 @@ def test_neighbors_that_are_false_in_turn_vouch_for_nothing(site, turns):
 
     def values_at(round):
         turn = min((round - 100) // 40, turns)
-        return [0.9, *[None if k < turn else 0.4 if k == turn else 0.9 for k in range(6)]]
+        return [1.0, *[None if k < turn else 0.9 if k == turn else 1.0 for k in range(6)]]
 
     for message in bounds_through(site, range(LATER), values_at):
-        assert message.low_share == 0.9
+        assert message.low_voltage == 1.0
 
 
 def test_neighbors_that_say_the_same_at_one_time_vouch_for_it(site):
     def values_at(round):
         return [0.9, *[0.9 if round < 100 else 0.4] * (site.grid.f + 1)]
 
-    *_, message = bounds_through(site, range(110), values_at)
+    *_, message = bounds_through(site, range(110 + params.READING_LIFE_ROUNDS + 20), values_at)
     assert message.low_share == 0.4
 
 

@@ -12,7 +12,6 @@ CASES = sorted((Path(__file__).parent / "cases").glob("*.toml"))
 FROZEN = ("agreement: mean voltage off", "agreement: true shares apart")
 STUCK = "agreement: share estimates apart"
 KNOWN_MISSES = {
-    "a-drifting-share-drags-its-estimate": "a group with few links may not follow the others",
     "full-disks-that-nobody-vouches-for": "a node that cannot move may not follow f others",
     "overdue-readings-part-the-voltage-estimates": "very late nodes hold some off nominal",
 }

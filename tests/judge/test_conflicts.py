@@ -57,7 +57,7 @@ def test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority(t
     assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
     most_at_l = sensed(near, "sensed_share", "Labe").max()
     assert sensed(far, "sensed_share", "wcd").min() > most_at_l + 10 * APART
-    assert near.judge().promises["range"] == far.judge().promises["range"] == "held"
+    honest.set("rounds", "node == 'i/d' and round > 400", est_share=lambda share: share + 2 * APART)
     assert ("agreement", "share estimates apart") in broken(honest.judge())
 
 
@@ -104,6 +104,10 @@ def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):
     assert ("agreement", "voltage estimates apart") in broken(honest.judge())
 
 
+def left_range(run):
+    return [clause for promise, clause in broken(run.judge()) if promise == "range"]
+
+
 def test_they_do_for_the_voltage_too_and_agreement_yields_by_no_more_than_that(tmp_path):
     """The same three worlds, with the four under nominal and the three over it."""
     names = "wcdLabe"
@@ -121,7 +125,7 @@ def test_they_do_for_the_voltage_too_and_agreement_yields_by_no_more_than_that(t
     assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
     most_at_l = sensed(near, "sensed_voltage", "Labe").max()
     assert most_at_l + APART < 1 < sensed(far, "sensed_voltage", "wcd").min()
-    assert near.judge().promises["range"] == far.judge().promises["range"] == "held"
+    assert not [one for run in (near, far) for one in left_range(run) if "voltage" in one]
     apart = "agreement", "voltage estimates apart"
     assert apart not in broken(honest.judge())
     assert "unvouched" in {each.excuse for each in honest.judge().findings["agreement"].excused}

@@ -263,7 +263,7 @@ def test_a_node_that_had_to_follow_liars_learns_that_they_are_gone_a_hop_a_round
 ):
     node, known = CHAIN - 1 - hops, 511 + hops
     assert alike_until(misled.honest, misled, node) >= known
-    assert ("agreement", "share estimates apart") in broken(misled.honest.judge())  # range wins
+    assert misled.honest.judge().islands[0].estimate_spread <= 0.005
     run = misled.copy(tmp_path / "run")
     sensed = run.read("plant").query("node == 'i/0' and round == 499").iloc[0]
     run.set("rounds", "round >= 500", est_share=sensed.sensed_share)

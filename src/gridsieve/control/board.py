@@ -25,7 +25,7 @@ from gridsieve.control.params import (
 from gridsieve.control.profile import Profile
 from gridsieve.control.ranks import Ranks
 from gridsieve.control.site import Site
-from gridsieve.control.vouching import Vouching
+from gridsieve.control.vouching import HIGH, LOW, Vouching
 
 _NOT_YET: Final = 1 << 60
 
@@ -58,6 +58,15 @@ class Board:
         self._expiry: i64 = NEVER
         self._changed = False
         self._regrouped = True
+
+    def vouched_shares(self, share: float) -> tuple[float, float]:
+        """With many nodes missing, counting alone vouches for too little, and the links must."""
+        low, high = self.low_share, self.high_share
+        if self.median_share < min(low, share):
+            low = min(low, self.vouching.share(LOW))
+        elif self.median_share > max(high, share):
+            high = max(high, self.vouching.share(HIGH))
+        return low, high
 
     def post(
         self,

@@ -15,6 +15,7 @@ from gridsieve.control.params import (
     EASE_PER_ROUND,
     FLOOD_BLOCKS,
     LARGEST,
+    LIFE_BLOCKS,
     NEVER,
     SAFE_BLOCKS,
     clip,
@@ -56,6 +57,7 @@ class Bounds:
         self._voltages, self._shares = Hull(), Hull()  # what has been safe of late
         self._reinstated: i64 = 0
         self._stood = Hull(FLOOD_BLOCKS)  # what the board's widened interval has left out of late
+        self._unsure = Hull(LIFE_BLOCKS)  # the same for the shares that the links vouch for
         self._low_voltage = self._high_voltage = 1.0  # the common interval, eased
         self._ease = 1.0
 
@@ -76,12 +78,14 @@ class Bounds:
         )
 
     def _bound_share(self, board: Board, round: i64, share: float) -> None:
-        low = high = share
-        if board.median_share < share:
-            low = min(low, board.vouching.lasting_share(LOW))
-        elif board.median_share > share:
-            high = max(high, board.vouching.lasting_share(HIGH))
-        self._shares.widen(round, low, high)
+        """A reading outlasts its fault, so a mended node and a new liar can pass for two liars at
+        once. The links therefore vouch for a share only if they have for a reading's life."""
+        if self._unsure.low == LARGEST:
+            self._unsure.widen(round, -LARGEST, LARGEST)
+        low, high = board.vouched_shares(share)
+        self._unsure.widen(round, max(high, share), min(low, share))
+        low = min(board.low_share, self._unsure.high, share)
+        self._shares.widen(round, low, max(board.high_share, self._unsure.low, share))
 
     def _bound_voltage(self, board: Board, round: i64, voltage: float) -> None:
         """As far as nominal, it is enough that no healthy majority contradicts a value.

@@ -27,7 +27,6 @@ from gridsieve.control.params import (
 )
 from gridsieve.control.secondary import is_limited, most_share
 from gridsieve.control.site import Grid
-from gridsieve.control.vouching import HIGH, LOW
 
 _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
 
@@ -106,12 +105,7 @@ class Estimator:
         self._hasten_when_full(message)
 
         message.lift = self._lift
-        # With many nodes missing, counting alone vouches for too little, and the links must.
-        low, high = board.low_share, board.high_share
-        if board.median_share < min(low, share):
-            low = min(low, board.vouching.share(LOW))
-        elif board.median_share > max(high, share):
-            high = max(high, board.vouching.share(HIGH))
+        low, high = board.vouched_shares(share)
         gains = self._grid.gains  # what the damping takes of a move must not slow a creep further
         reach = REACH_SHARE / gains.pace + gains.noise_room(message.sender)
         message.room_down, message.room_up = -reach, reach

@@ -26,7 +26,7 @@ class Entry:
         self.counted = False
         self.delay: i64 = 0  # the rounds that its reading took to come
         self.two_faced = False  # it signed two readings for its last turn
-        self.past: list[tuple[int, float, float]] = []  # each reading's arrival, voltage and share
+        self.past: list[tuple[int, float]] = []  # each reading's arrival and voltage
 
     def is_heard(self) -> bool:
         return self.live and not self.left_out
@@ -34,15 +34,15 @@ class Entry:
     def remember(self) -> None:
         """Keep its reading, and the earlier ones that have been its newest within a life."""
         arrival, past = self.date + self.delay, self.past
-        past.append((arrival, self.voltage, self.share))
+        past.append((arrival, self.voltage))
         while len(past) > 1 and past[1][0] < arrival - READING_LIFE_ROUNDS - BLOCK_ROUNDS:
             past.pop(0)
 
-    def greatest_since(self, round: i64, of_voltage: bool, sign: float) -> float:
-        """Of what it has said since that round, times the sign. Infinite if it had said nothing."""
+    def greatest_since(self, round: i64, sign: float) -> float:
+        """Of its voltages since that round, times the sign. Infinite if it had said none."""
         greatest = -inf
-        for arrival, voltage, share in reversed(self.past):
-            greatest = max(greatest, sign * (voltage if of_voltage else share))
+        for arrival, voltage in reversed(self.past):
+            greatest = max(greatest, sign * voltage)
             if arrival <= round:
                 return greatest
         return inf

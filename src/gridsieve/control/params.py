@@ -126,6 +126,8 @@ SAFE_BLOCKS: Final = (RANGE_WINDOW_ROUNDS - READING_LIFE_ROUNDS) // BLOCK_ROUNDS
 """That are remembered, with one left over for that skew."""
 STEADY_SAMPLES: Final = BLOCK_ROUNDS - MOST_AHEAD_ROUNDS + 1
 """A smoothed reading lies among so many samples: what that block leaves beside the skew."""
+LIFE_BLOCKS: Final = READING_LIFE_ROUNDS // BLOCK_ROUNDS + 1
+"""That always span a reading's life."""
 FLOOD_BLOCKS: Final = FLOOD_ROUNDS // BLOCK_ROUNDS + 1
 """That always span a flood."""
 OVERDUE_ROUNDS: Final = UNCOMMITTED_ROUNDS - 4

@@ -19,11 +19,10 @@ LOW: Final = 1.0
 HIGH: Final = -1.0
 # The questions. Each has an answer for either end.
 _SHARE: Final = 0
-_LASTING_SHARE: Final = 1
-_VOLTAGE: Final = 2
-_LASTING_VOLTAGE: Final = 3
-_VOLTAGE_FOR_ALL: Final = 4
-_ANSWERS: Final = 10
+_VOLTAGE: Final = 1
+_LASTING_VOLTAGE: Final = 2
+_VOLTAGE_FOR_ALL: Final = 3
+_ANSWERS: Final = 8
 
 
 @final
@@ -50,10 +49,6 @@ class Vouching:
         """By the newest readings, and by counting too."""
         return self._answer(_SHARE, end)
 
-    def lasting_share(self, end: float) -> float:
-        """By what has been said for long, and the links alone."""
-        return self._answer(_LASTING_SHARE, end)
-
     def voltage(self, end: float) -> float:
         """By the newest readings, if this node's piece is over half of the island."""
         return self._answer(_VOLTAGE, end)
@@ -77,7 +72,7 @@ class Vouching:
         if question in (_SHARE, _VOLTAGE):
             values = self._newest(sign, of_voltage)
         else:
-            values = self._lasting(sign, of_voltage)
+            values = self._lasting(sign)
         present = vec[bool]([False] * size)
         count: i64 = 0
         for node in range(size):
@@ -116,7 +111,7 @@ class Vouching:
                 values[node] = sign * (entry.voltage if of_voltage else entry.share)
         return values
 
-    def _lasting(self, sign: float, of_voltage: bool) -> vec[float]:
+    def _lasting(self, sign: float) -> vec[float]:
         """A reading outlasts its fault, so a node that was mended or has gone down and a new liar
         could pass for two liars at once. So each counts only for what it has said all along since
         the oldest reading was taken. Those that are false were then all compromised together."""
@@ -128,7 +123,7 @@ class Vouching:
         for node in range(self._grid.size):
             entry = self._entries[node]
             if entry.counted:
-                values[node] = entry.greatest_since(since, of_voltage, sign)
+                values[node] = entry.greatest_since(since, sign)
         return values
 
 
