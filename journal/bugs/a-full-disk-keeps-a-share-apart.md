@@ -1,15 +1,10 @@
 # A converter on a full disk kept its true share apart
 
-The fuzzer found it. The node may not move, and the others restored the voltage instead of matching it. Where most disks were full, the frozen converters set the aim, and the rest did not restore the mean.
+The fuzzer found it. The node may not move, and the others restored the voltage instead of matching it. [Most disks being full](most-full-disks-leave-the-mean-off.md) is another bug.
 
 A reading now says that its node is frozen, and the mean yields by up to 0.009 to suit it. A shift that cannot suit them only uses up the tolerance, so it fades where they need over 0.01.
 At a small droop the shift leads, as the lift is slow there, and [the old aim held the voltage](../lag-out-of-the-loops.md#the-aim-holds-the-voltage).
-Where half or more are frozen and no shift suits their median, the rest steer to their own. Asking that no shift suit any of them made that flicker, as the lines' drops move.
-
-| 60 generated islands with a load step | failed with a shift of 0.006 | fail now |
-|---|---|---|
-| one full disk | 13 | 4 |
-| half or more | 40 | 4 |
+Of 60 generated islands with one full disk and a load step, 13 failed with a shift of 0.006, and 4 with 0.009.
 
 The cost is that any liar can claim a full disk, and move the mean by 0.009. Four more that raised their voltages took it to 0.0094, where it had been 0.0066. None of the attacks that I tried passed 0.01, but nothing rules that out.
 An ordinary fault that breaks a promise weighs more.

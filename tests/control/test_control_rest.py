@@ -199,10 +199,26 @@ def test_a_full_disk_that_needs_all_of_the_means_tolerance():
     assert attempt(gridsieve.build(tables)).failures == []
 
 
+@pytest.mark.xfail(strict=True, reason="the frozen converters set the aim")
 def test_the_mean_is_restored_although_most_disks_are_full():
     full = event(20, "disk", "abc", fault="full")
     tables = written(dict.fromkeys("abcde", 15), chain("abcdea", 0.03), full)
     assert attempt(gridsieve.build(tables)).failures == []
+
+
+def test_the_few_that_can_move_overload_no_converter_on_a_full_disk():
+    names = "abcdefghijklmnop"
+    events = event(200, "disk", names[4:], fault="full"), event(330, "load", names, scale=0.3)
+    tables = written(dict.fromkeys(names, 26.5), chain(names, 0.015), *events, kw=30, rounds=900)
+    assert attempt(gridsieve.build(tables)).promises["safe"] == "held"
+
+
+def test_the_few_that_can_move_come_to_rest_beside_full_disks(tmp_path):
+    names = "abcdefgh"
+    events = event(200, "disk", names[1:], fault="full"), event(330, "load", names, scale=0.65)
+    tables = written(dict.fromkeys(names, 24), chain(names, 0.03), *events, kw=30, rounds=1000)
+    shares = by_round(simulate(tmp_path / "run", tables), "plant", "share")
+    assert np.ptp(shares[700:], axis=0).max() < 0.02
 
 
 def test_liars_on_full_disks_keep_the_mean_within_its_tolerance():

@@ -5,14 +5,13 @@ A *safe interval* has a healthy node's value at or below its low end, and one at
 end, whichever minority of the island lies. It may be empty, with its ends the wrong way round.
 """
 
-from math import nan
 from typing import Final, final
 
 from mypy_extensions import i64
 
 from gridsieve.control.absence import fewest_healthy
 from gridsieve.control.entry import Entry
-from gridsieve.control.leeway import leeway, movers_aim
+from gridsieve.control.leeway import leeway
 from gridsieve.control.params import (
     LINK_ROUNDS,
     NEVER,
@@ -40,7 +39,6 @@ class Board:
         self.majority = False  # over half of the island is counted
         self.uneven = False  # it is, and their shares differ by more than news
         self.leeway = 0.0  # by which the mean should be under nominal
-        self.movers_share = self.movers_gap = nan  # where frozen converters must not set the aim
         self.median_gap = 0.0  # of the shares, each less this node's at its date
         self.median_share = 0.0
         self.common_voltage = 1.0  # which connected nodes can all report
@@ -140,12 +138,9 @@ class Board:
         self.majority = 2 * voltages.count > size
         self.uneven = self.majority and shares.high(0) - shares.low(0) > NEWS_SHARE
         self.profile.refresh(voltages.median(), self._offsets.median())
-        self.leeway, self.movers_share = 0.0, nan
+        self.leeway = 0.0
         if self.majority:
             self.leeway = leeway(self._grid, self.entries, self.profile, self.median_share)
-            self.movers_share, self.movers_gap = movers_aim(
-                self._grid, self.entries, self.profile.mean_offset
-            )
         self.vouching.reset(voltages.count - self._fewest_healthy)
 
     def _widen(self) -> None:

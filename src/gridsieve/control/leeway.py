@@ -1,7 +1,6 @@
 """By how much the mean voltage should lie under nominal, within its tolerance, for equal shares."""
 
-from math import nan, sqrt
-from statistics import median
+from math import sqrt
 from typing import Final
 
 from gridsieve.control.entry import Entry
@@ -53,25 +52,3 @@ def _shift(grid: Grid, entries: list[Entry], mean_offset: float, median_share: f
     # At a small droop the lift is slow, and a small error of the mean is a wide gap of the shares.
     lead = max(_LEADS_UNDER_DROOP / grid.droop - 1.0, 0.0) * gaps / max(frozen, 1.0)
     return clip(wanted + lead, -most, most)
-
-
-def movers_aim(grid: Grid, entries: list[Entry], mean_offset: float) -> tuple[float, float]:
-    """The median share of the converters that can move, and its gap to this node's at their dates.
-
-    NaN, unless the frozen ones set the aim, and the mean cannot yield enough to suit them.
-    """
-    movers: list[Entry] = []
-    frozen: list[Entry] = []
-    current = rating = 0.0
-    for node in range(grid.converters):
-        entry = entries[node]
-        if entry.counted:
-            (frozen if entry.drops & FROZEN else movers).append(entry)
-            current += grid.ratings[node] * entry.share
-            rating += grid.ratings[node]
-    if not 0 < len(movers) <= len(frozen):
-        return nan, nan
-    means = [e.my_voltage + mean_offset + grid.droop * (e.share - current / rating) for e in frozen]
-    if abs(median(means) - 1.0) <= SHIFT_VOLTAGE:
-        return nan, nan
-    return median([e.share for e in movers]), median([e.share - e.my_share for e in movers])

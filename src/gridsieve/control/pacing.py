@@ -3,12 +3,10 @@
 Neighbors redo the law from those figures, and not the figures themselves.
 """
 
-from math import isnan
 from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.board import Board
 from gridsieve.control.gauge import Gauge
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.own import Own
@@ -17,13 +15,11 @@ from gridsieve.control.params import (
     MARGIN,
     NEVER,
     NOISE_SIGMAS,
-    REACH_SHARE,
     SAG_VOLTAGE,
     STRIDE_SHARE,
     TIMELY_ROUNDS,
     UNSEEN_SHARE,
     URGE_PER_ROUND,
-    between,
     clip,
 )
 from gridsieve.control.secondary import is_limited
@@ -44,7 +40,6 @@ class Pacing:
         self._compare_with_neighbors(own, message)
         self._spare_the_small(message)
         self._allow_for_noise(message)
-        _leave_the_frozen(own.board, message)
         self._pace_the_lift(own, message)
 
     def _compare_with_neighbors(self, own: Own, message: Message) -> None:
@@ -115,13 +110,6 @@ class Pacing:
         pace *= clip(part * part, 1.0 - grid.gains.noise_discount(message.sender, 0.0), 1.0)
         # Far from its converter a node steers once in each round trip, and makes up for the rest.
         message.lift *= min(pace * float(waited), URGE_PER_ROUND / grid.gains.lift)
-
-
-def _leave_the_frozen(board: Board, message: Message) -> None:
-    """Those that can move restore the mean together, and that is no error of any one's share."""
-    if not isnan(board.movers_share):
-        error = between(board.movers_share - message.share, 0.0, board.movers_gap)
-        message.room_down = message.room_up = clip(error, -REACH_SHARE, REACH_SHARE)
 
 
 def _narrow(message: Message, down: float, up: float) -> None:
