@@ -107,6 +107,16 @@ def test_a_load_that_a_file_may_not_have_is_refused(start, write):
     finish(run, 0)
 
 
+def test_an_option_that_no_log_can_hold_is_refused(start, write):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.says("started")
+    spoof = {"do": "hijack", "nodes": [A], "attack": "spoof", "share": 0.2}
+    with pytest.raises(InputError, match="64 bits"):
+        operator.inject(run.out, spoof | {"options": {"flip": 1 << 64}})
+    finish(run, 0)
+
+
 def test_late_orders_are_recorded_when_they_were_obeyed(start, write, late):
     write(scenario(ENDLESS, hijack(10, A), controllers=6))
     run = start("out", "--slowdown", 1, env=late)

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator
 from threading import Lock, RLock
 from typing import NamedTuple
 
+import msgspec
+
 from gridsieve import attacks, plant
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.configs import Configs
@@ -145,8 +147,12 @@ class Dispatcher:
 
 
 def _checked(table: str, scenario: Scenario, at: int) -> Event:
-    """Refuse what a file with this event would be refused for."""
+    """Refuse what a file with this event would be refused for, and what no log can hold."""
     event = scenarios.read_event(table, scenario, at)
+    try:
+        msgspec.msgpack.encode(event)  # as the log and the other hosts will get it
+    except OverflowError:
+        raise InputError("event.options: a whole number must fit into 64 bits") from None
     whole = scenarios.extended(scenario, event)
     if event.kind.moves_grid:
         touched = event.by_island()
