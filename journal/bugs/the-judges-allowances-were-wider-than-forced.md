@@ -14,7 +14,9 @@ Its liars replay what their nodes did in the other world.
 | A duty ends at its observer's reinstatement. | two worlds: its own malware can plant the lie | Only for lies from before the order. |
 | A slow disk adds two syncs, and a live run up to 20 rounds more. | `durable` forbids an earlier report, and a run takes just two | Only if two do not fit into the 20. Real syncs of up to 7 rounds add nothing, except after a late lie. There a live run has 12, and the liar must now be left out meanwhile. |
 | A dead ammeter in coarse steps on an idle converter. | two worlds, with and without a voltmeter's error | Up to its own half step, and as far as the error that this voltmeter really had can hide. |
-| A fault that stated errors can hide need be named only once. | healthy sensors are as far off in a run | As it was. |
+| A fault that stated errors can hide need be named only once. | two worlds, in one of which an opposite fault ends | As far as the error that the sound sensor really had can hide it, and never a dead or noisy sensor. |
+| A neighbor that restarts had 50 rounds to store an isolation, and any slow or full disk voided the duty to hand it back. | a write that is not synced leaves no trace | Two syncs. Only the wiped node's own full disk stops the clock. |
+| A restart may reload any setpoint from since the last commit. | two worlds, in one of which the write lands | As it was. |
 | `faulty` outside the assumptions, and 20 rounds after, was not laid to lateness. | the same mark on perfect links | Only within a line of a compromised node, and 10 rounds after. |
 | Sensor steps widened `agreement`. | two worlds, if both sensors read in steps | Only then, and on a rig. [The rest was taken back](one-coarse-sensor-leaves-the-grid-wrong.md). |
 | A brief forgery must be far from the true mean too. | not forced | [Taken back](a-forgery-that-is-nearly-true.md). |
@@ -26,3 +28,4 @@ Its liars replay what their nodes did in the other world.
 The cost to the controller is the order in `range`. The same wide fuzz seeds that fail `caught` or true shares (11 of 400 from 77500000) failed them before.
 The last narrowing changed none of 832 stored verdicts (seeds from 24100000 of the outside check, 24200000 wide and 24300000 usual).
 Of 123 runs in which a majority of liars is cut off or crashes, 87 broke `range` before it and 98 after, [as those still count](liars-that-are-down-make-a-majority.md).
+Narrowing the hidden faults changed none of 300 runs with a broken sensor on a coarse data sheet, of which 12 break `caught` either way. In 150 runs that wipe an accuser beside crashes and faulty disks, none broke the narrower `durable`.

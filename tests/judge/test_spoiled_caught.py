@@ -130,18 +130,21 @@ def test_a_fault_is_named_and_stays_so(run, sensor, kind, droop_error, off, due)
 
 
 @pytest.mark.parametrize(
-    ("sensor", "errors", "off", "stays"),
+    ("sensor", "errors", "voltmeter", "off", "stays"),
     [
-        ("current", (0.005, 0.01), 0.264, False),
-        ("current", (0.005, 0.01), 0.266, True),
-        ("voltage", (0.005, 0.01), 0.021, True),
-        ("voltage", (0.02, 0.01), 0.024, False),
-        ("voltage", (0.02, 0.01), 0.026, True),
+        ("current", (0.005, 0.01), 0.0, 0.151, True),
+        ("current", (0.005, 0.01), -0.005, 0.227, False),
+        ("current", (0.005, 0.01), -0.005, 0.230, True),
+        ("current", (0.005, 0.01), -0.012, 0.235, True),
+        ("voltage", (0.005, 0.01), 0.0, 0.021, True),
+        ("voltage", (0.02, 0.01), 0.0, 0.0219, False),
+        ("voltage", (0.02, 0.01), 0.0, 0.0225, True),
     ],
 )
 def test_one_that_coarse_sensors_can_hide_is_named_but_need_not_stay_so(
-    run, sensor, errors, off, stays
+    run, sensor, errors, voltmeter, off, stays
 ):
+    run.set("plant", rows("holm/3", 200, 349), voltage=1.0, sensed_voltage=1.0 + voltmeter)
     sense(run, sensor, "drift", off)
     coarse = {"voltage_error": errors[0], "current_error": errors[1]}
     run.plan(lambda plan: setattr(plan, "sensors", replace(plan.sensors, **coarse)))

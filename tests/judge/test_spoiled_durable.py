@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from judge_rigs import broken, calm, event
+from judge_rigs import broken, calm, event, island
 from judge_spoiling import ISOLATION, fails, holds, pair, rows
 
 from gridsieve.engine.node import store
@@ -76,6 +76,35 @@ def test_a_moving_setpoint_is_committed_every_100_rounds(run, gap):
     fails(run, "durable", "rounds between commits") if gap > 100 else holds(run)
 
 
+@pytest.mark.parametrize(
+    ("moves", "skipped", "kept"), [(96, 8, True), (96, 3, False), (103, 8, False)]
+)
+def test_a_setpoint_that_has_stopped_moving_waits_only_in_rounds_that_ran(
+    run, moves, skipped, kept
+):
+    run.info(engine="live")
+    run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
+    own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint
+    run.set("rounds", rows("isle/5", 230 + moves, 335), setpoint=own[230 + moves])
+    for commit, value in ((230, 230), (335, 230 + moves), (400, 400)):
+        run.set("rounds", rows("isle/5", commit, 480), committed=own[value])
+    run.drop("rounds", rows("isle/5", 300, 299 + skipped))
+    assert (("durable", "rounds between commits") not in broken(run.judge())) == kept
+
+
+@pytest.mark.parametrize(("delay_ms", "kept"), [(500, True), (440, False)])
+def test_a_real_sync_adds_to_a_slow_disks_delay(tmp_path, delay_ms, kept):
+    """Syncs take 53 rounds, of which the scenario ordered 50. No record shows the other 3."""
+    run = calm(tmp_path / "run", event(0, "disk", "i/1", fault="slow", delay_ms=530), rounds=200)
+    run.plan(lambda plan: setattr(plan.events[0], "delay_ms", delay_ms))
+    run.info(engine="live")
+    own = run.read("rounds").query("node == 'i/1'").set_index("round").setpoint
+    run.set("rounds", rows("i/1", 60, 199), committed=own[60])
+    run.set("rounds", rows("i/1", 150, 199), setpoint=own[150])
+    run.set("rounds", rows("i/1", 163, 199), committed=own[150])
+    assert (("durable", "rounds between commits") not in broken(run.judge())) == kept
+
+
 def test_what_is_committed_was_a_setpoint(run):
     run.set("rounds", rows("isle/5", 300, 310), committed=1.5)
     fails(run, "durable", "what is committed was the setpoint")
@@ -143,6 +172,37 @@ def test_a_neighbor_has_heard_once_a_message_has_surely_got_through(
     run.mark(20, "i/1", "i/0", "suspect")
     run.mark(60 - connected + short, "i/1", "i/0", "hijacked")
     assert (("durable", "isolations come back") in broken(run.judge())) != short
+
+
+def not_got_back(tmp_path, isolated, *events):
+    """Whether it breaks `durable` that i/1 forgets for good an isolation made in this round."""
+    lie = event(20, "hijack", "i/0", until=25, attack="offset", share=0.01)
+    wipe = event(60, "crash", "i/1", until=70, disk="empty")
+    run = calm(tmp_path / "run", lie, wipe, *events, rounds=220, isle=island("i", 5, reach=1))
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 20")
+    run.mark(20, "i/1", "i/0", "suspect")
+    run.mark(isolated, "i/1", "i/0", "hijacked")
+    return ("durable", "isolations come back") in broken(run.judge())
+
+
+@pytest.mark.parametrize(("sync", "last"), [(0, 55), (4, 49)])
+@pytest.mark.parametrize("short", [False, True])
+def test_one_that_restarts_needs_two_syncs_more(tmp_path, sync, last, short):
+    slow = [event(0, "disk", "i/2", fault="slow", delay_ms=10 * sync)] * bool(sync)
+    crash = event(60, "crash", "i/2", until=65, disk="unsynced")
+    assert not_got_back(tmp_path, last + short, crash, *slow) != short
+
+
+@pytest.mark.parametrize(
+    ("node", "disk", "due"),
+    [
+        ("i/2", {"fault": "full"}, True),
+        ("i/1", {"fault": "slow", "delay_ms": 100}, True),
+        ("i/1", {"fault": "full"}, False),
+    ],
+)
+def test_only_its_own_full_disk_keeps_it_from_getting_one_back(tmp_path, node, disk, due):
+    assert not_got_back(tmp_path, 40, event(30 if due else 50, "disk", node, **disk)) == due
 
 
 def test_an_isolation_made_just_after_an_order_must_last_like_any_other(tmp_path):

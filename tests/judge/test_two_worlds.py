@@ -15,6 +15,7 @@ from judge_spoiling import excuses, fails, holds, pair, rows
 
 from gridsieve.control.controller import Controller
 from gridsieve.control.packet import sender_of
+from gridsieve.engine.node import store
 
 MIMIC = f"{Path(__file__).with_name('judge_mimic.py')}:Mimic"
 
@@ -141,6 +142,49 @@ def test_in_a_live_run_syncs_too_brief_to_measure_delay_only_the_isolation(tmp_p
     assert ("caught", "rounds until a liar is isolated") in broken(run.judge())
 
 
+def test_a_neighbor_that_loses_power_before_its_sync_has_not_heard(tmp_path):
+    """It then holds no more than in a world without the lie, and nor does the wiped accuser."""
+    slow = event(0, "disk", "i/2", fault="slow", delay_ms=100)
+    isle = island("i", 3) | {"links": [["0", "1"], ["1", "2"]]}
+
+    def run(name, down, *lies):
+        crashes = [
+            event(down, "crash", node, until=140, disk=disk)
+            for node, disk in (("i/1", "empty"), ("i/2", "unsynced"))
+        ]
+        gone = event(down, "crash", "i/0")
+        return world(tmp_path / name, slow, gone, *crashes, *lies, isle=isle, rounds=260)
+
+    def records(run):
+        return store.read(run.store("i/2").parent)[1]
+
+    honest, early = run("honest", 106), run("early", 106, lie(100, until=101))
+    assert records(early) == records(honest) == []
+    assert last_mark(early, "i/1", "i/0") != "hijacked"
+    holds(early)
+    in_time = run("in time", 125, lie(100, until=101))
+    assert records(in_time) and last_mark(in_time, "i/1", "i/0") == "hijacked"
+    in_time.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 140")
+    assert ("durable", "isolations come back") in broken(in_time.judge())
+
+
+def test_a_write_that_is_out_at_a_crash_may_or_may_not_be_on_the_disk(tmp_path):
+    """So a restart may reload any setpoint from since the last commit that was confirmed."""
+    slow = event(0, "disk", "i/1", fault="slow", delay_ms=450)
+    landed, lost = (
+        world(tmp_path / disk, slow, event(120, "crash", "i/1", until=130, disk=disk))
+        for disk in ("keep", "unsynced")
+    )
+    assert alike_until(landed, lost, 1) >= 130
+    committed = [
+        list(run.read("rounds").query("node == 'i/1' and round in (119, 130)").committed)
+        for run in (landed, lost)
+    ]
+    assert committed[0][1] != committed[0][0] == committed[1][0] == committed[1][1]
+    holds(landed)
+    holds(lost)
+
+
 def test_far_ends_that_outvote_a_node_have_it_marked_faulty_on_perfect_links_too(tmp_path):
     """So on a lossy link that mark does not show that lateness was blamed."""
     run = calm(tmp_path / "run", event(220, "hijack", "i/0", "i/2", attack="spoof", voltage=0.03))
@@ -173,6 +217,55 @@ def test_healthy_coarse_sensors_can_be_as_far_off_the_droop_line_as_a_broken_amm
     missed = (last.setpoint - last.sensed_voltage) / 0.05 - last.sensed_share
     assert missed.abs().max() > 0.15
     assert run.judge().false_alarms == 0
+
+
+AMPERES, DROOP = 50_000 / 380, 0.05
+SEED = 6  # its voltmeter at i/2 leaves room for a fault either way
+
+
+def one_loaded(path, amperes, *events, volts=0.05):
+    """The lines carry nothing, so no move of the setpoint would change the share."""
+    sensors = {"resolution_a": 1.0, "resolution_v": volts, "current_noise": 0, "voltage_noise": 0}
+    sensors |= {"voltage_error": 0.02, "current_error": 0}
+    isle = island("i", 4, load_kw=0)
+    isle["buses"] = [{"name": str(at), "rating_kw": 50} for at in range(4)]
+    isle["buses"][2]["load_a"] = amperes
+    isle["lines"] = [line | {"ohm": 1e9} for line in isle["lines"]]
+    return world(path, *events, isle=isle, sensors=sensors, rounds=400, seed=SEED)
+
+
+def biased(at, sensor, size, **keys):
+    return event(at, "sensor", "i/2", sensor=sensor, fault="bias", size=size, **keys)
+
+
+@pytest.fixture(scope="module")
+def gain(tmp_path_factory):
+    plant = one_loaded(tmp_path_factory.mktemp("gain") / "run", 0, volts=0.0).read("plant")
+    first = plant.query("node == 'i/2'").iloc[0]
+    return first.sensed_voltage / first.voltage
+
+
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_a_fault_that_stated_errors_can_hide_begins_as_an_opposite_one_ends(tmp_path, gain, sign):
+    """The other world's voltmeter is all but as far off as may be, and its node must be trusted."""
+    hidden = int(0.9 * (sign * 0.02 - (gain - 1)) / DROOP * AMPERES)
+    size = hidden / AMPERES
+    assert abs(size) > 0.15
+    voltmeter = biased(0, "voltage", gain * DROOP * size)
+    mended = one_loaded(
+        tmp_path / "mended", hidden, voltmeter, biased(0, "current", -size, until=100)
+    )
+    plant = mended.read("plant")
+    assert (plant.sensed_voltage / plant.voltage - 1).abs().max() < 0.02
+    unnoticed = one_loaded(tmp_path / "unnoticed", 0, biased(100, "current", size))
+    assert alike_until(mended, unnoticed, 2) == 400
+    assert last_mark(unnoticed, "i/1", "i/2") == "trusted"
+    assert unnoticed.judge().promises["caught"] == "held"
+
+    noticeable = one_loaded(tmp_path / "noticeable", 0, biased(100, "current", size + sign * 0.09))
+    assert noticeable.judge().promises["caught"] == "held"
+    noticeable.mark(300, "i/1", "i/2", "trusted")
+    assert ("caught", "rounds until a sensor is faulty") in broken(noticeable.judge())
 
 
 @pytest.mark.parametrize("noise", [0, 0.0005])

@@ -18,6 +18,8 @@ def durable(isle: Island) -> Iterator[str]:
     excused = ~isle.running | ~isle.commits | (setpoint == committed)
     fresh = lately(moved(committed) | excused, 100)
     fresh[:100] = True
+    ran, anew = isle.ran.cumsum(axis=0), moved(committed) | excused | (isle.sync > 50)
+    fresh |= ~moved(setpoint) & (ran - np.maximum.accumulate(ran * anew) <= 100)
     fresh |= ~lately(moved(setpoint), 100) & lately(~isle.prompt, 100)
     yield from first(isle, isle.honest & isle.ran & ~fresh, "100 rounds without a commit")
     saved = lately(moved(committed) | (setpoint == committed) | ~isle.running | ~isle.honest, 100)
@@ -91,7 +93,7 @@ def never_back(isle: Island, i: int, j: int, since: int, last: int, back: int) -
         return False
     if reinstated(isle, j, back, after.stop) or not isle.honest[after, i].all():
         return False
-    keepers = isle.connects[after, i].all(axis=0) & isle.prompt[after].all(axis=0)
+    keepers = isle.connects[after, i].all(axis=0)
     keepers &= isle.honest[since : after.stop].all(axis=0)
     if not any(heard_of(isle, i, k, since, last, after.stop) for k in np.flatnonzero(keepers)):
         return False
@@ -100,14 +102,15 @@ def never_back(isle: Island, i: int, j: int, since: int, last: int, back: int) -
 
 
 def heard_of(isle: Island, i: int, k: int, since: int, last: int, until: int) -> bool:
-    """A message has surely got through. To outlast a restart on a kept disk, it takes 50 rounds."""
+    """A message has surely got through. To outlast a restart on a kept disk, two syncs more."""
     link = np.s_[since : last + 1, i, k]
-    joined = isle.connects[link] & isle.prompt[since : last + 1][:, [i, k]].all(axis=1)
+    joined = isle.connects[link]
     loss, flight = ((values[link] * joined).max() for values in (isle.loss, isle.flight))
     rounds = tries(loss) + flight + 1 + 20 * (not isle.folder.virtual)
     disks = {disk for who, down, disk in isle.crashes if who == k and since <= down < until}
+    storing = 2 * np.ceil(isle.sync[since : last + 1, k].max(initial=1))
     longest = max((stop - start for start, stop in spans(joined)), default=0)
-    return disks <= {"keep", "unsynced"} and longest > (50 if disks else rounds)
+    return disks <= {"keep", "unsynced"} and longest > rounds + (storing if disks else 0)
 
 
 def lifted(isle: Island, order: dict) -> Iterator[str]:

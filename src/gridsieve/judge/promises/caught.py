@@ -16,7 +16,6 @@ from gridsieve.judge.terms import (
     HIJACKED,
     PHYSICS,
     SHARE_OFF,
-    SIGMAS,
     TRUSTED,
     VERDICT_NAMES,
     VOLTAGE_OFF,
@@ -27,7 +26,7 @@ from gridsieve.scenario.model import Event
 from gridsieve.scenario.schedule import CURRENT_LIMIT
 
 _PER_DROOP_ERROR = 3  # what the size for a current sensor grows by
-_UNLUCKY_SIGMAS = 6  # a mean is further off about once in a billion
+_UNLUCKY_MEAN = 6 / math.sqrt(PHYSICS)  # deviations; a mean is further off once in a billion
 _NO_OPTION = (("late", 0), ("relay", True))
 
 
@@ -152,23 +151,28 @@ class Caught(Check):
         clause = "rounds until a sensor is faulty"
         self.ledger.gauge(chunk, clause, waited, (PHYSICS, "rounds"), describe)
 
-    def _size(self, event: Event, *, unhidable: bool) -> float:
-        """The error that must be named; or the one that healthy sensors' errors cannot hide.
+    def _looks_mended(self, chunk: Chunk, node: int, event: Event) -> Array | bool:
+        """When a fault leaves the readings no further off the droop line than healthy ones can be.
 
-        The check on a sensor must allow for both sensors' gain errors, and the sound one's error
-        may also point against the fault. So that counts twice.
+        Its start then looks like the end of an opposite fault. The sound sensor's own error may
+        point against it or with it, but excuses no more than the data sheet states.
         """
+        if event.fault in ("dead", "noise"):
+            return False
         settings, droop = self.setting.case.settings, self.setting.case.island.droop
-        sensors, steady = settings.sensors, event.fault != "noise"
-        voltmeter = steady * sensors.voltage_error * settings.limits.voltage[1]
-        ammeter = steady * sensors.current_error * CURRENT_LIMIT * droop
-        noise = SIGMAS * math.hypot(sensors.voltage_noise, droop * sensors.current_noise)
+        sensors = settings.sensors
         voltage_step, share_step = sensors.steps(self.setting.case.island)
-        noise += voltage_step + droop * share_step  # half is allowed for, and half may hide it
-        if event.sensor == "voltage":
-            return max(VOLTAGE_OFF, unhidable * (voltmeter + 2 * ammeter + noise))
-        promised = SHARE_OFF + _PER_DROOP_ERROR * settings.converters.droop_error
-        return max(promised, unhidable * (2 * voltmeter + ammeter + noise) / droop)
+        voltmeter = sensors.voltage_error * settings.limits.voltage[1] + voltage_step / 2
+        ammeter = droop * (sensors.current_error * CURRENT_LIMIT + share_step / 2)
+        errors = {
+            "voltage": chunk.sensed_voltage[:, node] - chunk.voltage[:, node],
+            "current": droop * (chunk.sensed_share[:, node] - chunk.share[:, node]),
+        }
+        sound, most = ("current", ammeter) if event.sensor == "voltage" else ("voltage", voltmeter)
+        miss = errors[event.sensor or ""] + _steadied(chunk, errors[sound]).clip(-most, most)
+        noise = _UNLUCKY_MEAN * math.hypot(sensors.voltage_noise, droop * sensors.current_noise)
+        result: Array = np.abs(miss) <= voltmeter + ammeter + noise
+        return result
 
     def _looks_idle(self, chunk: Chunk, node: int, event: Event) -> Array | bool:
         """When a dead ammeter gives the samples of a healthy one on an all but idle converter.
@@ -180,13 +184,9 @@ class Caught(Check):
         step = sensors.resolution_a * case.island.volts / (1000 * case.island.base_kw[node])
         if event.sensor == "voltage" or sensors.current_noise > step / 2:
             return False
-        error = np.nan_to_num(chunk.sensed_voltage[:, node] - chunk.voltage[:, node])
-        steady = np.convolve(error, np.ones(PHYSICS))[: len(error)]
-        steady /= np.minimum(chunk.rounds + 1, PHYSICS)
+        steady = _steadied(chunk, chunk.sensed_voltage[:, node] - chunk.voltage[:, node])
         share, droop = chunk.share[:, node], case.island.droop
-        hidden = sensors.voltage_error + _UNLUCKY_SIGMAS * sensors.voltage_noise / math.sqrt(
-            PHYSICS
-        )
+        hidden = sensors.voltage_error + _UNLUCKY_MEAN * sensors.voltage_noise
         shown = np.abs(share - steady / droop) - hidden / droop
         result: Array = np.minimum(np.abs(share), shown) <= step / 2
         return result
@@ -194,12 +194,13 @@ class Caught(Check):
     def _far_off(self, chunk: Chunk, *, unhidable: bool) -> Array:
         """The edges whose subject is honest, and has a sensor dead or far off."""
         off = np.zeros(chunk.present.shape, bool)
+        share_off = SHARE_OFF + _PER_DROOP_ERROR * self.setting.case.settings.converters.droop_error
         for node, hit in self._sensors:
-            event, limit = hit.event, self._size(hit.event, unhidable=unhidable)
-            sensed, truth = (
-                (chunk.sensed_voltage, chunk.voltage)
+            event = hit.event
+            sensed, truth, limit = (
+                (chunk.sensed_voltage, chunk.voltage, VOLTAGE_OFF)
                 if event.sensor == "voltage"
-                else (chunk.sensed_share, chunk.share)
+                else (chunk.sensed_share, chunk.share, share_off)
             )
             error = np.abs(sensed[:, node] - truth[:, node])
             # By its size, for a sound sensor's noise may take single readings under the limit.
@@ -208,9 +209,18 @@ class Caught(Check):
             far |= large and event.fault == "noise"
             if event.fault == "dead":
                 far |= np.logical_not(self._looks_idle(chunk, node, event))
+            if unhidable:
+                far &= np.logical_not(self._looks_mended(chunk, node, event))
             off[:, node] |= far & (chunk.rounds >= hit.start) & (chunk.rounds < hit.until)
         result: Array = (off & chunk.honest)[:, self.graph.subject]
         return result
+
+
+def _steadied(chunk: Chunk, error: Array) -> Array:
+    """The mean of a sensor's error over the last 50 rounds."""
+    total = np.convolve(np.nan_to_num(error), np.ones(PHYSICS))[: len(error)]
+    result: Array = total / np.minimum(chunk.rounds + 1, PHYSICS)
+    return result
 
 
 def _only_readings(event: Event) -> bool:

@@ -11,7 +11,7 @@ from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.promises.hold import moved
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import COMMIT, JOINING, QUIET, STATUS_NAMES, TIMELY, Array
+from gridsieve.judge.terms import COMMIT, JOINING, QUIET, SLOWEST_SYNC, STATUS_NAMES, TIMELY, Array
 
 ONE_STEP = 0.002  # what a setpoint may have moved in a round that a kill left unrecorded
 
@@ -85,9 +85,10 @@ class CommitCheck:
         settled = fresh | (setpoint == committed) | ~chunk.running | ~chunk.honest
         moves = np.abs(setpoint - windows.last_known(setpoint)) > 0
         owing = chunk.streak("owing", chunk.accrued("moves", moves, ~settled) > 0)
-        # A node that cannot commit keeps the promise by not moving.
-        able = chunk.accrued("moves while able", moves, ~settled & ~hindered) > 0
-        owing = np.where(moves, owing, chunk.streak("owing while able", able))
+        # One that has stopped moving must still commit if its disk can, in 100 rounds that it ran.
+        slow = hindered | (timeline.sync > SLOWEST_SYNC)[chunk.stretch]
+        able = chunk.accrued("moves while able", moves, ~settled & ~slow) > 0
+        owing = np.where(moves, owing, chunk.accrued("owing while able", chunk.present, able))
 
         def describe_wait(row: int, node: int) -> tuple[str, str]:
             words = f"its setpoint has moved for {owing[row, node]} rounds uncommitted"

@@ -15,8 +15,7 @@ from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import HIJACKED, NEVER, OK, ORDER, TRUSTED, Array
 from gridsieve.judge.timeline import tries
 
-STORED = 50  # rounds of connection after which a neighbor has an isolation on its disk
-HANDED_BACK = 100  # rounds of connection in which it must hand that back
+HANDED_BACK = 100  # rounds of connection in which a neighbor must hand an isolation back
 
 
 class IsolationSpan(NamedTuple):
@@ -167,14 +166,13 @@ class Isolations:
 
     def _handed_back(self, start: FirstRow, edge: int) -> None:
         timeline, graph = self._timeline, self._graph
-        fit = timeline.honest & (timeline.disk == 0)
         for link in graph.listening(start.node):
             witness = int(graph.subject[link])
-            joined = timeline.connects[:, link] & fit[:, witness] & fit[:, start.node]
-            since = timeline.first_spell(joined, start.round, HANDED_BACK)
-            if link == edge or since is None:
+            joined = timeline.connects[:, link] & timeline.honest[:, [witness, start.node]].all(1)
+            disk = timeline.disk[:, start.node]
+            deadline, since = self._with_two_syncs(joined, disk, start.round, HANDED_BACK)
+            if link == edge or deadline == NEVER:
                 continue
-            deadline = since + HANDED_BACK
             spells = self._spells[edge]
             back = any(one.start <= deadline and one.until > start.reset for one in spells)
             hasty = [at for one, at in self._trusting if one == edge and since <= at <= deadline]
@@ -203,19 +201,35 @@ class Isolations:
         restarts = [
             one
             for one in self._setting.faults.restarts
-            if one.node == witness and one.round <= deadline
+            if one.node == witness and spell.start < one.round <= deadline
         ]
-        wipes = [one for one in restarts if not one.intact]
-        for rounds, forgets in ((delivery, restarts), (STORED, wipes)):
-            since = max([spell.start, *(one.round for one in forgets)])
-            told = timeline.first_spell(joined, since, rounds)
-            if (
-                told is not None
-                and told + rounds < min(spell.until, reset)
-                and timeline.honest[timeline.during(told, deadline), witness].all()
+        kept = max([spell.start, *(one.round for one in restarts if not one.intact)])
+        running, sync = timeline.running[:, witness], timeline.sync[:, witness]
+        sync = np.maximum(np.maximum(sync, timeline.disk[:, witness]), 1)
+        for since in [kept, *(one.round for one in restarts if one.round > kept)]:
+            told = timeline.first_spell(joined, since, delivery)
+            if told is None or told + delivery >= min(spell.until, reset):
+                return None
+            heard = told + delivery
+            forgets = next((one.round for one in restarts if one.round > told), None)
+            if timeline.honest[timeline.during(told, deadline), witness].all() and (
+                forgets is None or self._with_two_syncs(running, sync, heard, 0)[0] < forgets
             ):
-                return told + rounds
+                return heard
         return None
+
+    def _with_two_syncs(self, mask: Array, sync: Array, since: int, rounds: int) -> tuple[int, int]:
+        """The last and first round of the earliest spell of so many rounds and two syncs more.
+
+        A write may find another one under way. Without such a spell, both are ``NEVER``.
+        """
+        spells = [(NEVER, NEVER)]
+        for slowest in np.unique(sync[np.isfinite(sync)]):
+            length = rounds + 2 * math.ceil(slowest)
+            start = self._timeline.first_spell(mask & (sync <= slowest), since, length)
+            if start is not None:
+                spells.append((start + length, start))
+        return min(spells)
 
     def _forgot(
         self, start: FirstRow, edge: int, witness: int, ok: int | None, deadline: int
