@@ -28,4 +28,4 @@ Its liars replay what their nodes did in the other world.
 The cost to the controller is the order in `range`. The same wide fuzz seeds that fail `caught` or true shares (11 of 400 from 77500000) failed them before.
 The last narrowing changed none of 832 stored verdicts (seeds from 24100000 of the outside check, 24200000 wide and 24300000 usual).
 Of 123 runs in which a majority of liars is cut off or crashes, 87 broke `range` before it and 98 after, [as those still count](liars-that-are-down-make-a-majority.md).
-Narrowing the hidden faults changed none of 300 runs with a broken sensor on a coarse data sheet, of which 12 break `caught` either way. In 150 runs that wipe an accuser beside crashes and faulty disks, none broke the narrower `durable`.
+Narrowing the hidden faults changed none of 300 runs with a broken sensor on a coarse data sheet, of which 12 break `caught` either way. In 350 runs that wipe an accuser beside crashes and faulty disks, none broke the narrower `durable`.
