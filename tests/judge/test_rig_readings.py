@@ -8,14 +8,15 @@ import pytest
 from judge_rigs import broken, event, record
 
 from gridsieve import scenario
+from gridsieve.scenario.model import Register
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "firmware" / "rig.toml"
 STEP, CHANGEOVER = {"a": 1.5}, {"b": 2, "d": 0.5}  # the second leaves the sum as it is
-HIDDEN = "the voltmeters' noise hides a load that moves from one bus to another"
+DROPS = 0.4, 0.2, 0, -0.2, -0.4  # by bus, in units of what one line drops at the whole current
 NOISY = {"current_noise": 0.005}
 
 
-def as_rig(out, *loads, **tables):
+def as_rig(out, *loads, flags=(), **tables):
     """Its records hold no truth, and its scenario does not tell how its loads were switched."""
     plain = tomllib.loads(EXAMPLE.read_text()) | {"event": [*loads]} | tables
     run = record(out / "run", {key: plain[key] for key in plain.keys() - {"rig", "expect"}})
@@ -25,6 +26,8 @@ def as_rig(out, *loads, **tables):
 
     def change(plan):
         plan.events, plan.rig = [], scenario.load(EXAMPLE).rig
+        for address, flag in enumerate(flags, 20):
+            plan.rig.registers.append(Register(bus="b", signal=flag, address=address))
 
     run.plan(change)
     return run
@@ -37,7 +40,8 @@ def as_rig(out, *loads, **tables):
         (NOISY, STEP),
         ({"resolution_a": 1, "resolution_v": 0.06}, STEP),
         ({"voltage_noise": 0.00005}, CHANGEOVER),
-        pytest.param({}, CHANGEOVER, marks=pytest.mark.xfail(strict=True, reason=HIDDEN)),
+        ({}, CHANGEOVER),
+        ({"voltage_noise": 0.002}, CHANGEOVER),
     ],
 )
 def test_a_load_that_is_switched_at_the_bench_is_a_stir(tmp_path, sensors, scales):
@@ -45,6 +49,40 @@ def test_a_load_that_is_switched_at_the_bench_is_a_stir(tmp_path, sensors, scale
     verdict = as_rig(tmp_path, *steps, sensors=sensors).judge()
     assert (verdict.status, verdict.promises["agreement"]) == ("held", "held")
     assert 0.3 < verdict.judged["agreement"] <= 0.5
+
+
+@pytest.mark.parametrize("scales", [{}, CHANGEOVER], ids=["at rest", "changeover"])
+@pytest.mark.parametrize("error", [0.005, 0.05])
+def test_a_converter_at_its_limit_need_not_read_exactly_that(tmp_path, scales, error):
+    (island,) = tomllib.loads(EXAMPLE.read_text())["island"]
+    for bus in island["buses"][3:]:
+        bus["max_kw"] = 0.3 * bus["rating_kw"]
+    steps = [event(400, "load", f"bench/{bus}", scale=scale) for bus, scale in scales.items()]
+    run = as_rig(tmp_path, *steps, island=[island], sensors={"current_error": error})
+    assert run.read("rounds").asked_share.count() > 1000
+    verdict = run.judge()
+    assert (broken(verdict), verdict.promises["agreement"]) == (set(), "held")
+    assert verdict.judged["agreement"] > (0.3 if scales else 0.7)
+
+
+@pytest.mark.parametrize(
+    ("limit", "flags"),
+    [
+        ({"do": "trip"}, ["at_ceiling"]),
+        ({"do": "trip", "until": 450}, ["at_floor", "at_ceiling"]),
+        ({"do": "limit", "max_kw": 9}, ["at_floor", "at_ceiling"]),
+        ({"do": "limit", "min_kw": 20}, ["at_floor"]),
+    ],
+)
+def test_a_limit_that_only_the_rig_flags_counts(tmp_path, limit, flags):
+    verdict = as_rig(tmp_path, {"at": 300, "nodes": ["bench/b"]} | limit, flags=flags).judge()
+    assert (broken(verdict), verdict.promises["agreement"]) == (set(), "held")
+    assert 0.25 < verdict.judged["agreement"] <= 0.5
+
+
+def test_a_limit_that_the_rig_cannot_have_flagged_does_not(tmp_path):
+    verdict = as_rig(tmp_path, event(300, "limit", "bench/b", max_kw=9)).judge()
+    assert ("range", "the asked share fits the plant") in broken(verdict)
 
 
 def test_stated_noise_breaks_nothing_and_is_no_stir(tmp_path):
@@ -55,13 +93,18 @@ def test_stated_noise_breaks_nothing_and_is_no_stir(tmp_path):
     assert verdict.judged["agreement"] > 0.65
 
 
-@pytest.mark.parametrize("period", [np.inf, 40], ids=["steady", "swinging"])
+@pytest.mark.parametrize("period", [np.inf, 4, 40, 400])
 def test_noise_hides_no_wrong_shares(tmp_path, period):
+    """The setpoints drive a current from a to e, a fifth of it the long way round."""
     run = as_rig(tmp_path, sensors=NOISY)
     plant = run.read("plant")
     size = 0.018 if period == np.inf else 0.05
-    sign = plant.node.astype(str).map({"bench/a": 1, "bench/e": -1}).fillna(0)
-    plant["share"] += size * sign * np.cos(2 * np.pi * plant["round"] / period)
+    swing, bus = size * np.cos(2 * np.pi * plant["round"] / period), plant.node.astype(str).str[-1]
+    share = swing * bus.map({"a": 1, "e": -1}).fillna(0)
+    voltage = swing * 40_000 * 0.05 / 380**2 * bus.map(dict(zip("abcde", DROPS, strict=True)))
+    plant["share"] += share
+    plant["voltage"] += voltage
+    plant["setpoint"] += voltage + 0.05 * share
     run.write("plant", plant)
     assert broken(run.judge()) == {("agreement", "true shares apart")}
 

@@ -9,8 +9,9 @@ from functools import cached_property
 
 import numpy as np
 
-from gridsieve.judge import readings, windows
+from gridsieve.judge import limits, readings, windows
 from gridsieve.judge.grid import Loads
+from gridsieve.judge.rig_loads import Readings, RigLoads
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.tables import UNKNOWN, Cursor, Rows
 from gridsieve.judge.terms import (
@@ -27,7 +28,6 @@ from gridsieve.scenario.conditions import conditions
 
 HISTORY = 256
 CELLS = 1 << 16  # rounds times buses in one chunk
-_AT_LIMIT = 1e-6
 _ROUND_COLUMNS = ("est_voltage", "est_share", "setpoint", "committed", "heard", "late_ms")
 _PLANT_COLUMNS = ("voltage", "share", "sensed_voltage", "sensed_share", "setpoint")
 _OPTIONAL = {"claims": ("honest_voltage", "honest_share")}
@@ -105,11 +105,12 @@ class Chunk:
 
     @cached_property
     def loads(self) -> Loads:
-        case = self.setting.case
+        case, grid = self.setting.case, self.setting.grid
         now = conditions(case.settings, case.island, self.first, self.stop, case.late)
         if not case.settings.rig:
-            return Loads(self.setting.grid, now)
-        return readings.loads(case.settings, self.setting.grid, now, self.bus_voltage, self.share)
+            return Loads(grid, now)
+        read = Readings(self.bus_voltage, self.share, self.followed, self.asked_share)
+        return RigLoads(case.settings, grid, now, read)
 
     @cached_property
     def true_voltage(self) -> Array:
@@ -125,13 +126,11 @@ class Chunk:
 
     @cached_property
     def at_floor(self) -> Array:
-        result: Array = self.share <= self.loads.conditions.min_share + _AT_LIMIT
-        return result
+        return limits.reached(self.setting.case.settings, self.loads.conditions, self.share)[0]
 
     @cached_property
     def at_ceiling(self) -> Array:
-        result: Array = self.share >= self.loads.conditions.max_share - _AT_LIMIT
-        return result
+        return limits.reached(self.setting.case.settings, self.loads.conditions, self.share)[1]
 
     @cached_property
     def outside(self) -> dict[str, Array]:

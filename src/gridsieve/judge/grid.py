@@ -22,6 +22,7 @@ class StatedGrid:
         self.is_converter = np.arange(island.size) < len(island.converters)  # by node
         self.is_bus = np.r_[self.is_converter, np.ones(len(island.plain_buses), bool)]
         self.rating_kw = np.array(island.base_kw) * self.is_converter
+        self.smallest_kw: float = self.rating_kw[self.is_converter].min()
         place = {name.partition("/")[2]: at for at, name in enumerate(self.names)}
         self._sensed = np.array([place[bus] for bus in island.node_buses])  # by node
         ends = [(place[line.start], place[line.end]) for line in island.lines]
@@ -70,15 +71,9 @@ class StatedGrid:
 
 
 class Loads:
-    """How an island's loads and its converters' limits stand and move in a span of rounds.
+    """How an island's loads and its converters' limits stand and move in a span of rounds."""
 
-    Loads that were read have ``unsure_kw``, by bus and then for their sum: the swing that the
-    readings alone could show. The sum is read far more surely than a single bus.
-    """
-
-    def __init__(
-        self, grid: StatedGrid, conditions: Conditions, unsure_kw: Array | None = None
-    ) -> None:
+    def __init__(self, grid: StatedGrid, conditions: Conditions) -> None:
         self.conditions = conditions
         load = conditions.load_kw
         least, most = (
@@ -87,16 +82,13 @@ class Loads:
         )
         # A limit that moves within the rating is a load that moves.
         moving = [values[:, (values != values[0]).any(axis=0)] for values in (load, least, most)]
-        total, smallest_kw = load.sum(axis=1), grid.rating_kw[grid.is_converter].min()
-        self._moving = np.hstack(moving) if unsure_kw is None else np.column_stack([load, total])
-        self._moving /= smallest_kw
-        self._unsure = 0.0 if unsure_kw is None else unsure_kw / smallest_kw
+        self._moving = np.hstack(moving) / grid.smallest_kw
         self.stir = self.moved(QUIET)
+        total = load.sum(axis=1)
         self.excessive = total > LOADING * most.sum(axis=1) + _ROUNDING
         self.excessive |= total < LOADING * least.sum(axis=1) - _ROUNDING
 
     def moved(self, before: int) -> Array:
         """The most that one bus's load moved in each round and some before, in smallest ratings."""
-        swing = windows.swing(self._moving, before)
-        result: Array = swing.max(axis=1, initial=0, where=swing > self._unsure)
+        result: Array = windows.swing(self._moving, before).max(axis=1, initial=0)
         return result.round(9)

@@ -138,8 +138,9 @@ class Agreement(Check):
         now, counted = chunk.loads.conditions, chunk.healthy & whole[:, None]
         counted &= self.setting.grid.is_converter
         share = chunk.true_share
-        highs = np.where(counted & (share > now.min_share + NEAR_LIMIT), share, np.nan)
-        lows = np.where(counted & (share < now.max_share - NEAR_LIMIT), share, np.nan)
+        can_fall = ~chunk.at_floor & (share > now.min_share + NEAR_LIMIT)
+        can_rise = ~chunk.at_ceiling & (share < now.max_share - NEAR_LIMIT)
+        highs, lows = (np.where(counted & can, share, np.nan) for can in (can_fall, can_rise))
 
         def spread(highs: Array, lows: Array) -> Array:
             result: Array = np.fmax.reduce(highs, axis=1) - np.fmin.reduce(lows, axis=1)

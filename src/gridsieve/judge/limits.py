@@ -1,0 +1,50 @@
+"""Which converters are at a limit. A rig's are known by its readings and its flags."""
+
+import numpy as np
+
+from gridsieve.judge import windows
+from gridsieve.judge.terms import SIGMAS, TIMELY, Array
+from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.model import Scenario
+
+_ROUNDING = 1e-6
+
+
+def reached(settings: Scenario, now: Conditions, share: Array) -> tuple[Array, Array]:
+    """By round and node: whether it is at its floor, and whether at its ceiling."""
+    return (
+        share <= now.min_share + _room(settings, now.min_share),
+        share >= now.max_share - _room(settings, now.max_share),
+    )
+
+
+def flagged(settings: Scenario, stated: Conditions, share: Array, asked: Array) -> Conditions:
+    """Where a rig flags a limit short of the stated one, what the converter gives is that limit.
+
+    A node records an asked share for each new sample with a flag. It lies on that limit's side.
+    """
+    if settings.rig is None:
+        return stated
+    at_floor, at_ceiling = reached(settings, stated, share)
+    has = {(one.bus, one.signal) for one in settings.rig.registers}
+    floor, ceiling = (
+        np.array([(bus, flag) in has for bus in settings.islands[0].node_buses])
+        for flag in ("at_floor", "at_ceiling")
+    )
+    told = ~np.isnan(asked)
+    low = windows.lately(told & floor & ~(ceiling & (asked > share)), TIMELY) & ~at_floor
+    high = windows.lately(told & ceiling & ~(floor & (asked < share)), TIMELY) & ~at_ceiling
+    gives = share.clip(stated.min_share, stated.max_share)
+    return stated._replace(
+        min_share=np.where(low & ~np.isnan(share), gives, stated.min_share),
+        max_share=np.where(high & ~np.isnan(share), gives, stated.max_share),
+    )
+
+
+def _room(settings: Scenario, limit: Array) -> Array | float:
+    """How far from a limit the recorded share of a converter that is at it can be."""
+    if settings.rig is None:
+        return _ROUNDING
+    sensors = settings.sensors
+    noise = SIGMAS * sensors.current_noise + sensors.steps(settings.islands[0])[1] / 2
+    return sensors.current_error * np.abs(limit) + noise + _ROUNDING

@@ -1,0 +1,120 @@
+"""A rig's loads, as its readings show them. Whoever is at the bench can move them at any time."""
+
+import math
+from collections.abc import Iterator
+from functools import reduce
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from gridsieve.judge import limits, windows
+from gridsieve.judge.grid import LOWEST_VOLTAGE, Loads, StatedGrid
+from gridsieve.judge.readings import blur, steadied
+from gridsieve.judge.terms import SIGMAS, Array
+from gridsieve.scenario.conditions import Conditions
+from gridsieve.scenario.model import Scenario
+
+_LAGS = 3  # until a converter has all but reached its setpoint
+
+
+class Readings(NamedTuple):
+    voltage: Array  # by round and bus
+    share: Array  # by round and node, as are the rest
+    setpoint: Array
+    asked_share: Array
+
+
+class _Sign(NamedTuple):
+    """Figures that only a load or a limit can move, by round. Each lies between ``low`` and ``high``."""
+
+    low: Array
+    high: Array
+    unsure: Array | float  # the swing that the readings alone could show
+
+    def swing(self, before: int) -> Array:
+        low = windows.trailing(np.fmax, self.low, before)
+        swing = low - windows.trailing(np.fmin, self.high, before)
+        result: Array = swing.max(axis=1, initial=0, where=swing > self.unsure)
+        return result
+
+
+class RigLoads(Loads):
+    """What a bus draws beyond its stated loads counts as a constant current."""
+
+    def __init__(
+        self, settings: Scenario, grid: StatedGrid, stated: Conditions, read: Readings
+    ) -> None:
+        self._settings, self._island, self._read = settings, settings.islands[0], read
+        self._lines = grid.laplacian(stated.line_closed[0])
+        self._rating = np.eye(len(grid.rating_kw), len(self._lines)) * grid.rating_kw[:, None]
+        at = steadied(read.voltage, settings.sensors.voltage_noise).clip(LOWEST_VOLTAGE)
+        self._stated_kw = stated.power_kw / at + stated.current_kw + stated.resistance_kw * at
+        more_kw, unsure_kw = self._drawn_beyond()
+        found = limits.flagged(settings, stated, read.share, read.asked_share)
+        found = found._replace(current_kw=stated.current_kw + more_kw)
+        self._limited = np.logical_or(*limits.reached(settings, found, read.share))
+        self._unsure_share = 2 * SIGMAS * settings.sensors.current_noise
+        self._unsure_share += settings.sensors.steps(self._island)[1]
+        load = np.column_stack([found.load_kw, found.load_kw.sum(axis=1)]) / grid.smallest_kw
+        self._drawn = _Sign(load, load, unsure_kw / grid.smallest_kw)
+        self._limits = self._held_to(
+            (found.min_share != stated.min_share) | (found.max_share != stated.max_share)
+        )
+        super().__init__(grid, found)
+
+    def moved(self, before: int) -> Array:
+        signs = chain([self._drawn, self._limits], self._carried_beyond())
+        return reduce(np.maximum, (sign.swing(before) for sign in signs))
+
+    def _held_to(self, flagged: Array) -> _Sign:
+        """The shares at a limit that the scenario does not state, and just before they were."""
+        share = self._read.share
+        both = np.where(flagged, [share, windows.previous(share, np.nan)], np.nan)
+        return _Sign(np.fmax(*both), np.fmin(*both), self._unsure_share)
+
+    def _drawn_beyond(self) -> tuple[Array, Array]:
+        """What each bus's converter and lines bring it beyond its stated loads.
+
+        With it comes the swing that the readings alone could show, by bus and then for their sum.
+        """
+        sensors, volts, lines = self._settings.sensors, self._island.volts, self._lines
+        rating = self._rating.sum(axis=0)
+        drawn = self._read.share @ self._rating - self._read.voltage @ lines
+
+        # Each bus, and then all together, where the lines and their errors cancel.
+        sums = np.vstack([np.eye(len(rating)), np.ones(len(rating))])
+        weights = np.hstack(
+            [sums * rating * sensors.current_noise, sums @ lines * sensors.voltage_noise]
+        )
+        noise = np.linalg.norm(weights, axis=1)
+        steps = sums @ (rating > 0) * sensors.resolution_a * volts / 1000
+        steps += np.abs(sums @ lines).sum(axis=1) * sensors.resolution_v / volts
+        shown = steadied((drawn - self._stated_kw) @ sums.T, noise)
+        shown = np.nan_to_num(np.where(np.isnan(shown), windows.last_known(shown), shown))
+        more, total = shown[:, :-1], shown[:, -1:]
+        more += (total - more.sum(axis=1, keepdims=True)) * rating / rating.sum()
+        return more, 2 * blur(noise) + steps
+
+    def _carried_beyond(self) -> Iterator[_Sign]:
+        """Each converter's share beyond what all setpoints give it under the stated loads.
+
+        This needs no voltmeter, whose noise hides a load that moves from one bus to another.
+        Converters at a limit give what they are read to give, so each set of them has its own sign.
+        """
+        settings, read, droop = self._settings, self._read, self._island.droop
+        way = 1 + math.ceil(_LAGS * settings.converters.lag_ms / settings.round_ms)
+        for limited in np.unique(self._limited, axis=0):
+            free = np.flatnonzero(~limited)
+            sources, fixed = self._rating[free] / droop, self._rating[limited]
+            impedance = np.linalg.pinv(self._lines + np.diag(sources.sum(axis=0)))[:, free]
+            setpoint = read.setpoint[:, free]
+            fed_kw = setpoint @ sources + read.share[:, limited] @ fixed - self._stated_kw
+            given = (setpoint - fed_kw @ impedance) / droop
+            given[self._limited[:, free].any(axis=1)] = np.nan
+            # A converter may be anywhere on its way between the setpoints of the last rounds.
+            yield _Sign(
+                read.share[:, free] - windows.trailing(np.maximum, given, way),
+                read.share[:, free] - windows.trailing(np.minimum, given, way),
+                self._unsure_share * (1 + (fixed @ impedance).sum(axis=0) / droop),
+            )
