@@ -11,6 +11,8 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.precheck import SIMULATE, precheck
@@ -38,10 +40,11 @@ def record(
     source: str | None = None,
     sync: bool = True,
     drive_rig: bool = False,
+    simulate_rig: bool = False,
 ) -> None:
     """Fill the folder with records, and judge nothing. Errors call the scenario `source`.
 
-    A virtual run whose folder is thrown away need not `sync`.
+    A virtual run whose folder is thrown away need not `sync`, and may `simulate_rig`.
     """
     if engine not in ENGINES:
         raise InputError(f"there is no engine {engine!r}; choose from {', '.join(ENGINES)}")
@@ -50,8 +53,9 @@ def record(
     if slowdown is not None and not 0 < slowdown < math.inf:
         raise InputError(f"--slowdown must be a positive number, not {slowdown}")
     live_here = engine == "live" and hosts is None
-    precheck(scenario, source or scenario.name, plug_ins=True, may_drive=live_here)
-    _check_rig(scenario, drive_rig)
+    checked = replace(scenario, rig=None) if simulate_rig and engine == "virtual" else scenario
+    precheck(checked, source or scenario.name, plug_ins=True, may_drive=live_here)
+    _check_rig(checked, drive_rig)
     with _claim(scenario, out, engine, hosts, sync):
         if engine == "virtual":
             from gridsieve.engine import virtual

@@ -1,5 +1,6 @@
 """What `check` foresees is what the run and its judge then show."""
 
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -211,3 +212,12 @@ def test_a_scenario_that_is_too_long_to_try_gets_no_all_clear(monkeypatch):
     text = analysed(late_steps())[1]
     assert "Only the first 400 of 650 rounds were tried" in text
     assert "stable" not in text and "inside" not in text
+
+
+@pytest.mark.parametrize(("limits", "broken"), [([0.99, 1.01], ["agreement"]), ([0.95, 1.05], [])])
+def test_a_rig_is_tried_within_its_setpoint_limits(limits, broken):
+    example = Path(__file__).parents[2] / "examples" / "firmware" / "rig.toml"
+    found = check.analyse(gridsieve.load(example, overrides={"rig.setpoint_limits": limits}))
+    (island,) = found.islands
+    assert (island.rehearsal.rounds, island.rehearsal.broken) == (800, broken)
+    assert ("setpoint limits of 0.99 to 1.01" in str(island.stability.amiss)) == bool(broken)

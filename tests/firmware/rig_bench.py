@@ -11,7 +11,7 @@ from contextlib import suppress
 from firmware_rigs import EXAMPLE, eventually
 
 FOUND = [385, 386, 384, 387, 383]  # the setpoints with which the server starts
-WRITE = 16
+READ_INPUTS, WRITE = 4, 16
 _TARGET_FAILED = 11
 
 
@@ -72,6 +72,10 @@ class Gateway:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
         self._bench.close()
+
+    def put(self, address, count):
+        """Write a holding register, as another client of the rig would."""
+        self._answer(struct.pack(">HHHBBHHBH", 0, 0, 9, 1, WRITE, address, 1, 2, count))
 
     def _listen(self):
         with suppress(OSError):

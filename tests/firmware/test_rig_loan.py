@@ -1,6 +1,7 @@
 """A rig gets its setpoints back, or the user is told which ones it lacks."""
 
 import ctypes
+import itertools
 import json
 import signal
 import socket
@@ -16,7 +17,7 @@ import psutil
 import pytest
 from firmware_rigs import eventually, working_in
 from msgspec.structs import replace
-from rig_bench import FOUND, WRITE, refusing, slowly, units
+from rig_bench import FOUND, READ_INPUTS, WRITE, refusing, slowly, storing, units
 
 import gridsieve
 from gridsieve.firmware.modbus import Device, Lost
@@ -220,6 +221,32 @@ def test_a_rig_that_answers_slowly_gets_each_setpoint(shell, bench, gateway):
 def test_a_rig_that_refuses_every_write_passes_no_run(shell, gateway):
     gateway.alter = refusing(lambda count: True)
     assert "does not keep its setpoints" in shell(*gateway.drive, expect=3).stderr
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize(("rounds", "status"), [(4, 0), (10**6, 3)], ids=["briefly", "for good"])
+def test_a_converter_in_local_mode_is_not_the_controllers_fault(
+    shell, bench, gateway, rounds, status
+):
+    exchanges, turned = itertools.count(), []
+
+    def turn(request):
+        """From its 250th reading on, for so many rounds, c is back at its own setpoint."""
+        if request[7] == READ_INPUTS:
+            turned[:] = [0 <= next(exchanges) - 250 < rounds]
+            if turned[0]:
+                gateway.put(2, 50 * FOUND[2])
+
+    gateway.hold = turn
+    gateway.alter = storing(lambda value, at: 50 * FOUND[2] if at == 2 and any(turned) else value)
+    shell(*gateway.drive, "--set=event=unset", "--rounds=400", expect=status)
+    assert [one[2] for one in bench.writes()[100:]].count(FOUND[2]) >= min(rounds, 10)
+
+
+@pytest.mark.serial
+def test_a_rig_that_acts_late_sets_the_pace(shell, bench):
+    late = "--set=converters.lag_ms=100", "--set=event=unset", "--set=expect=unset", "--rounds=40"
+    assert json.loads(shell(*bench.drive, *late).stdout)["slowdown"] >= 5
 
 
 @pytest.mark.serial

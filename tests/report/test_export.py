@@ -206,6 +206,30 @@ def test_a_driven_converter_does_not_lie(tmp_path):
     assert rows.is_hijack.sum() == 40 and rows[rows.lying]["round"].tolist() == [*range(90, 100)]
 
 
+@pytest.mark.parametrize("kind", ["silence", "long_spike"])
+def test_a_measured_silence_is_labelled_at_both_ends(attacked, tmp_path, kind):
+    folder = copy(attacked, tmp_path)
+    cut = {"round": 20, "until": 45, "node": "calm/a", "peer": "calm/b", "kind": kind}
+    late_order = {"round": 50, "until": 70, "node": "calm/c", "kind": "silence"}
+    edit_table(folder / "faults.parquet", lambda rows: [*rows, cut, late_order])
+    manifest.write(folder)
+    export(folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("island == 'calm'")
+    cuts = rows[rows.label == "cut"]
+    assert set(cuts.node) == {"calm/a", "calm/b"} and cuts.is_cut.all()
+    assert cuts["round"].tolist() == sorted(2 * [*range(20, 45)])
+
+
+def test_a_fault_that_was_told_is_labelled(attacked, tmp_path):
+    folder = copy(attacked, tmp_path)
+    (folder / "outside.toml").write_text(
+        'fault = [{do="pause", nodes=["calm/a"], at=20, until=45}]'
+    )
+    export(folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == 'calm/a'")
+    assert rows[rows.label == "pause"]["round"].tolist() == [*range(20, 45)]
+
+
 def test_a_measured_crash_is_labelled(attacked, tmp_path):
     folder = copy(attacked, tmp_path)
     crash = {"round": 20, "until": 45, "node": "calm/a", "kind": "restart"}

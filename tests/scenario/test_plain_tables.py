@@ -7,6 +7,8 @@ import pytest
 from test_misread_tables import BOTH, BUSES, DAY, HOURS, KW, Site, drawn, ohms, table
 
 from gridsieve.errors import InputError
+from gridsieve.scenario import resolve
+from gridsieve.scenario.place import Place
 
 STEPS = KW | {"step_s": 3600}
 UNIX = "|".join(str(1780000200 + 3600 * hour) for hour in range(4))
@@ -249,4 +251,13 @@ def test_a_factor_for_all_scales_the_load_that_a_profile_gives_a_generating_bus(
 def test_a_load_event_does_not_erase_generation_that_starts_at_nothing(site):
     events = [{"at": 100, "do": "load", "nodes": ["shops/mill", "shops/shop"], "scale": 1.5}]
     built = site.build(ROOF, SUN, events=events)
+    assert (drawn(built, "mill"), drawn(built)) == ([-8] * 4, [10, 15, 15, 15])
+
+
+@pytest.mark.parametrize("profiles", [[SUN], [{"drives": "load_factor"}, SUN]], ids=["", "factor"])
+def test_nor_does_one_that_is_injected(site, profiles):
+    files = ROOF | {"p.csv": "time,mill\n00:00,1"}
+    built, wanted = site.build(files, *profiles), {"do": "load", "island": "shops", "scale": 1.5}
+    event = resolve.injected(wanted, built, 100, Place("inject"))
+    built = resolve.extended(built, event)
     assert (drawn(built, "mill"), drawn(built)) == ([-8] * 4, [10, 15, 15, 15])

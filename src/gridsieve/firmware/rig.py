@@ -31,8 +31,10 @@ class RigPlant:
         self._device = Device(rig)
         self._borrower = Borrower(rig)
         self._codecs = {signal: Codec(one) for signal, one in rigs.by_signal(rig).items()}
-        self._reads = blocks(rig.registers)
         self._writes = blocks(one for one in rig.registers if one.signal == "setpoint")
+        # The setpoints are read last, so that no reading shows a change of them before they do.
+        written = set[WordAddress]().union(*self._writes)
+        self._reads = sorted(blocks(rig.registers), key=lambda run: not written.isdisjoint(run))
         self._buses = island.node_buses
         self._amperes = [1000 * kw / island.volts for kw in island.base_kw]
         self._lines = [
@@ -60,8 +62,7 @@ class RigPlant:
             time.sleep(max(0.0, self._ready_at - time.monotonic()))
             if (began := position()) > round + 1:
                 return False  # the past cannot be read
-            self._exchange(round)
-            if self._trouble is None:
+            if self._exchange(round):
                 if (took := position() - began) < _SLOW_ROUNDS:
                     return True
                 self._tell_slow(round, took)
@@ -77,11 +78,16 @@ class RigPlant:
             )
             self._tell(Observation("note", round, detail=words))
 
-    def _exchange(self, round: int) -> None:
+    def _exchange(self, round: int) -> bool:
+        """Whether the rig answers, and is at setpoints that it was given."""
         words: Words = {}
         try:
             words = self._device.read(self._reads)
-            self._sense(words)
+            followed = [self._followed(index, words) for index in range(len(self._setpoints))]
+            if obeys := not any(map(math.isnan, followed)):
+                self._sense(words, followed)
+            else:
+                self._written = {}
             self._drive(words)
         except Lost as error:
             if self._trouble is None:
@@ -89,11 +95,12 @@ class RigPlant:
             if not (words and isinstance(error, Refused)):  # else it answers, and takes no write
                 self._apart_since.clear()
             self._trouble, self._ready_at = str(error), time.monotonic() + _RETRY_S
-        else:
-            # The controllers count on this much time for a converter to follow its setpoint.
-            self._trouble, self._ready_at = None, time.monotonic() + Rig.SETTLING * self._round_s
+            return False
+        # The controllers count on this much time for a converter to follow its setpoint.
+        self._trouble, self._ready_at = None, time.monotonic() + Rig.SETTLING * self._round_s
+        return obeys
 
-    def _sense(self, words: Words) -> None:
+    def _sense(self, words: Words, setpoints: list[float]) -> None:
         plant, volts = self._plant, self._island.volts
         values = {signal: codec.decode(words) for signal, codec in self._codecs.items()}
         for index, bus in enumerate(self._buses):
@@ -105,7 +112,7 @@ class RigPlant:
                 plant.share[index] = plant.sensed_share[index] = share
                 flags = (bool(values.get(Signal(bus, name))) for name in ("at_floor", "at_ceiling"))
                 plant.report_limits(index, *flags)
-                followed = self._followed(index, values[Signal(bus, "setpoint")])
+                followed = setpoints[index]
             else:  # a meter, whose setpoint goes nowhere
                 followed = 1.0 if math.isnan(plant.setpoints[index]) else plant.setpoints[index]
             plant.followed[index] = plant.reference[index] = followed
@@ -114,9 +121,10 @@ class RigPlant:
         for index, plain in enumerate(self._island.plain_buses):
             plant.bus_voltage[index] = values[Signal(plain.name, "voltage")] / volts
 
-    def _followed(self, index: int, found_v: float) -> float:
-        """A controller steers only once it sees its own setpoint, digit for digit."""
+    def _followed(self, index: int, words: Words) -> float:
+        """NaN if it was not given. A controller steers once it sees its own, digit for digit."""
         volts, now = self._island.volts, time.monotonic()
+        found_v = self._setpoints[index].decode(words)
         if not (given := self._given[index]):
             return found_v / volts
         while len(given) > 1 and given[1][0] < now - self._timeout_s:
@@ -125,14 +133,15 @@ class RigPlant:
         kept = [value for _, value in given if abs(found_v - value * volts) <= self._resolution_v]
         if kept:
             self._apart_since.pop(index, None)
-        elif now - self._apart_since.setdefault(index, now) > self._timeout_s:
+            return asked if asked in kept else found_v / volts
+        if now - self._apart_since.setdefault(index, now) > self._timeout_s:
             raise SimulatorError(
                 f"{self._device.name} does not keep its setpoints: that of bus "
                 f"{self._buses[index]!r} reads back {found_v:g} V, not {asked * volts:g} V. Is it "
                 "in local mode, or does something else write to it? If it rounds them, state that "
                 "in sensors.resolution_v; if it shows them late, raise rig.timeout_s"
             )
-        return asked if asked in kept else found_v / volts
+        return math.nan
 
     def _drive(self, words: Words) -> None:
         """Write each setpoint that is new, or that the rig does not show."""
@@ -141,6 +150,8 @@ class RigPlant:
         for index, codec in enumerate(self._setpoints):
             if not math.isnan(setpoint := self._plant.setpoints[index]):
                 encoded = codec.encode(setpoint * volts, low * volts, high * volts)
+                if not self._given[index]:  # it may go on showing its own for a while
+                    self._given[index].append((time.monotonic(), codec.decode(words) / volts))
                 self._given[index].append((time.monotonic(), asked := clip(setpoint, low, high)))
                 wanted |= encoded
                 shown = self._plant.followed[index] == asked

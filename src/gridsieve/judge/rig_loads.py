@@ -26,7 +26,7 @@ class Readings(NamedTuple):
 
 
 class _Sign(NamedTuple):
-    """Figures that only a load or a limit can move, by round. Each lies between ``low`` and ``high``."""
+    """Figures by round that only a load or a limit can move, each between two bounds."""
 
     low: Array
     high: Array

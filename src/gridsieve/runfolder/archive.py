@@ -31,6 +31,7 @@ _AUDITED = ("scenario.toml", "run.json", "events.parquet", "verdicts.parquet", "
 _COUNTS_AS = {
     **dict.fromkeys(["restart", "lost"], "crash"),
     **dict.fromkeys(["skipped", "no_plant"], "pause"),
+    **dict.fromkeys(["silence", "long_spike"], "cut"),
     "slow_sync": "disk",
 }
 _HIT_COLUMNS = ("node", "event", "round", "until", "do", "kind", "first_lie")
@@ -131,6 +132,19 @@ class Dossier:
         return past[-1:] == ["hijack"]
 
 
+def as_hits(faults: list[measured.FaultSpan]) -> dict[str, list[DossierHit]]:
+    """By node, each measured fault as the event that it counts as. A link's hits both its ends."""
+    hits: dict[str, list[DossierHit]] = defaultdict(list)
+    for fault in faults:
+        if do := _COUNTS_AS.get(fault.kind):
+            disk = next((one for one in LOSSY_DISKS if f"disk={one}" in fault.detail), None)
+            until = None if fault.until >= NEVER else fault.until
+            hit = DossierHit(MEASURED, fault.start, until, do, disk, None, fault.kind)
+            for node in filter(None, (fault.node, fault.peer)):
+                hits[node].append(hit)
+    return hits
+
+
 class Archive:
     def __init__(self, folder: Path) -> None:
         folders.require_utf8(folder)
@@ -186,13 +200,7 @@ class Archive:
         return case.split(self.folder, self.scenario, self._run, rows, [])
 
     def _read_unlisted(self) -> dict[str, list[DossierHit]]:
-        hits: dict[str, list[DossierHit]] = defaultdict(list)
-        for fault in measured.read(self.folder, self.scenario, self._run, []):
-            if do := _COUNTS_AS.get(fault.kind):
-                disk = next((one for one in LOSSY_DISKS if f"disk={one}" in fault.detail), None)
-                until = None if fault.until >= NEVER else fault.until
-                hit = DossierHit(MEASURED, fault.start, until, do, disk, None, fault.kind)
-                hits[fault.node].append(hit)
+        hits = as_hits(measured.read(self.folder, self.scenario, self._run, []))
         end, ran_until = self._run.rounds_run, hosts.ran_until(self._run)
         for number, event in enumerate(self.scenario.events):
             late = event.at >= end and event.do in ("hijack", "reinstate")

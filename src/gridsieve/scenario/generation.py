@@ -32,8 +32,30 @@ def _buses(islands: Iterable[Island]) -> dict[str, Bus]:
     return {f"{island.name}/{bus.name}": bus for island in islands for bus in island.buses}
 
 
+def _is_bare(bus: Bus) -> bool:
+    return not (bus.generation_kw or bus.load_kw or bus.load_a or bus.load_ohm)
+
+
+def spare(islands: list[Island], all_series: list[Series], events: list[Event]) -> None:
+    """Take from load events the settled buses whose generation they would erase.
+
+    Those start at 0, and their profile stays a negative load for the sake of its factor.
+    """
+    buses = _buses(islands)
+    spared = _driven(all_series, "factor") & _driven(all_series, "load_kw")
+    spared = {node for node in spared if _is_bare(buses[node])}
+    for series in (one for one in all_series if one.drives == "load_kw"):
+        if not spared.isdisjoint(series.nodes) and max(array("d", series.values)) > 0:
+            spared.difference_update(series.nodes)
+    for event in (one for one in events if one.scale is not None and spared & {*one.nodes}):
+        if spared.issuperset(event.nodes):
+            cause = "has no starting load for a load event to scale; use its load_factor"
+            raise InputError(f"{event.nodes[0]} {cause}")
+        event.nodes = [node for node in event.nodes if node not in spared]
+
+
 def settle(
-    islands: list[Island], all_series: list[Series], drawing: set[str], events: list[Event]
+    islands: list[Island], all_series: list[Series], drawing: set[str]
 ) -> tuple[list[Island], list[Series]]:
     """The islands and series, with each bus's generation in its place.
 
@@ -45,24 +67,11 @@ def settle(
         return islands, all_series
     apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
     # An event's multiple of a starting value of 0 would erase what the profile generates.
-    scaled = generating & {
-        node for event in events if event.scale is not None for node in event.nodes
-    }
-    bare = {
-        n for n in scaled if not (buses[n].generation_kw or buses[n].load_kw or buses[n].load_a)
-    }
-    apart |= bare - _driven(all_series, "factor")
+    apart |= {node for node in generating if _is_bare(buses[node])} - _driven(all_series, "factor")
     for series in all_series:
         if series.drives in ("scale", "load_kw"):
             draws = series.drives == "load_kw" and max(array("d", series.values)) > 0
             apart |= (concerned if draws else generating).intersection(series.nodes)
-
-    if spared := bare - apart:  # they stay a negative load for their factor's sake
-        for event in (event for event in events if event.scale is not None):
-            if spared.issuperset(event.nodes):
-                cause = "has no starting load for a load event to scale; use its load_factor"
-                raise InputError(f"{event.nodes[0]} {cause}")
-            event.nodes = [node for node in event.nodes if node not in spared]
 
     def settled(island: Island, bus: Bus) -> Bus:
         node = f"{island.name}/{bus.name}"

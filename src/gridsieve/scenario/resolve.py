@@ -120,7 +120,8 @@ def resolve(
             document.profile, built, whole, base, place / "profile", notify
         )
         driven, drawing = driven + read, drawing | loaded
-    settled, driven = generation.settle(list(built.values()), driven, drawing, listed)
+    settled, driven = generation.settle(list(built.values()), driven, drawing)
+    generation.spare(settled, driven, listed)
     if shortened := sum(series.changes_from(one, document.rounds) for one in driven):
         notify(f"dropped the changes of {shortened} profile columns after {document.rounds} rounds")
         if document.expect:
@@ -219,6 +220,7 @@ def injected(table: Mapping[str, Any], scenario: Scenario, at: int, place: Place
     here = Place(place.file, "event")
     if wanted:
         draw.fill(listed, {len(listed) - 1: wanted}, built, scenario, here)
+    generation.spare(scenario.islands, scenario.series, [event])
     if event.kind.changes_honesty:
         named = set(event.nodes)
         others = [one for one in listed if one.kind.changes_honesty and named & set(one.nodes)]

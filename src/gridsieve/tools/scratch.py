@@ -7,7 +7,9 @@ from gridsieve import api, recording
 from gridsieve.scenario.model import Scenario
 
 
-def scratch_run(scenario: Scenario, folder: str) -> api.Run:
+def scratch_run(scenario: Scenario, folder: str, *, simulate_rig: bool = False) -> api.Run:
     """Run and judge on one core. Nothing is synced, since the folder is thrown away."""
-    recording.record(scenario, Path(folder), engine="virtual", workers=1, sync=False)
+    recording.record(
+        scenario, Path(folder), engine="virtual", workers=1, sync=False, simulate_rig=simulate_rig
+    )
     return api.open_run(folder, workers=1)

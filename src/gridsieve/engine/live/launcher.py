@@ -112,7 +112,7 @@ def run(
             from gridsieve.firmware import loan
 
             exits.enter_context(loan.borrowed(scenario, scenario.rig))
-            part.rig_s = loan.exchange_s(scenario.rig)
+            part.rig_s = max(loan.exchange_s(scenario.rig), scenario.converters.lag_ms / 1000)
         exits.enter_context(gathering(out, workers))
         Launcher(part, Peers(), progress).run()
 

@@ -52,7 +52,7 @@ class Part:
     wait_s: float = 60.0
     out: Path | None = None  # a guest's, if ``folder`` is not in it
     secret: bytes = field(default_factory=lambda: os.urandom(32), repr=False)
-    rig_s: float = 0.0  # how long a rig takes for a round's requests
+    rig_s: float = 0.0  # how long a rig takes for a round's requests, or to act on them
 
     def __post_init__(self) -> None:
         self.folder = self.folder.absolute()

@@ -28,11 +28,14 @@ def is_tried(control: Control, island: Island) -> bool:
 
 
 def peaceful(part: Scenario, rounds: int) -> Scenario:
-    """One island with only what moves its loads, limits and lines, and no program or rig."""
+    """One island with only what moves its loads, limits and lines, and no program.
+
+    A rig stays, for the limits and gains that it gives the controllers. The plant is simulated.
+    """
     (island,) = part.islands
     moves = [event for event in part.events if event.kind.moves_grid and event.named]
     driven = series.read(part.series, {island.name: island}, rounds, Path(), Place(part.name))
-    alone = replace(part, programs=[], rig=None, expect=None, open_ended=False, rounds=rounds)
+    alone = replace(part, programs=[], expect=None, open_ended=False, rounds=rounds)
     return replace(alone, events=events.fitting(moves, rounds), series=driven)
 
 
@@ -40,7 +43,7 @@ def rehearse(part: Scenario, rounds: int) -> Rehearsal:
     trial = peaceful(part, rounds)
     try:
         with TemporaryDirectory(prefix="gridsieve-check-") as folder:
-            verdict = scratch_run(trial, folder).verdict
+            verdict = scratch_run(trial, folder, simulate_rig=True).verdict
     except (OSError, InputError, SimulatorError) as error:  # the rest of the analysis still holds
         return Rehearsal(rounds=0, broken=[], prevented_by=str(error))
     broken = [name for name, status in verdict.promises.items() if status == "broken"]

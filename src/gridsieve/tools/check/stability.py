@@ -1,7 +1,7 @@
 """Whether the `screened` law brings an island to rest. The controllers themselves are tried.
 
 A trial starts the island at the loads, limits and lines of one stage, and keeps them fixed. It has
-the scenario's data sheet, weather and seed, but no other event, and no plug-in, program or rig.
+the scenario's data sheet, weather and seed, but no other event, and no plug-in or program.
 """
 
 from math import log
@@ -89,12 +89,13 @@ def _trial(part: Scenario, stage: Stage) -> Stability:
     distance = abs(np.vstack(windows) - windows[-1].mean(axis=0)).max(axis=1)
     settled, worst = int(np.flatnonzero(distance > 1).max(initial=-1)) + 1, int(distance.argmax())
     radius = float(distance[worst]) ** (-1 / (settled - worst)) if settled else 0.0
+    mean_voltage, setpoint = voltage[:, :converters].mean(), rows[:, 4 * size :][:, :converters]
     return Stability(
         radius=radius,
         half_life_rounds=log(0.5) / log(radius) if radius else 0.0,
         round=stage.round,
         settling_rounds=settled,
-        amiss=_amiss(part, voltage, share),
+        amiss=_amiss(part, voltage, share) or _held_off(part, mean_voltage, setpoint),
     )
 
 
@@ -106,4 +107,12 @@ def _amiss(part: Scenario, voltage: Array, share: Array) -> str | None:
         return f"a bus is at {worst:.4f}, outside {low:g} to {high:g}"
     if (most := abs(share).max()) > part.limits.share:
         return f"a share is {most:.3f}, beyond {part.limits.share:g}"
+    return None
+
+
+def _held_off(part: Scenario, mean_voltage: float, setpoint: Array) -> str | None:
+    """Whether a rig's limits on the setpoints keep the converters' voltage from nominal."""
+    low, high = part.setpoint_limits
+    if abs(mean_voltage - 1) > NEAR_LIMIT and (setpoint.min() <= low or setpoint.max() >= high):
+        return f"setpoint limits of {low:g} to {high:g} hold the mean voltage at {mean_voltage:.4f}"
     return None

@@ -168,13 +168,14 @@ def _trouble(island: IslandAnalysis) -> str | None:
     loads = f"the loads of round {trial.round}" if trial.round else "the starting loads"
     if trial.settling_rounds is None:
         return f"The loop is NOT stable at {loads}: without any event, it swings or collapses."
+    rest = trial.amiss and f"The controllers come to rest at {loads} where {trial.amiss}."
     if island.rehearsal and island.rehearsal.broken:
         return (
             f"Without any attack or fault, its first {island.rehearsal.rounds} rounds break "
-            f"{listing(island.rehearsal.broken)}. A run says where and why."
+            f"{listing(island.rehearsal.broken)}. {rest or 'A run says where and why.'}"
         )
-    if trial.amiss:
-        return f"The controllers come to rest at {loads} where {trial.amiss}."
+    if rest:
+        return rest
     if trial.settling_rounds > QUIET:
         return f"The loop is slow at {loads}: it takes {trial.settling_rounds} rounds to settle."
     return None

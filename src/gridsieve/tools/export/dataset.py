@@ -16,7 +16,7 @@ from gridsieve.judge.case import Case
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.terms import STATUS_NAMES, VERDICT_NAMES, Array
-from gridsieve.runfolder.archive import Dossier, DossierHit, Sent, Wiretap
+from gridsieve.runfolder.archive import Dossier, DossierHit, Sent, Wiretap, as_hits
 from gridsieve.runfolder.tables import column, numbers, truths, words
 from gridsieve.tools.export.readings import Readings
 
@@ -57,10 +57,11 @@ def batches(case: Case, dossier: Dossier) -> Iterator[pa.RecordBatch]:
     setting = Setting(case)
     graph = setting.graph
     wiretap, readings = Wiretap(dossier), Readings(case)
+    faults = as_hits(case.faults)
     hits = [
         (node, hit)
         for node, name in enumerate(graph.names)
-        for hit in dossier.all_hits(name)
+        for hit in sorted([*dossier.hits.get(name, []), *faults[name]], key=lambda hit: hit.round)
         if hit.do in CAUSES
     ]
     bits = sorted(VERDICT_NAMES)

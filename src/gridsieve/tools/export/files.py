@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 
 from gridsieve import workers
 from gridsieve.errors import SimulatorError
-from gridsieve.judge import tables
+from gridsieve.judge import outside, tables
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive
 from gridsieve.tools.export import dataset
@@ -75,9 +75,9 @@ def _convert(table: Path, sheet: Path) -> None:
 
 def _label(archive: Archive, sheet: Path, table: Path) -> None:
     schema = dataset.SCHEMA
-    islands = (
-        dataset.batches(case, archive.dossier(case.island.name)) for case in archive.cases([])
-    )
+    told = archive.folder / outside.FILE_NAME
+    cases = archive.cases(outside.read(told) if told.exists() else [])
+    islands = (dataset.batches(case, archive.dossier(case.island.name)) for case in cases)
     with (
         pq.ParquetWriter(
             table,
