@@ -9,7 +9,7 @@ commit that it names. [The manual](../README.md#manual) describes the product as
 | subject | entries |
 |---|---|
 | the goal | [The main job and its target](main-job.md) |
-| the controller | [One small law in place of the census](small-law.md); [The law, clause by clause](law-in-detail.md); [Every proof from one datagram](one-datagram-proofs.md); [Naming a liar that leaves no proof](naming.md); [Isolation records, and a new key at each reinstatement](isolation-records.md); [Sensors that read in steps](sensor-steps.md); [Meters](meters.md); [The first review of the new controller](controller-review.md); [The second review of the new controller](controller-second-review.md); [The third review of the new controller](controller-third-review.md); [What the law still got wrong](law-repairs.md); [The campaigns on the new law](law-campaigns.md); [What `range` can be held to, and how fast a converter may move](range-and-strides.md); [A healthy node that called itself faulty](self-doubt.md); [The last kinds: a floor, a forgery and a frozen converter](last-kinds.md); [What authentication costs](authentication-cost.md); [Tuning the baselines](baseline-tuning.md); [The law on any data sheet](law-on-any-data-sheet.md); [Taking the lag out of the loops](lag-out-of-the-loops.md) |
+| the controller | [One small law in place of the census](small-law.md); [The law, clause by clause](law-in-detail.md); [Every proof from one datagram](one-datagram-proofs.md); [Naming a liar that leaves no proof](naming.md); [Isolation records, and a new key at each reinstatement](isolation-records.md); [Sensors that read in steps](sensor-steps.md); [Meters](meters.md); [The first review of the new controller](controller-review.md); [The second review of the new controller](controller-second-review.md); [The third review of the new controller](controller-third-review.md); [What the law still got wrong](law-repairs.md); [The campaigns on the new law](law-campaigns.md); [What `range` can be held to, and how fast a converter may move](range-and-strides.md); [Letting `range` win over `agreement`, and why that was undone](range-wins.md); [A healthy node that called itself faulty](self-doubt.md); [The last kinds: a floor, a forgery and a frozen converter](last-kinds.md); [What authentication costs](authentication-cost.md); [Tuning the baselines](baseline-tuning.md); [The law on any data sheet](law-on-any-data-sheet.md); [Taking the lag out of the loops](lag-out-of-the-loops.md) |
 | attacks | [Searching for attacks, and attacks that outlive a protocol](attack-search.md); [Fuzzing inside the assumptions](fuzzing.md) |
 | scenarios and the plant | [Solving the plant: compiled sparse Newton, not NumPy](plant-solver.md); [Drawing nodes inside the assumptions](drawing-nodes.md); [Profiles as data, not as events](profiles-as-data.md); [Users' tables: read rightly, or refused](reading-tables.md); [Graph checks: a pruned search and short flows](graph-checks.md) |
 | the judge | [Reading the promises against the judge](judge-audit.md); [A verdict that cannot hide harm](verdict-and-harm.md); [The outside check, for format 2](outside-check.md); [A duty has a start, an end and a clock](duties.md) |

@@ -40,8 +40,7 @@ the board's figure, and never lead it away.
 **Range.** The reported estimate is clipped to what the safe intervals and the node's own samples spanned in the last 60 rounds.
 Liars are a minority, so some healthy node read as low as the low end, and one as high as the high end. No reading is over 130 rounds
 old, so that was within 200. A reading outlasts its fault, so what the links vouch for counts only after 130 rounds.
-The voltage's interval also reaches toward nominal, as far as a healthy majority on the board would vouch for; a node is counted
-from the start, or its reinstatement, until its reading is due. Without such a majority, that is the promise's one exception.
+The voltage may also go toward nominal, as far as [no healthy majority could contradict it](range-wins.md#missing-readings). Without such a majority, that is the promise's one exception.
 
 ## The setpoint
 

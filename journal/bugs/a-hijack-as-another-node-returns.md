@@ -11,5 +11,7 @@ Over 160 timings, delays and kinds of absence, `range` broke in 62 before, and n
 
 A wait of a turn and a flood together would cover more. It broke five kept cases of `agreement`, most with no liar, so I took it out.
 
-A false reading from before a repair also counts for 130 rounds. With a new liar it makes a majority of an island of three, and an estimate is up to 0.0007 outside in 14 of 60 timings.
-The xfail is `test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority[346-17]`; its first timing passes by luck. The long waits of the earlier entry are the attempts that failed.
+A false reading from before a repair also counts for 130 rounds, and with a new liar it [can make a majority](liars-that-are-down-make-a-majority.md). With a tripped converter, `range` broke in 3 of 40 timings.
+I first blamed the doubts of its far ends, and counted a doubted node as present. That mended none.
+Making every majority wait, toward nominal too, mended all of 80 timings. But it [parts the estimates](../range-wins.md) of islands with coarse voltmeters and no fault, so it is not in.
+The xfail is `test_a_tripped_converter_that_is_mended_as_another_is_hijacked_keeps_the_range`.

@@ -1,10 +1,11 @@
 # Liars that are down make a false majority with a new liar
 
-**Open.** A model that reviewed the controller found it. Their last readings, or their keys, still count, and a share estimate leaves `range`.
+**Open.** A model that reviewed the controller found it. Their last readings, or their keys, still count, and both estimates can leave `range`. So can the last reading of a sensor that was just mended.
 
-`test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority` runs the three worlds, with the same samples and datagrams bit for bit.
-No controller can keep both `range` and `agreement` in all three. Ours keeps `agreement`, though `range` should come first.
-That would take a node to follow only what its links vouch for, so a leaf that cannot move would never agree, even with no liar about. I did not build it.
+The safe interval takes liars for a minority of the whole island, and the promise counts only nodes that run. With the keys, no controller can keep both `range` and `agreement`:
+the tests `test_liars_that_*leave_their_keys*` run the three worlds, with the same samples and datagrams bit for bit.
 
-The form with only the last readings is no such conflict: a wait of 130 rounds mends it, and [broke a kept case](../range-and-strides.md) of `agreement`.
-The expected failure is each `test_the_*_of_liars_that_are_down_make_no_majority`.
+Ours keeps `agreement`. We [built the other choice](../range-wins.md), and it stopped every one of these attacks. It also parted the shares on 58 of 500 feeders with no event, and the voltages on 43 of 396 islands with at most one, so it is undone.
+Waiting out the last readings alone cost less, but still broke islands with no fault.
+
+The xfails are each `test_the_*_of_liars_that_are_down_make_no_majority`, `test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority[300-1]` and `test_neighbors_that_are_false_in_turn_vouch_for_nothing[3]`.

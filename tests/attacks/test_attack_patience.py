@@ -219,12 +219,8 @@ def test_a_node_that_returns_as_another_is_hijacked_keeps_the_voltage_in_range(a
     assert attempt(scenario).promises["range"] == "held"
 
 
-OUTLASTS = miss("a liar's last reading still counts after it has gone down")
-
-
-@pytest.mark.parametrize(
-    "lie", [pytest.param({"share": -1.0}, marks=OUTLASTS), {"voltage": 0.05}], ids=str
-)
+@miss("a liar's last reading still counts after it has gone down")
+@pytest.mark.parametrize("lie", [{"share": -1.0}, {"voltage": 0.05}], ids=str)
 def test_the_readings_of_liars_that_are_down_make_no_majority(lie):
     events = [
         hijack("Lab", 100, "byzantine", first=lie),
@@ -244,3 +240,17 @@ def test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer(
 def test_plain_slander_by_30_liars_at_once_holds_up_no_true_isolation():
     scenario = murmured([offset("X", 110)], 200, HEALTHY[:4], 100, 39, control={"f": 3})
     assert attempt(scenario).promises["caught"] == "held"
+
+
+@miss("its last reading and the new liar make a majority")
+def test_a_tripped_converter_that_is_mended_as_another_is_hijacked_keeps_the_range():
+    bias = {"do": "sensor", "sensor": "voltage", "fault": "bias", "size": 0.03}
+    events = [
+        hijack("MNO", 50, "byzantine", first={"voltage": 0.05}),
+        hijack("L", 433, "byzantine", first={"voltage": 0.05}),
+        {"at": 50, "until": 433, "nodes": "x"} | bias,
+        {"at": 0, "do": "link", "nodes": "xab", "loss": 0.1, "delay_ms": 50},
+        {"at": 20, "do": "trip", "nodes": "x"},
+    ]
+    case = island("LMNOwabcx", "MN NO Ow wa ab bc cx bL", events, 633, seed=6)
+    assert attempt(case).promises["range"] == "held"

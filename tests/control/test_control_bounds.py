@@ -82,7 +82,10 @@ def test_more_than_f_neighbors_vouch_for_a_share_that_counting_cannot(site):
     assert board.vouching.share(LOW) == 0.4 < board.low_share
 
 
-@pytest.mark.parametrize("turns", [1, 3])
+MAJORITY = pytest.mark.xfail(strict=True, reason="four last readings are a majority of seven")
+
+
+@pytest.mark.parametrize("turns", [1, pytest.param(3, marks=MAJORITY)])
 def test_neighbors_that_are_false_in_turn_vouch_for_nothing(site, turns):
     """Each falls silent as the next begins, so its last reading counts beside the next one's."""
 

@@ -17,22 +17,13 @@ KNOWN_MISSES = {
 }
 
 
-# Their voltages are uneven and their links few, so `range` keeps the estimates apart.
-UNVOUCHED = {
-    "liars-starve-their-own-controllers",
-    "meters-in-a-minority-ignore-their-error",
-    "meters-outvote-the-converters",
-    "two-stealth-liars-hold-the-mean-off",
-}
-
-
-def holds_without_excuse(case, *also):
+def holds_without_excuse(case):
     """Estimates need no excuse, unless the island cannot be kept safe. Long spikes may split it."""
     trial = attempt(case)
     assert (trial.failures, trial.false_alarms) == ([], 0)
     long_spikes = case.network.spike_rate and case.network.spike_ms > 10 * case.round_ms
     assert trial.outside in ([], ["minority"] * bool(long_spikes))
-    allowed = (*FROZEN, *also, STUCK) if trial.caused else (*FROZEN, *also)
+    allowed = (*FROZEN, STUCK) if trial.caused else FROZEN
     assert [kind for kind in trial.excused if not kind.startswith(allowed)] == []
 
 
@@ -45,8 +36,7 @@ def test_no_promise_breaks_on_a_fixed_seed(seed):
 def test_a_shrunk_failure_stays_fixed(path, request):
     if path.stem in KNOWN_MISSES:
         request.applymarker(pytest.mark.xfail(strict=True, reason=KNOWN_MISSES[path.stem]))
-    also = ["agreement: voltage estimates apart"] * (path.stem in UNVOUCHED)
-    holds_without_excuse(scenario.load(path), *also)
+    holds_without_excuse(scenario.load(path))
 
 
 def test_two_steps_to_nearly_full_load_with_slow_converters():

@@ -57,8 +57,12 @@ def test_liars_that_are_down_and_leave_their_keys_look_like_a_healthy_majority(t
     assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
     most_at_l = sensed(near, "sensed_share", "Labe").max()
     assert sensed(far, "sensed_share", "wcd").min() > most_at_l + 10 * APART
-    honest.set("rounds", "node == 'i/d' and round > 400", est_share=lambda share: share + 2 * APART)
-    assert ("agreement", "share estimates apart") in broken(honest.judge())
+    apart = "agreement", "share estimates apart"
+    assert apart not in broken(honest.judge())
+    assert ("range", "share estimate outside the range") in broken(far.judge())
+    least_at_d = sensed(far, "sensed_share", "wcd").min()  # as `range` asks
+    honest.set("rounds", "node == 'i/d' and round > 400", est_share=least_at_d)
+    assert apart in broken(honest.judge())
 
 
 def test_a_lasting_spike_of_10_rounds_makes_messages_late(tmp_path):
@@ -104,11 +108,7 @@ def test_a_majority_that_is_over_130_rounds_away_looks_like_none(tmp_path):
     assert ("agreement", "voltage estimates apart") in broken(honest.judge())
 
 
-def left_range(run):
-    return [clause for promise, clause in broken(run.judge()) if promise == "range"]
-
-
-def test_they_do_for_the_voltage_too_and_agreement_yields_by_no_more_than_that(tmp_path):
+def test_liars_that_leave_their_keys_look_healthy_by_their_voltages_too(tmp_path):
     """The same three worlds, with the four under nominal and the three over it."""
     names = "wcdLabe"
     lines = [(a, b, 0.4 if b == "L" else 0.02) for a, b in pairwise(names)]
@@ -125,26 +125,11 @@ def test_they_do_for_the_voltage_too_and_agreement_yields_by_no_more_than_that(t
     assert binds(near, "range") and binds(far, "range") and binds(honest, "agreement")
     most_at_l = sensed(near, "sensed_voltage", "Labe").max()
     assert most_at_l + APART < 1 < sensed(far, "sensed_voltage", "wcd").min()
-    assert not [one for run in (near, far) for one in left_range(run) if "voltage" in one]
     apart = "agreement", "voltage estimates apart"
     assert apart not in broken(honest.judge())
-    assert "unvouched" in {each.excuse for each in honest.judge().findings["agreement"].excused}
-    honest.set("rounds", "node == 'i/d' and round > 400", est_voltage=1.0 + APART)
+    assert ("range", "voltage estimate outside the range") in broken(far.judge())
+    honest.set("rounds", "node == 'i/d' and round > 400", est_voltage=1.0)  # as `range` asks
     assert apart in broken(honest.judge())
-
-
-def test_but_not_where_the_links_vouch_for_the_voltage(tmp_path):
-    names = "wcdLabe"
-    lines = [(a, b, 0.4 if b == "L" else 0.02) for a, b in pairwise(names)]
-    loads_kw = dict.fromkeys("wcd", 10) | dict.fromkeys("Labe", 25)
-    isle = grid(loads_kw, lines, ["wc", "cd", "dL", "La", "Lb", "Le", "da", "cb", "we"])
-    run = world(
-        tmp_path / "run", event(0, "disk", *named(names), fault="full"), isle=isle, rounds=300
-    )
-    apart = "agreement", "voltage estimates apart"
-    assert apart not in broken(run.judge())
-    run.set("rounds", "node == 'i/d' and round > 280", est_voltage=lambda each: each + 1.2 * APART)
-    assert apart in broken(run.judge())
 
 
 def test_a_pair_that_is_cut_off_looks_like_a_node_behind_a_liar(tmp_path):

@@ -116,30 +116,6 @@ def agreement_binds(isle: Island) -> np.ndarray:
     return isle.quiet & isle.assumed & isle.covered & isle.grid.bearable
 
 
-def held_at(isle: Island, member: np.ndarray, values: np.ndarray) -> np.ndarray:
-    """By node: the most that all of a group around it have, none with over f neighbors outside."""
-    best = np.full(len(values), -np.inf)
-    for level in np.sort(values[member]):
-        group = member & (values >= level)
-        while (out := group & ((isle.linked & member & ~group).sum(axis=1) > isle.f)).any():
-            group &= ~out
-        best[group & (group.sum() > 1)] = level
-    return best[member]
-
-
-def unvouched(isle: Island, r: int, member: np.ndarray) -> float:
-    """How far apart `range` keeps a piece's voltage estimates in this round."""
-    gaps, reach = [0.0], shortest_path(isle.audible[r] & isle.running[r])[member.argmax()] < np.inf
-    for sign in (1, -1):
-        off = sign * (isle.column["sensed_voltage"][max(r - 130, 0) : r + 1] - 1)
-        most, least = np.fmax.reduce(off), np.fmin.reduce(off)
-        shown = np.where(reach, np.where(isle.healthy[r], least, -np.inf), np.inf)
-        majority = min(np.sort(shown)[len(shown) // 2], 0)
-        ceiling = max((-held_at(isle, member, -least)).min(), majority)
-        gaps.append(min(held_at(isle, member, most).max(), 0) - ceiling)
-    return max(gaps)
-
-
 def agreement(isle: Island) -> Iterator[str]:
     grid, share, n = isle.grid, isle.column["share"], len(isle.nodes)
     judged, slack = agreement_binds(isle), 2 * grid.stir + 1e-12
@@ -151,10 +127,7 @@ def agreement(isle: Island) -> Iterator[str]:
         led = 2 * (member & ~stuck).sum(axis=1, keepdims=True) > n
         for name, among in (("voltage", member), ("share", member & ~outvoted & (led | ~stuck))):
             gap = spread(isle.column[f"est_{name}"], among)
-            apart = gap > 0.005 + slack
-            for r in np.flatnonzero(apart) if name == "voltage" else ():
-                apart[r] = gap[r] > unvouched(isle, r, member[r])
-            yield from first(isle, apart, f"est_{name} apart", gap)
+            yield from first(isle, gap > 0.005 + slack, f"est_{name} apart", gap)
         yield from first(isle, member & isle.ran & (isle.status != OK), "not ok")
         member &= isle.assumed_mended[:, None]
         doubted = np.isin(isle.holds, (SUSPECT, FAULTY)) & member[:, :, None] & member[:, None, :]

@@ -96,35 +96,26 @@ class Bounds:
         self._stood.widen(round, board.high_voltage, board.low_voltage)
         lowest = min(board.sure_low, self._stood.high)
         highest = max(board.sure_high, self._stood.low)
-        low, high, vouching = voltage, voltage, board.vouching
+        low, high = min(voltage, board.sure_low), max(voltage, board.sure_high)
+        vouching = board.vouching
         least, greatest = _common_interval(board, lowest, highest)
         self._low_voltage += self._ease * (least - self._low_voltage)
         self._high_voltage += self._ease * (greatest - self._high_voltage)
         self._ease = EASE_PER_ROUND
-        if least < voltage:
+        if least < low:
             toward_nominal = max(vouching.voltage(LOW), lowest, 1.0)
             low = min(low, toward_nominal, vouching.lasting_voltage(LOW))
-        if greatest > voltage:
+        if greatest > high:
             toward_nominal = min(vouching.voltage(HIGH), highest, 1.0)
             high = max(high, toward_nominal, vouching.lasting_voltage(HIGH))
         self._voltages.widen(round, low, high)
 
 
 def _common_interval(board: Board, lowest: float, highest: float) -> tuple[float, float]:
-    """That interval, with a voltage in it that connected nodes can all report.
-
-    If the links keep some node nearer to nominal, it goes there too, as far as all others can.
-    """
-    common, vouching = board.common_voltage, board.vouching
+    """That interval, with a voltage in it that connected nodes can all report."""
+    common = board.common_voltage
     if -LARGEST < highest < board.high_voltage:
         common = min(common, highest)
     if board.low_voltage < lowest < LARGEST:
         common = max(common, lowest)
-    low, high = min(lowest, common), max(highest, common)
-    if high > 1.0 and (top := max(vouching.voltage_for_all(HIGH), 1.0)) < high:
-        high = max(top, min(low, vouching.voltage_for_all(LOW)))
-        low = min(low, high)
-    if low < 1.0 and (bottom := min(vouching.voltage_for_all(LOW), 1.0)) > low:
-        low = min(bottom, max(high, vouching.voltage_for_all(HIGH)))
-        high = max(low, high)
-    return low, high
+    return min(lowest, common), max(highest, common)

@@ -21,17 +21,12 @@ HIGH: Final = -1.0
 _SHARE: Final = 0
 _VOLTAGE: Final = 1
 _LASTING_VOLTAGE: Final = 2
-_VOLTAGE_FOR_ALL: Final = 3
-_ANSWERS: Final = 8
+_ANSWERS: Final = 6
 
 
 @final
 class Vouching:
-    """Each end, ``LOW`` or ``HIGH``, is worked out only when it is asked for.
-
-    Counting allows for liars that are a minority of the whole island. The links alone allow for
-    any number, as those that are down are no part of the minority, and may have left their keys.
-    """
+    """Each end, ``LOW`` or ``HIGH``, is worked out only when it is asked for."""
 
     def __init__(self, grid: Grid, me: i64, entries: list[Entry]) -> None:
         self._grid, self._me, self._entries = grid, me, entries
@@ -46,7 +41,7 @@ class Vouching:
             self._answers[at] = nan
 
     def share(self, end: float) -> float:
-        """By the newest readings, and by counting too."""
+        """By the newest readings."""
         return self._answer(_SHARE, end)
 
     def voltage(self, end: float) -> float:
@@ -54,12 +49,8 @@ class Vouching:
         return self._answer(_VOLTAGE, end)
 
     def lasting_voltage(self, end: float) -> float:
-        """By what has been said for long, and the links alone."""
+        """By what has been said for long."""
         return self._answer(_LASTING_VOLTAGE, end)
-
-    def voltage_for_all(self, end: float) -> float:
-        """The same, for the node on the board that it helps least."""
-        return self._answer(_VOLTAGE_FOR_ALL, end)
 
     def _answer(self, question: i64, sign: float) -> float:
         at = 2 * question + i64(sign == HIGH)
@@ -74,27 +65,18 @@ class Vouching:
         else:
             values = self._lasting(sign)
         present = vec[bool]([False] * size)
-        count: i64 = 0
         for node in range(size):
             entry = entries[node]
             present[node] = entry.counted and not entry.hijacked if of_voltage else entry.live
-            count += i64(present[node])
-        most_liars, for_all = size, question == _VOLTAGE_FOR_ALL
-        if question == _SHARE:
-            most_liars = self._minority
-        elif question == _VOLTAGE:
-            most_liars = min(self._minority, self._spare)
-        elif for_all:
-            most_liars = count - 1
-        if not for_all:
-            values[self._me] = inf  # its own entry is an old sample
+        most_liars = min(self._minority, self._spare) if question == _VOLTAGE else self._minority
+        values[self._me] = inf  # its own entry is an old sample
         supposed, value = Supposition(self._grid, self._me, present), LARGEST
         for node in range(size):
             if entries[node].hijacked:
                 supposed.add(node)
         # One healthy node is outnumbered even by the one liar that speaks for all the others.
         while supposed.reachable <= most_liars and supposed.count + 1 < size:
-            if supposed.takes_in_the_healthy() and not for_all:
+            if supposed.takes_in_the_healthy():
                 break
             node = _place_of_least(values)
             if values[node] == inf:

@@ -16,7 +16,6 @@ EXCUSES: Final = {
     "toward_nominal": "a node without a majority may lean toward nominal voltage",
     "just_inside": "the island had only just come back inside the assumptions",
     "outvoted": "its piece was outvoted by hijacked nodes",
-    "unvouched": "the links were too few for all nodes to follow the others' voltage",
     "stuck": "nodes were stuck near a limit",
     "just_mended": "a sensor had only just been mended",
     "must_hold": "a node without a neighbor or a working disk must hold its setpoint",

@@ -24,7 +24,6 @@ from gridsieve.judge.terms import (
     VERDICT_NAMES,
     Array,
 )
-from gridsieve.judge.unvouched import forced_gap
 
 ESTIMATE_LIMIT = 0.005
 MEAN_VOLTAGE_LIMIT = 0.01
@@ -99,7 +98,7 @@ class Agreement(Check):
                 f" above that of {self.names[lowest]}"
             )
 
-        exceptions = self._cannot_follow(chunk) if what == "share" else _kept_apart(chunk, above)
+        exceptions = self._cannot_follow(chunk) if what == "share" else ()
         clause = f"{what} estimates apart"
         return self._gauge(chunk, "estimates", clause, above, ESTIMATE_LIMIT, describe, exceptions)
 
@@ -233,12 +232,6 @@ class Agreement(Check):
         self.ledger.sweep(
             chunk, "a healthy neighbor is not left out", wary, describe_verdict, mended
         )
-
-
-def _kept_apart(chunk: Chunk, above: Array) -> Exceptions:
-    rows = _judged_rows(chunk, np.asarray((above > ESTIMATE_LIMIT).any(axis=1)))
-    if len(rows):
-        yield "unvouched", above <= forced_gap(chunk, rows)
 
 
 def _judged_rows(chunk: Chunk, wanted: Array) -> Array:
