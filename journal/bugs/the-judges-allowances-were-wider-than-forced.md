@@ -9,6 +9,7 @@ Its liars replay what their nodes did in the other world.
 |---|---|---|
 | A neighbor that missed the first lie had twice the time, on a steady link only. | not forced | [Taken back](a-flapping-link-switches-caught-off.md). |
 | `range` rested for 20 rounds after the assumptions returned. | two worlds, for a cut | The time that news takes from its place to each node, and [none after an order](range-rests-too-long-after-the-assumptions-return.md). |
+| A live run had 10 rounds more for that. | two worlds, in which a node on the way skips them | Not after an order. 24 live runs that reinstate a false majority twice all kept `range`. |
 | A silent node may stay `suspect` beside over `f` hijacked ones. | two worlds | Only beside attacks that can accuse. |
 | A lie is due only once it has arrived. | two worlds | As it was. |
 | A duty ends at its observer's reinstatement. | two worlds: its own malware can plant the lie | Only for lies from before the order. |

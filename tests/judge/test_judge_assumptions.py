@@ -104,11 +104,19 @@ def test_a_one_way_cut_connects_neither_way_and_silences_one():
 
 
 @pytest.mark.parametrize(
-    ("order", "loss", "binds"), [(False, 0.0, 403), (False, 0.2, 415), (True, 0.2, 400)]
+    ("order", "loss", "engine", "binds"),
+    [
+        (False, 0.0, "virtual", 403),
+        (False, 0.2, "virtual", 415),
+        (False, 0.0, "live", 413),
+        (True, 0.2, "virtual", 400),
+        (True, 0.2, "live", 400),
+    ],
 )
 def test_range_binds_once_news_can_have_come_that_the_assumptions_are_back(
-    still, order, loss, binds
+    still, order, loss, engine, binds
 ):
+    still.info(engine=engine)
     still.add_event(0, "link", "i/0", loss=loss)
     if order:
         still.add_event(300, "hijack", "i/0", "i/1", until=400, attack="stealth")

@@ -268,6 +268,24 @@ def test_a_fault_that_stated_errors_can_hide_begins_as_an_opposite_one_ends(tmp_
     assert ("caught", "rounds until a sensor is faulty") in broken(noticeable.judge())
 
 
+@pytest.mark.xfail(strict=True, reason="no controller can tell the two worlds apart")
+def test_such_a_fault_is_named_if_it_was_there_from_the_start(tmp_path, gain):
+    size = int(0.9 * (0.02 - (gain - 1)) / DROOP * AMPERES) / AMPERES
+    assert (
+        one_loaded(tmp_path / "run", 0, biased(0, "current", size)).judge().promises["caught"]
+        != "broken"
+    )
+
+
+def test_for_it_then_gives_the_samples_of_healthy_sensors(tmp_path, gain):
+    hidden = int(0.9 * (0.02 - (gain - 1)) / DROOP * AMPERES)
+    size = hidden / AMPERES
+    healthy = one_loaded(tmp_path / "healthy", hidden, biased(0, "voltage", gain * DROOP * size))
+    unnoticed = one_loaded(tmp_path / "unnoticed", 0, biased(0, "current", size))
+    assert alike_until(healthy, unnoticed, 2) == 400
+    assert ("caught", "rounds until a sensor is faulty") in broken(unnoticed.judge())
+
+
 @pytest.mark.parametrize("noise", [0, 0.0005])
 def test_a_voltmeters_error_can_hide_a_dead_ammeter_up_to_the_judges_bound(tmp_path, noise):
     """The lines carry nothing, so no move of the setpoint would change the share."""
@@ -330,24 +348,28 @@ def test_but_not_if_the_voltmeters_tell_the_two_apart(tmp_path):
 CHAIN = 4  # healthy nodes in a row, of which the last is linked to the others
 
 
-@pytest.fixture(scope="module")
-def misled(tmp_path_factory):
+def misleading(path, *events):
     """In one world the others' messages are 10 rounds late from round 500, which is no fault.
 
     In the other they are a majority of liars, who are cut off then. The chain's converters cannot
     move, so their own shares are not the ones that `agreement` asks for.
     """
-    path, isle = tmp_path_factory.mktemp("misled"), island("i", 11)
+    isle = island("i", 11)
     chain, others = ([f"i/{at}" for at in range(*ends)] for ends in ((CHAIN,), (CHAIN, 11)))
     isle["links"] = [pair for pair in isle["links"] if min(map(int, pair)) >= CHAIN]
     isle["links"] += [[str(at), str(at + 1)] for at in range(CHAIN)]
-    frozen = event(0, "disk", *chain, fault="full"), event(150, "load", *others, scale=1.3)
+    frozen = event(0, "disk", *chain, fault="full"), event(150, "load", *others, scale=1.3), *events
     link = {"at": 500, "do": "link", "links": [[chain[-1], others[0]]]}
     same = {"isle": isle, "rounds": 560}
     honest = world(path / "honest", *frozen, link | {"delay_ms": 100}, **same)
     run = world(path / "misled", *frozen, mimics(honest, 0, *others), link | {"loss": 1.0}, **same)
     run.honest = honest
     return run
+
+
+@pytest.fixture(scope="module")
+def misled(tmp_path_factory):
+    return misleading(tmp_path_factory.mktemp("misled"))
 
 
 @pytest.mark.parametrize("hops", range(CHAIN))
@@ -364,6 +386,12 @@ def test_a_node_that_had_to_follow_liars_learns_that_they_are_gone_a_hop_a_round
     assert "just_inside" in excuses(run, "range")
     run.set("rounds", rows(f"i/{node}", known), est_share=0.9)
     fails(run, "range", "share estimate outside the range")
+
+
+def test_and_10_rounds_later_if_a_live_node_on_the_way_skips_them(tmp_path):
+    """Such a gap is no fault, so no record tells of it."""
+    run = misleading(tmp_path, event(512, "pause", f"i/{CHAIN - 2}", until=522))
+    assert alike_until(run.honest, run, 0) >= 511 + CHAIN - 1 + 10
 
 
 def test_the_controller_is_back_in_range_by_then(misled):

@@ -37,8 +37,9 @@ def news(isle: Island, back: int) -> np.ndarray:
     first_sign = np.where(before & ~now, 10, flight * (before != now)).max(axis=0)
     place = healthy & ((before != now).any(axis=0) | (isle.sound[back - 1] != isle.sound[back]))
     ways += first_sign[:, None] + tries((isle.loss[back] * now).max())
+    ways += 10 * (not isle.folder.virtual)
     rounds = np.where(shortest_path(now) < np.inf, ways, 0)[place].max(axis=0, initial=0)
-    return np.minimum(rounds + 10 * (not isle.folder.virtual), 60)
+    return np.minimum(rounds, 60)
 
 
 def in_range(isle: Island) -> Iterator[str]:

@@ -41,7 +41,7 @@ def _news(setting: Setting) -> Array:
     timeline = setting.timeline
     known = np.zeros(timeline.healthy.shape, int)
     for stretch in np.flatnonzero(setting.inside & ~windows.previous(setting.inside, True)):
-        grace = _travel(setting, int(stretch)) + TIMELY * setting.case.live
+        grace = _travel(setting, int(stretch))
         known[stretch] = timeline.starts[stretch] + np.minimum(grace, MENDING)
     return np.maximum.accumulate(known)
 
@@ -50,7 +50,7 @@ def _travel(setting: Setting, stretch: int) -> Array:
     """The rounds until each node can have heard of all that changed as this stretch began.
 
     An order reaches all at once. Other news goes from healthy node to healthy node, and silence
-    is none until it has lasted for longer than a delay may.
+    is none until it has lasted for longer than a delay may. A live node may skip as long on the way.
     """
     timeline, graph = setting.timeline, setting.graph
     before, now = timeline.connects[stretch - 1], timeline.connects[stretch]
@@ -65,7 +65,7 @@ def _travel(setting: Setting, stretch: int) -> Array:
     ways = np.minimum(ways, HOPS + np.sort(flight)[-HOPS:].sum())
     first = np.where(before & ~now, TIMELY, flight * (before != now))  # at the place itself
     ways += graph.by_observer(np.maximum, first[None], 0)[0, places, None]
-    ways += tries((timeline.loss[stretch] * now).max(initial=0))
+    ways += tries((timeline.loss[stretch] * now).max(initial=0)) + TIMELY * setting.case.live
     pieces = graph.pieces(now[None])[0]
     result: Array = (ways * (pieces[places, None] == pieces)).max(axis=0, initial=0)
     return result
