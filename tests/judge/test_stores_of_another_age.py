@@ -140,6 +140,29 @@ def test_an_isolation_that_was_logged_after_the_last_whole_round_is_not_false(tm
     assert found.isolations and found.exit_code == 0
 
 
+@pytest.mark.parametrize(
+    ("host", "lost", "last_moments", "status"),
+    [
+        (0, (5, 30), False, 3),
+        (0, (5, 55), True, 3),
+        (0, (5, 50), True, 1),
+        (0, (70, 90), False, 1),
+        (1, (5, 30), False, 1),
+    ],
+)
+def test_a_hijack_that_was_lost_with_its_log_makes_no_isolation_false(
+    tmp_path, host, lost, last_moments, status
+):
+    run = calm(tmp_path / "run", HIJACK, rounds=130)
+    run.forget(0)
+    others = [node for node in NODES if node != LIAR]
+    run.info(
+        hosts=[{"name": "a", "nodes": [LIAR]}, {"name": "b", "nodes": others}],
+        gone=[{"host": host, "round": lost[0], "until": lost[1], "last_moments": last_moments}],
+    )
+    assert run.judge().exit_code == explained(run).exit_code == status
+
+
 @pytest.mark.parametrize("stored", [290, 300, 420])
 def test_a_store_that_lacks_an_isolation_of_its_own_time_is_still_broken(tmp_path, stored):
     later = event(440, "crash", OBSERVER, until=450, disk="empty")

@@ -8,6 +8,7 @@ import msgspec
 
 from gridsieve.errors import InputError
 from gridsieve.judge.tables import reading
+from gridsieve.judge.terms import NEVER, TIMELY
 from gridsieve.runfolder.info import FORMAT, Pace, RunInfo
 
 
@@ -77,6 +78,19 @@ def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list
                 "and no log here has all of those rows"
             )
     return lines
+
+
+def maybe_hijacked(run: RunInfo, node: str) -> list[range]:
+    """The rounds in which a node may have obeyed an injected hijack that was lost with its log.
+
+    One that was lost in a host's last moments ends with them, and its last lie is soon read.
+    """
+    own = {at for at, host in enumerate(of(run) if run.gone else []) if node in host.nodes}
+    return [
+        range(span.round, span.until + TIMELY if span.last_moments else NEVER)
+        for span in run.gone
+        if span.host in own
+    ]
 
 
 def paces(run: RunInfo) -> list[Pace]:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridsieve.judge import chunks
+from gridsieve.judge import chunks, hosts
 from gridsieve.judge.assumptions import Coverage
 from gridsieve.judge.attendance import Attendance, Turnout
 from gridsieve.judge.case import Case, CaseHit
@@ -17,7 +17,7 @@ from gridsieve.judge.promises.safe import Safe
 from gridsieve.judge.promises.stale import Stale
 from gridsieve.judge.setting import Setting
 from gridsieve.judge.steering import Steering
-from gridsieve.judge.terms import TIMELY
+from gridsieve.judge.terms import NEVER, TIMELY
 from gridsieve.judge.verdict import (
     Incident,
     IslandVerdict,
@@ -88,13 +88,17 @@ def judge_island(case: Case) -> IslandOutcome:
         false_alarms=stale.false_alarms,
     )
     steps, unsettled = agreement.stopwatch.steps()
+    unknown = _lost_hijack(case, stale.ledger.grave)
     return IslandOutcome(
         verdict=verdict,
         findings=findings,
-        grave={check.promise: check.ledger.grave for check in checks},
+        grave={
+            check.promise: [one for one in check.ledger.grave if one.round < unknown]
+            for check in checks
+        },
         held_up={check.promise: check.ledger.held_up for check in checks},
         unsafe_while_held_up=any(one.round in steering.rounds for one in safe.ledger.grave),
-        first_gap=attendance.first_gap,
+        first_gap=min(attendance.first_gap, unknown),
         turnout=attendance.turnout,
         liars=liars,
         idle_hijacks=caught.liars.idle(),
@@ -110,6 +114,17 @@ def judge_island(case: Case) -> IslandOutcome:
             *_never_steered(setting),
         ],
     )
+
+
+def _lost_hijack(case: Case, isolations: list[Violation]) -> int:
+    """From when the records prove nothing, if a seemingly honest node may have been a liar."""
+    spans = (
+        span
+        for one in isolations
+        for span in hosts.maybe_hijacked(case.run, one.culprit)
+        if one.round in span
+    )
+    return min((span.start for span in spans), default=NEVER)
 
 
 def _never_steered(setting: Setting) -> list[str]:

@@ -100,6 +100,7 @@ class Dossier:
     # If the tables are damaged, all that was scheduled.
     unlisted: dict[str, list[DossierHit]]
     copied: set[str]  # nodes whose hosts were lost, so that their stores may be of any round
+    maybe_hijacked: dict[str, list[range]]  # by full name: rounds that a lost event may cover
     logged: int  # the last round that the tables cover
     crashes: list[Event]  # as scheduled
     groups: dict[str, list[tables.Group]]
@@ -186,6 +187,7 @@ class Archive:
             hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},
             unlisted={node: self._unlisted[node] for node in island.nodes},
             copied=self._copied.intersection(island.nodes),
+            maybe_hijacked={node: hosts.maybe_hijacked(run, node) for node in island.nodes},
             logged=run.rounds_run - 1,
             crashes=self._crashes,
             groups={table: found[island.name] for table, found in self._groups.items()},

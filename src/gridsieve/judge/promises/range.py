@@ -50,7 +50,7 @@ def _travel(setting: Setting, stretch: int) -> Array:
     """The rounds until each node can have heard of all that changed as this stretch began.
 
     An order reaches all at once. Other news goes from healthy node to healthy node, and silence
-    is none until it has lasted for longer than a delay may. A live node may skip as long on the way.
+    is none until it has lasted for longer than a delay may. A live node may skip as long.
     """
     timeline, graph = setting.timeline, setting.graph
     before, now = timeline.connects[stretch - 1], timeline.connects[stretch]

@@ -224,6 +224,9 @@ class Audit:
         # A killed run's last reports can be of rounds whose events the log did not get to list.
         excused = slander or unheard or when > self._dossier.logged
         excused = excused or self._dossier.hijacked(accused, when)
+        if not excused and any(when in span for span in self._dossier.maybe_hijacked[accused]):
+            charges.unseen.append(f"no log here says whether {accused} was honest in round {when}")
+            excused = True
         isolation = AuditedIsolation(
             observer=name,
             subject=accused,
