@@ -14,5 +14,7 @@ A controller could also calibrate its voltmeter at the edge of an ammeter's step
 
 By arithmetic, the droop line alone is not enough at the default data sheet: a `voltage_error` of 0.001 is 0.02 of a share either way.
 A second model tried the calibration as a plug-in: a node learned its droop line's offset from 20 flips of its ammeter, and then steered by that line. Of 24 other runs, 8 broke where 18 had at 2 A, and 22 where 23 had at 4 A.
-It is not kept. A node that never flips learns nothing, and the aim is still a median of stepped readings, as `range` lets a node sign no share that it has not read. Nothing was tried for the voltmeters.
+It is not kept. A node that never flips learns nothing, and the aim is still a median of stepped readings, as `range` lets a node sign no share that it has not read.
+For the voltmeters, a free converter took its voltage from its droop line and its ammeter. Of 24 islands of four with a `voltage_error` of 0.04, the mean was then off on none, against 10.
+But 2 broke `range`, as a true voltage can lie outside all that the voltmeters read. So that is not kept either.
 The xfail is `test_one_coarse_sensor_beside_a_fine_one_leaves_the_grid_right`. A rig keeps its steps, since its records hold only readings.

@@ -50,6 +50,29 @@ def lag(ms):
     return {"converters": {"lag_ms": ms}}
 
 
+SHAPES = {
+    "chain": "ab bc cd de ef fg gh",
+    "ring": "ab bc cd de ef fg gh ha",
+    "star": "ab ac ad ae af ag ah",
+    "tree": "ab bc bd de ef eg gh",
+}
+FAULTS = {
+    "no fault": [],
+    "load step": [event(210, "load", "fgh", scale=0.4)],
+    "restart": [event(210, "crash", "b", until=260)],
+    "trip": [event(210, "trip", "a")],
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("shape", SHAPES)
+def test_an_uneven_island_whose_links_only_follow_its_lines(shape, fault):
+    pairs = SHAPES[shape].split()
+    loads = dict(zip("abcdefgh", (8, 6, 10, 12, 30, 32, 28, 34), strict=True))
+    lines = [(a, b, 0.045) for a, b in pairs]
+    comes_to_rest(written(loads, lines, *FAULTS[fault], links=pairs, droop=0.01, rounds=520))
+
+
 @pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 200), (0.1, 100), (0.2, 200)])
 def test_slow_converters(droop, lag_ms):
     comes_to_rest(generated(droop=droop, load=0.7, tables=lag(lag_ms)))
