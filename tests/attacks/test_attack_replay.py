@@ -54,11 +54,23 @@ def test_no_second_hijack_covers_up_the_plain_lie_of_a_spoof(tmp_path):
 
 
 def test_a_replayers_own_controller_isolates_no_neighbor_that_quotes_it(tmp_path):
-    """The messages that it plays quote nobody, so they go unproved and are quoted."""
+    """The messages that it plays quote nobody and were never heard, so they are quoted."""
     replay = hijack("L", 200, "replay", plays="message") | {"age": 60}
-    deaf = {"at": 100, "until": 170, "do": "cut", "nodes": "abcd", "one_way": True}
-    found = isolations(tmp_path, [deaf, replay], 280)[1]
+    deaf = {"at": 100, "until": 170, "do": "cut", "nodes": "L"}
+    verdict, found = isolations(tmp_path, [deaf, replay], 280)
     assert {subject for _, subject, _ in found} == {"L"}
+    assert verdict.isolation_rounds.median > 10
+
+
+@pytest.mark.parametrize("sensors", [{}, EXACT], ids=["noisy", "exact"])
+def test_a_replay_of_the_first_message_after_a_restart_is_isolated(sensors, tmp_path):
+    """That message quotes nobody."""
+    crash = {"at": 150, "until": 200, "do": "crash", "nodes": "L"}
+    replay = hijack("L", 300, "replay", plays="message") | {"age": 250}
+    verdict, found = isolations(tmp_path, [crash, replay], 340, sensors=sensors, **LOSSY)
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+    assert verdict.promises["caught"] == "held"
+    assert explain(tmp_path, "i/L").exit_code == 0
 
 
 def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_path):

@@ -151,6 +151,7 @@ class Links:
         for neighbor in self._own.neighbors:
             if node in (neighbor.index, self._site.index):
                 neighbor.forget()
+                self.screen.forget(neighbor.slot)
 
     def send(self, message: Message) -> None:
         """One datagram for each neighbor, an isolated one too.

@@ -10,6 +10,9 @@ that has heard what all the others heard:
 - the message does not fit its own gate, or does not continue from the sender's last;
 - it repeats another round's message, which had a noisy sample or was not at rest;
 - another message quotes that very round truly.
+
+A message may quote nobody, as the first after a start does. It is proof if it both repeats another
+round's message and does not continue from the last. The end of a spoof does only the second.
 """
 
 from math import nan
@@ -45,17 +48,30 @@ class Speaker:
             self._incarnation, self._round = message.incarnation, message.round
             self._estimates = message.est_voltage + message.est_share
 
+    def forget(self) -> None:
+        """Its last message may have been malware's, from which no honest one continues."""
+        self._round = NEVER
+
     def contradicts_itself(self, message: Message) -> bool:
+        return self._breaks_off(message) or (not message.flags and self._repeats(message))
+
+    def jumps_back(self, message: Message) -> bool:
+        joining = message.flags & JOINING != 0
+        return not joining and self._breaks_off(message) and self._times_heard(message) > 0
+
+    def _breaks_off(self, message: Message) -> bool:
         follows = message.incarnation == self._incarnation and message.round == self._round + 1
-        if follows and message.last_voltage + message.last_share != self._estimates:
-            return True
-        return not message.flags and self._repeats(message)
+        return follows and message.last_voltage + message.last_share != self._estimates
+
+    def _times_heard(self, message: Message) -> i64:
+        """Under other dates."""
+        words = _words(message)
+        now = self._heard[message.sensed_at % _KEPT_ROUNDS] == words
+        return _count(self._heard, words) - i64(now)
 
     def _repeats(self, message: Message) -> bool:
         """Without noise, an honest node repeats itself at rest, or in a cycle again and again."""
-        words = _words(message)
-        times = _count(self._heard, words)
-        times -= i64(self._heard[message.sensed_at % _KEPT_ROUNDS] == words)
+        times = self._times_heard(message)
         step = abs(message.est_voltage - message.last_voltage)
         step += abs(message.est_share - message.last_share)
         return times > 0 if self._noisy else times == 1 and step > _ROUNDING
@@ -79,6 +95,9 @@ class Sayings:
         self._rounds[at], self._quoted[at], self._misquoted[at] = sent.round, False, 0
         self._said[sent.round % _KEPT_ROUNDS] = sent.est_voltage + sent.est_share
 
+    def forget(self, slot: i64) -> None:
+        self._speakers[slot].forget()
+
     def hear(self, message: Message) -> bool:
         """Note a message. True if it is an old one, dated anew."""
         slot = place_of(message.sender, self._neighbors)
@@ -88,6 +107,8 @@ class Sayings:
             or speaker.contradicts_itself(message)
             or self._is_contradicted(slot)
         ):
+            return True
+        if speaker.jumps_back(message):
             return True
         speaker.note(message)
         return False

@@ -118,6 +118,10 @@ class Screen:
         self._gate.follow(message)
         message.gate, message.gate_stamp = self._gate.bounds, self._gate.stamp
 
+    def forget(self, slot: i64) -> None:
+        """The link has a new key."""
+        self._sayings.forget(slot)
+
     def check(self, packet: Packet) -> str:
         """The reason to isolate its sender, or nothing."""
         message = packet.message

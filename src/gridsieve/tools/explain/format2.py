@@ -184,11 +184,13 @@ class Format2:
         )
         return Evidence("proven", words) if screen.wrong_round(packet.message) else None
 
-    def _replayed(self, packet: Packet, observer: str) -> Evidence | None:
+    def _replayed(self, packet: Packet, observer: str) -> Evidence:
         said = estimates(packet.message.round, _said(packet), "observers_word")
-        words = f"{said.words} Its working gave old estimates of {observer} a new date."
-        quoted = self._names.index(observer) in list(packet.message.quoted)
-        return Evidence(said.outcome, words, said.claims) if quoted else None
+        if self._names.index(observer) in list(packet.message.quoted):
+            words = f"Its working gave old estimates of {observer} a new date."
+        else:
+            words = f"It had sent {observer} the same message under an earlier date."
+        return Evidence(said.outcome, f"{said.words} {words}", said.claims)
 
     def _decode(self, body: bytes) -> Packet:
         return decode_packet(body, self._site.grid)
