@@ -23,7 +23,7 @@ SECRET = b"rig"
 SETTLED = 60  # rounds after which a new island has joined, and its boards are full
 
 
-def setting(size=4, links=None, lines=None, events=(), **tables):
+def setting(size=4, links=None, lines=None, events=(), isle=(), **tables):
     """One island. Pairs are written "ab bc"; by default all are linked, and the lines a chain."""
     names = NAMES[:size]
     buses = [
@@ -37,6 +37,7 @@ def setting(size=4, links=None, lines=None, events=(), **tables):
         "buses": buses,
         "lines": [{"from": a, "to": b, "ohm": 0.04} for a, b in wires],
         "links": [list(pair) for pair in pairs],
+        **dict(isle),
     }
     named = [
         event | {"nodes": [f"isle/{name}" for name in event["nodes"]]}
@@ -90,7 +91,8 @@ class Node:
                 break
             self.write = None
             if not self.disk.full:
-                self.disk.setpoint = write.setpoint
+                if not isnan(write.setpoint):
+                    self.disk.setpoint = write.setpoint
                 self.disk.records += write.records
             changes += self.controller.confirm(round, not self.disk.full).changes
         return changes

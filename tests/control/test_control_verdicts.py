@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from control_rig import SETTLED, Disk, Rig
+from control_rig import SETTLED, Disk, Rig, false_share
 
 from gridsieve.control.neighbor import FAULTY, SUSPECT, Finding
 from gridsieve.control.params import OLDEST_SAMPLE_ROUNDS
@@ -193,6 +193,41 @@ def test_a_node_that_loses_its_samples_holds_and_accuses_nobody():
     rig["a"].blind = False
     assert rig.run(30).story("b", "a") == "stale trusted"
     assert rig.story("a", "b") == ""
+
+
+@pytest.mark.parametrize("blind_from", [140, 250])
+def test_a_mended_sensors_doubt_runs_out_although_no_samples_come(blind_from):
+    fault = {"do": "sensor", "nodes": "a", "sensor": "voltage", "fault": "bias", "size": 0.04}
+    rig = Rig(events=[fault | {"at": 100, "until": 130}]).run(blind_from)
+    assert rig.story("b", "a").endswith("faulty")
+    rig["a"].blind = True
+    assert rig.run(330 - blind_from).story("b", "a").endswith(("stale", "trusted"))
+    rig.changes.clear()
+    rig.start("b")
+    assert "faulty" not in rig.run(50).story("b", "a")
+
+
+def test_a_meter_that_has_had_no_sample_doubts_no_sensor():
+    buses = [{"name": name, "rating_kw": 50, "load_kw": 15} for name in "abc"]
+    isle = {"buses": [*buses, {"name": "x", "load_kw": 15}], "meters": [{"name": "d", "bus": "x"}]}
+    rig = Rig(4, None, "ab bc cx", isle=isle).settle()
+    rig.hand(rig.order("a"), "abcd")
+    rig.run(30)["d"].blind = True
+    rig.start("d")
+    assert "faulty" not in rig.run(50).story("b", "d")
+
+
+@pytest.mark.parametrize("found", [None, 1.01], ids=["wiped", "kept"])
+def test_a_node_that_has_had_no_sample_still_isolates_a_liar(found):
+    rig = Rig().settle()
+    b = rig["b"]
+    b.blind = True
+    rig.start("b", Disk(found))
+    rig.run(30).lie("ab", false_share)
+    assert ("b", "a", "wrong result") in rig.run(3).isolations()
+    assert (b.disk.setpoint, [record.subject for record in b.stored()]) == (found, [0])
+    b.blind = False
+    assert rig.run(3)["b"].disk.setpoint == rig.plant.setpoints[1] == b.output.committed
 
 
 def test_a_node_commands_nothing_until_it_has_seen_its_converter():

@@ -79,16 +79,21 @@ class Commits:
         return len(self._queue) + len(self._out_records) > 0
 
     def take(self, round: i64, setpoint: float) -> Commit | None:
-        """What must go to the disk now."""
+        """What must go to the disk now. Before the node has a setpoint, records go alone."""
         self._setpoint = setpoint
-        if self._out is not None or isnan(setpoint):
+        if self._out is not None:
             return None
         if round < self._due_at and (self.failing or not self._queue):
             return None
+        if isnan(setpoint):
+            return self._send(round, setpoint) if self._queue else None
         self._due_at = round + COMMIT_ROUNDS - (round + self._phase) % COMMIT_ROUNDS
         if setpoint == self.committed and not self._queue and not self._outdated:
             self.confirmed_at, self._paused_rounds = round, 0
             return None
+        return self._send(round, setpoint)
+
+    def _send(self, round: i64, setpoint: float) -> Commit:
         self._out_records, self._queue = self._queue, []
         retired, self._retired = self._retired, []
         self._out = Commit(setpoint, [record.signed for record in self._out_records], retired)
@@ -112,6 +117,8 @@ class Commits:
             self._outdated = True
             self._due_at = self._out_at + (1 if self._queue else RETRY_ROUNDS)
             return []
+        if isnan(commit.setpoint):
+            return records
         # A write of the same setpoint gains no time for the moves that were made while it was out.
         self.confirmed_at = self._out_at if commit.setpoint == self.committed else round
         self._synced = commit.setpoint

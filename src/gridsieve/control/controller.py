@@ -96,13 +96,14 @@ class Controller:
         if sample is not None and sensors.round < sample.round <= round:
             own.sample, self._sample_is_new = sample, True
             sensors.sense(sample)
-            own.sensor_fault = self.links.doubts.doubts_itself()
         age = round - sensors.round
         own.blind = age > TIMELY_ROUNDS
         if own.round == NEVER and round > 0:
             self.links.flooding.forfeit_turns(round)
         skipped = round - own.round - 1
         own.round = round
+        if self._sample_is_new or own.blind:
+            self._review_sensors()
         if skipped > TIMELY_ROUNDS:
             self.isolation.commits.wake(round, skipped)
         if skipped > TIMELY_ROUNDS or age > (OLDEST_SAMPLE_ROUNDS if own.joined else TIMELY_ROUNDS):
@@ -164,7 +165,13 @@ class Controller:
                 if node == self.site.index:
                     # It has lost no record, and the grid counts on it, so it does not wait again.
                     self.own.joined, self._woke_at = False, self.own.round
-            self.own.sensor_fault = self.links.doubts.doubts_itself()
+            self._review_sensors()
+
+    def _review_sensors(self) -> None:
+        """While no samples come, a doubt of the last ones runs out by the clock."""
+        own = self.own
+        date = own.round if own.blind else self.sensors.round
+        own.sensor_fault = self.links.doubts.doubts_itself(date)
 
     def _rejoin(self) -> None:
         """After a start, a pause or a time without samples, nothing known is current."""

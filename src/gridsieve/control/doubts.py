@@ -208,12 +208,12 @@ class Doubts:
             return self._myself
         return self._mine
 
-    def doubts_itself(self) -> bool:
+    def doubts_itself(self, date: i64) -> bool:
         """Two faults may cancel on the droop line, but not on the lines as well."""
-        if self._outvoted and self._sensors.round >= self._mine_until:  # as after a pause
-            self._take_stock(self._sensors.round)
-        guessed = self._meter is not None and self._meter.fails()
-        return self._sensors.faulty or self._outvoted or guessed
+        if self._outvoted and date >= self._mine_until:  # as after a pause
+            self._take_stock(date)
+        guessed = self._meter is not None and self._meter.fails(date)
+        return self._sensors.faulty_at(date) or self._outvoted or guessed
 
     def review(self, round: i64) -> bool:
         """Bring the names up to date, and tell whether the opponents changed.

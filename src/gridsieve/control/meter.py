@@ -168,13 +168,13 @@ class MeterCheck:
             if end.node == node:
                 end.forget()
 
-    def fails(self) -> bool:
+    def fails(self, date: i64) -> bool:
         round = self._sensors.round
         if round > self._round and self._ends:
             self._round = round
             if self._has_moved(round) | self._is_noisy(round):
                 self._failed_at = round
-        return round - self._failed_at < FREE_ROUNDS
+        return date - self._failed_at < FREE_ROUNDS
 
     def _has_moved(self, round: i64) -> bool:
         """While another far end bears its voltage out, the first one has hidden a true move."""

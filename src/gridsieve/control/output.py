@@ -13,7 +13,7 @@ STATUSES: Final = ("ok", "degraded", "joining", "sensor_fault")
 class Commit(NamedTuple):
     """What must be synced. Nothing in it takes effect until the caller confirms that."""
 
-    setpoint: float
+    setpoint: float  # NaN keeps the one that is stored
     records: list[bytes]  # isolations with their evidence, and the operator's orders
     retired: list[bytes]  # records that an order has voided: a full store moves them out
 

@@ -65,7 +65,6 @@ class Sensors:
         self.round: i64 = NEVER  # of the newest sample
         self.sound = False  # the newest sample
         self.unsound_at: i64 = NEVER
-        self.faulty = False  # for as long as a reading of an unsound sample could count
         self.voltage = 1.0
         self.share = 0.0
         self.steady_voltage, self.steady_share = 1.0, 0.0  # the same, with less of their noise
@@ -103,6 +102,14 @@ class Sensors:
         self._shares = vec[float]([0.0] * _KEPT_ROUNDS)
         self._currents = vec[float]([0.0] * (_KEPT_ROUNDS * len(self._resistances)))
 
+    @property
+    def faulty(self) -> bool:
+        return self.round > NEVER and self.faulty_at(self.round)
+
+    def faulty_at(self, date: i64) -> bool:
+        """For as long as a reading of an unsound sample could count."""
+        return date - self.unsound_at < READING_LIFE_ROUNDS
+
     def sense(self, sample: Sample) -> None:
         """Take a sample that is newer than the last."""
         before = self._slowest_reference
@@ -114,7 +121,6 @@ class Sensors:
         else:
             self.unsound_at = sample.round
             self.asked_share = nan
-        self.faulty = sample.round - self.unsound_at < READING_LIFE_ROUNDS
         place = sample.round & (_KEPT_ROUNDS - 1)
         self._dates[place] = sample.round
         self._voltages[place], self._shares[place] = self.voltage, self.steady_share
