@@ -282,6 +282,17 @@ def random_part(folder, draw):
     return folder
 
 
+def is_refused(folder, parts):
+    """If so, no byte has changed."""
+    before = everything(folder)
+    try:
+        gather(folder, parts, sync=False)
+    except InputError:
+        assert everything(folder) == before
+        return True
+    return False
+
+
 @pytest.mark.parametrize("seed", range(25))
 def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path, seed):
     draw, own, others = random.Random(seed), tmp_path / "own", tmp_path / "others"
@@ -294,18 +305,12 @@ def test_no_sequence_of_gatherings_and_kills_lessens_what_a_folder_held(tmp_path
         if logs and draw.random() < 0.25:
             victim = draw.choice(logs)
             flip(victim, draw.randrange(1 << 20)) if draw.random() < 0.7 else victim.unlink()
-        parts, before = draw.sample(offered, draw.randrange(3)), everything(own)
-        try:
-            gather(shutil.copytree(own, tmp_path / "trial"), parts, sync=False)
-        except InputError:
-            assert everything(tmp_path / "trial").keys() == {
-                tmp_path / "trial" / path.relative_to(own) for path in before
-            }
-            continue
-        finally:
+        for _ in range(draw.randint(1, 3)):  # each takes up what the kill of the last has left
+            parts = draw.sample(offered, draw.randrange(3))
+            if not is_refused(shutil.copytree(own, tmp_path / "trial"), parts):
+                killed_at(draw.randrange(90), own, parts)
             shutil.rmtree(tmp_path / "trial")
-        if killed_at(draw.randrange(90), own, parts):
-            gather(own, sync=False)  # without the parts, which may be gone
+        gather(own, sync=False)  # without the parts, which may be gone
         assert manifest.problems(own) == []
         assert not held - holdings(own)
         held = holdings(own)
