@@ -39,7 +39,8 @@ class _Copy:
         self.owed_since: float | None = None  # an answer that waits for no disk
 
     def answers(self) -> bool:
-        return self.owed_since is None or time.monotonic() < self.owed_since + _PATIENCE_S
+        since = self.owed_since  # a sending thread clears it without the lock
+        return since is None or time.monotonic() < since + _PATIENCE_S
 
 
 class Backup:
