@@ -10,6 +10,7 @@ from judge_spoiling import ISOLATION, fails, holds, inconclusive, pair, rows
 from gridsieve import judge
 from gridsieve.engine.live.recorder import survey
 from gridsieve.scenario.model import Event
+from gridsieve.tools.explain import explain
 
 ISLE = [f"isle/{at}" for at in range(8)]
 APART = ("agreement", "true shares apart")
@@ -339,3 +340,37 @@ def test_a_wait_for_a_core_is_a_fault_and_still_counts_as_missed(run):
     verdict = run.judge()
     assert verdict.missed_round_fraction == missed > 0.05
     assert verdict.measured_faults[0].startswith("isle/0 and 7 more: kept from its core")
+
+
+@pytest.mark.parametrize(
+    ("node", "back"), [("isle/1", 590), ("isle/2", 660)], ids=["kept", "empty"]
+)
+def test_a_restart_whose_first_rows_are_lost_proves_nothing(run, node, back):
+    run.drop("rounds", rows(node, back, back + 25))
+    run.drop("verdicts", f"observer == '{node}' and {back} <= round <= {back + 25}")
+    run.measure("lost", back - 5, None, node, detail="records")
+    assert broken(run.judge()) == set()
+
+
+@pytest.mark.parametrize(("since", "status"), [(450, "inconclusive"), (500, "broken")])
+def test_nothing_is_proven_once_an_event_has_run_that_the_scenario_lacks(run, since, status):
+    run.forget(1)  # the hijack of round 450
+    run.info(failures=["two events"], failed_round=since, unlisted_round=since)
+    assert run.judge().status == status
+    assert explain(run.path, "isle/0").exit_code == 3
+
+
+@pytest.mark.parametrize(
+    ("island", "since", "last_moments", "status"),
+    [
+        ("isle", 300, False, "inconclusive"),
+        ("isle", 300, True, "broken"),
+        ("isle", 1110, False, "broken"),
+        ("holm", 300, False, "broken"),
+    ],
+)
+def test_a_lost_log_may_explain_a_later_failure(run, island, since, last_moments, status):
+    run.set("plant", rows("isle/5", 1100), share=0.9)
+    gone = {"host": 0, "round": since, "until": since + 50, "last_moments": last_moments}
+    run.info(hosts=[{"name": "a", "islands": [island]}], gone=[gone])
+    assert run.judge().status == status

@@ -291,6 +291,7 @@ def test_two_events_under_one_number_are_a_failure_of_the_run(tmp_path):
         segment.injected = [Injected(0, event)]
     info = gathered(tmp_path, segments)
     assert "two events were injected as number 0" in info.failures[0] and info.failed_round == 40
+    assert "the reinstate of round 40" in info.failures[0] and info.unlisted_round == 40
 
 
 def test_memory_does_not_grow_with_the_length_of_the_run(tmp_path):

@@ -103,7 +103,7 @@ def split(
             rounds=min(run.island_rounds.get(island.name, run.rounds_run), scenario.rounds),
             groups={table: found[island.name] for table, found in groups.items()},
             keys={node: keys[node] for node in island.nodes if node in keys},
-            problems=hosts.gone(run, island.name, last_moments=False),
+            problems=[line for _, line in hosts.gone(run, island.name, last_moments=False)],
         )
     _check_links(folder, scenario, damage)
     _add_lies(folder, cases, damage)

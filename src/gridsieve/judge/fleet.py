@@ -13,6 +13,7 @@ from gridsieve.judge.attendance import Turnout
 from gridsieve.judge.island import IslandOutcome, judge_island
 from gridsieve.judge.ledger import earliest, tightest
 from gridsieve.judge.promises.safe import worse
+from gridsieve.judge.terms import NEVER
 from gridsieve.judge.verdict import (
     PROMISES,
     Excursion,
@@ -112,7 +113,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
         notes.append(f"The run was stopped {how_far}, and is judged as far as it went.")
         if (least := min(cases, key=lambda one: one.rounds)).rounds < run.rounds_run:
             notes.append(f"Not all islands got that far: {least.island.name} ran {least.rounds}.")
-    notes += [f"Just before it failed, {line}." for line in hosts.gone(run, last_moments=True)]
+    notes += [f"Just before it failed, {line}." for _, line in hosts.gone(run, last_moments=True)]
     if slow := [outcome.verdict.name for outcome in outcomes if outcome.unsafe_while_held_up]:
         notes.append(f"On {_some(slow)}, {_SLOW_WAY} may be why the grid was unsafe.")
     if idle := [hijack for outcome in outcomes for hijack in outcome.idle_hijacks]:
@@ -194,17 +195,20 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
 
     Damaged files prove nothing. A gap in the island's rows, or a live host's error, may explain any
     later failure that is not grave. In a virtual run, an error only ends the run. A slow way to the
-    plant may explain a wrong grid.
+    plant may explain a wrong grid, and an event that the scenario lacks may explain anything.
     """
     doubtful = 0 if outcome.turnout.skipped_fraction > _MOST_SKIPPED else outcome.first_gap
+    for round, _ in hosts.gone(run, outcome.verdict.name, last_moments=False):
+        doubtful = min(doubtful, round)
     if run.failures and run.engine != "virtual":
         doubtful = min(doubtful, run.failed_round or 0)
     doubts = []
     for promise, finding in outcome.findings.items():
         grave = outcome.grave[promise]
+        proven = [one for one in grave if one.round < (run.unlisted_round or NEVER)]
         seen = earliest([*finding.violations, *grave])
         finding.violations = [
-            one for one in ([] if damaged else seen) if one.round < doubtful or one in grave
+            one for one in ([] if damaged else seen) if one.round < doubtful or one in proven
         ]
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])

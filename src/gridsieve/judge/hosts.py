@@ -66,18 +66,19 @@ def remote_nodes(run: RunInfo, island: str) -> list[str]:
     return [node for host in apart for node in host.nodes if node.startswith(f"{island}/")]
 
 
-def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[str]:
-    """A line for each span of rounds whose rows were lost, on a host with a part in the island."""
-    lines, machines = [], dict(enumerate(of(run) if run.gone else []))
+def gone(run: RunInfo, island: str | None = None, *, last_moments: bool) -> list[tuple[int, str]]:
+    """Each span of lost rows, on a host with a part in the island: its first round, and a line."""
+    spans, machines = [], dict(enumerate(of(run) if run.gone else []))
     for span in run.gone:
         host = machines.get(span.host, HostRecord("unknown"))
         islands = {None, *host.islands, *(node.partition("/")[0] for node in host.nodes)}
         if span.last_moments == last_moments and island in islands:
-            lines.append(
+            line = (
                 f"host {span.host} ({host.name}) ran from round {span.round} until {span.until}, "
                 "and no log here has all of those rows"
             )
-    return lines
+            spans.append((span.round, line))
+    return spans
 
 
 def maybe_hijacked(run: RunInfo, node: str) -> list[range]:

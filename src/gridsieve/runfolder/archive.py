@@ -159,6 +159,10 @@ class Archive:
         audited = {name: digests[name] for name in _AUDITED if name in digests}
         self._problems = list(manifest.differences(folder, audited).values())
         self._run = hosts.read(folder, self._problems)
+        if (round := self._run.unlisted_round) is not None:
+            self._problems.append(
+                f"scenario.toml lacks an injected event of round {round} or later"
+            )
         self._key_problems: list[str] = []
         self._keys = PublicKeys()
         with tables.reading(folder / "keys.json", folder, self._key_problems):

@@ -62,6 +62,7 @@ class History:
         self._paces: set[Pace] = set()
         self._failures: list[str] = []
         self._failed_rounds: list[int] = []
+        self._unlisted_rounds: list[int] = []
         self._segments = to_spans(entries)
         outlines = [entries[key].outline() for key in sorted(entries)]
         lasts = {(one.key.host, one.key.incarnation): one for one in outlines}
@@ -125,8 +126,11 @@ class History:
     def _inject(self, number: int, event: Event) -> None:
         """A host 0 that came back cut off from the others may have given a number out again."""
         if (other := self.injected.setdefault(number, event)) != event:
-            self._failures.append(f"two events were injected as number {number}; one is not listed")
-            self._failed_rounds.append(min(event.at, other.at))
+            self._failures.append(
+                f"two events were injected as number {number}; "
+                f"the {event.do} of round {event.at} is not listed"
+            )
+            self._unlisted_rounds.append(min(event.at, other.at))
 
     @property
     def rounds(self) -> int:
@@ -202,7 +206,8 @@ class History:
             complete=complete,
             segments=[] if complete else self._segments,
             failures=list(dict.fromkeys(self._failures)),
-            failed_round=min(self._failed_rounds, default=None),
+            failed_round=min(self._failed_rounds + self._unlisted_rounds, default=None),
+            unlisted_round=min(self._unlisted_rounds, default=None),
             hosts=[
                 msgspec.structs.asdict(host)
                 | {"lost": not (at in latest and latest[at].end), "final": at in self._final}

@@ -60,6 +60,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     lossy: list[Lossy] = []
     failures: list[str] = []
     failed_round: int | None = None  # the first that any of them may have affected
+    unlisted_round: int | None = None  # from this on, some hosts ran other events than are listed
     hosts: list[dict[str, Any]] = []
 
     def encode(self) -> bytes:

@@ -126,6 +126,9 @@ class CommitCheck:
 
     def _restart(self, chunk: Chunk, node: int, row: int, over: list[Restart]) -> None:
         round, name = chunk.first + row, self._names[node]
+        timeline = self._setting.timeline
+        if timeline.unrecorded[timeline.at(round), node]:  # its true first row may be lost
+            return
         intact = all(restart.intact for restart in over)
         self.starts.append(FirstRow(node, over[0].round, round, intact))
         if not chunk.honest[row, node]:

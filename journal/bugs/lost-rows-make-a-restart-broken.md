@@ -1,0 +1,9 @@
+# A log with a hole made a sound restart `broken`
+
+A model that tested the operator's tools found two ways. The segment with a node's restart was lost, and it was said to have lost an isolation. And a guest gathered without the plant's log, so a restart seemed to begin from a wrong setpoint.
+
+The judge took the first row that it had for the node's first. It now judges no restart whose row comes after a hole in that log.
+And rows that are gone for good now cast doubt on their island's later failures, as any other gap does. An unsafe grid, or a false, unsynced or lost isolation, is still `broken`.
+
+The tests are `test_a_restart_whose_first_rows_are_lost_proves_nothing` and `test_a_lost_log_may_explain_a_later_failure`.
+The cost is that a true failure after such a loss is inconclusive, and named as a doubt.
