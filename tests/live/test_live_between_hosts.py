@@ -207,6 +207,41 @@ def test_a_replacement_for_host_0_gives_no_number_twice(three, part, amiss):
     assert hit == {(0, "isle-1"), (1, "isle-2")}
 
 
+def test_host_0_does_not_trust_its_disk_to_have_every_event_if_no_host_answers(
+    three, part, amiss, tmp_path
+):
+    first, *_ = three(0, CUT_OFF)
+    first.signal_all(signal.SIGSTOP)
+    snapshot = shutil.copytree(first.out, tmp_path / "snapshot")
+    first.signal_all(signal.SIGCONT)
+    operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1})
+    first.kill()
+    shutil.rmtree(first.out)
+    snapshot.rename(first.out)
+    amiss.touch()
+    first = part(0, 3, *PACE, env={"PYTHONPATH": str(tmp_path)})
+    first.says("started")
+    event = {"do": "load", "island": "isle-2", "scale": 0.9}
+    with pytest.raises(InputError, match="may know of events"):
+        operator.inject(first.out, event)
+    amiss.unlink()
+    assert operator.inject(first.out, event).number == 1
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="only that disk could be reached")
+def test_an_event_that_host_0_took_alone_outlasts_its_disk(three, part, amiss):
+    first, *_ = three(0, CUT_OFF)
+    amiss.touch()
+    operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1})
+    first.kill()
+    shutil.rmtree(first.out)
+    first = part(0, 3, *PACE)
+    first.says("started")
+    operator.stop(first.out)
+    first.ends(0, 3)
+    assert scenarios.read_resolved(first.out / "scenario.toml").events[0].do == "load"
+
+
 def test_host_0_on_its_own_disk_injects_at_once_without_a_lost_host(three, part):
     first, _, third = three(0, "")
     third.kill(first)

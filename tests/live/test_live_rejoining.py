@@ -1,5 +1,6 @@
 """A host joins its own run and no other, and nothing that failed before bars it."""
 
+import json
 import shutil
 import signal
 
@@ -333,3 +334,53 @@ def test_a_restart_on_an_outdated_disk_is_measured_as_one(part, write, tmp_path,
     run_on_and_stop(first, part(1, 2, *SPREAD), first)
     assert "disk=old" in first.faults("restart", node="isle-0/1")[-1]["detail"]
     assert first.summary["promises"]["durable"] == "held"
+
+
+@pytest.mark.parametrize(("victim", "name"), [(1, "host-1/records/part.json"), (0, "run.json")])
+def test_a_host_rejoins_although_a_file_that_names_its_run_is_damaged(part, write, victim, name):
+    write(OPEN_ENDED)
+    hosts = [part(index, 2, *SPREAD) for index in range(2)]
+    clock = hosts[0]
+    clock.reach(50)
+    dead = hosts.pop(victim)
+    dead.kill(clock)
+    (dead.out / name).write_bytes(bytes((dead.out / name).stat().st_size))
+    run_on_and_stop(clock, part(victim, 2, *SPREAD), *hosts)
+
+
+NAME_SERVER = """
+import json, pathlib, socket
+socket.gethostbyname = lambda name: json.loads(pathlib.Path("names.json").read_text())[name]
+"""
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_replacement_may_have_another_address_than_its_name_had(start, write, tmp_path, victim):
+    write(OPEN_ENDED)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
+    names, env = {"alder": NAMES[0], "birch": NAMES[1]}, {"PYTHONPATH": str(tmp_path)}
+    options = "--hosts", ",".join(names), "--port", free_port(), *SPREAD
+
+    def part(index):
+        (tmp_path / "draft.json").write_text(json.dumps(names))
+        (tmp_path / "draft.json").replace(tmp_path / "names.json")
+        return start(f"host{index}", *options, "--host-index", index, env=env)
+
+    hosts = [part(0), part(1)]
+    clock = hosts[0]
+    clock.reach(50)
+    hosts[victim].kill(clock)
+    shutil.rmtree(hosts[victim].out)
+    names[list(names)[victim]] = NAMES[2]
+    hosts[victim] = part(victim)
+    hosts[victim].says("started")
+    clock.wait(50)
+    restarted = operator.inject(hosts[1].out, {"do": "crash", "nodes": ["isle-0/0"], "for": 10})
+    clock.reach(restarted.event.until + 60)
+    end = operator.stop(clock.out)
+    for command in hosts:
+        assert command.process.wait(30) == 0, command.text
+    for node in "isle-0/0", "isle-0/1", "isle-0/3":
+        last = max(clock.rows("rounds", node=node), key=lambda row: row["round"])
+        assert (last["status"], last["heard"] >= 2) == ("ok", True)
+    assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")

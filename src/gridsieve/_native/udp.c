@@ -181,7 +181,19 @@ static PyObject *port_send(Port *port, PyObject *const *args, Py_ssize_t count) 
     return PyErr_SetFromErrnoWithFilename(PyExc_OSError, host);
 }
 
+static PyObject *port_move(Port *port, PyObject *args) {
+    const char *old_host, *new_host;
+    struct in_addr old, new;
+    if (!PyArg_ParseTuple(args, "ss", &old_host, &new_host)) return NULL;
+    if (inet_pton(AF_INET, old_host, &old) != 1 || inet_pton(AF_INET, new_host, &new) != 1)
+        return PyErr_Format(PyExc_ValueError, "%s or %s is not an IPv4 address", old_host, new_host);
+    for (Py_ssize_t slot = 0; slot < Py_SIZE(port); slot++)
+        if (port->addresses[slot].sin_addr.s_addr == old.s_addr) port->addresses[slot].sin_addr = new;
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef port_methods[] = {
+    {"move", (PyCFunction)port_move, METH_VARARGS, NULL},
     {"receive", (PyCFunction)port_receive, METH_NOARGS, NULL},
     {"take", (PyCFunction)port_take, METH_O, NULL},
     {"send", (PyCFunction)(void (*)(void))port_send, METH_FASTCALL, NULL},

@@ -1,9 +1,12 @@
 """A worker's UDP socket, with one system call for each direction. See ``udp.c``."""
 
 class Port:
-    """Sends to a fixed list of addresses, and takes datagrams from anywhere. It owns the socket."""
+    """Sends to a list of addresses, and takes datagrams from anywhere. It owns the socket."""
 
     def __init__(self, descriptor: int, addresses: list[tuple[str, int]], /) -> None: ...
+    def move(self, old: str, new: str, /) -> None:
+        """From now on, send to the new IPv4 address what was meant for the old."""
+
     def receive(self) -> list[bytes]:
         """What has arrived."""
 

@@ -84,9 +84,12 @@ class Hosts:
             name in own or name.startswith(DRAFT) or _GUEST_FOLDER.fullmatch(name) for name in held
         )
 
+    def address_of(self, index: int) -> str:
+        return _resolve("--hosts", self.names[index].rpartition("@")[2])
+
     def addresses(self) -> list[str]:
         """Each host's IPv4 address, with the one that this machine binds in its own place."""
-        found = [_resolve("--hosts", name.rpartition("@")[2]) for name in self.names]
+        found = list(map(self.address_of, range(len(self.names))))
         far = [address for address in found if not ip_address(address).is_loopback]
         if self.bind is not None:
             found[self.here] = _resolve("--bind", self.bind)

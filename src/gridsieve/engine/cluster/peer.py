@@ -110,7 +110,7 @@ class Cluster(Peers):
             self._terms, self._origin, self._ended = saved.terms, saved.origin, saved.ended
             self._has_every_event = saved.has_every_event
             dispatcher.merge(saved.orders)
-        self._server = Server(self._caller, held, self._answer)
+        self._server = Server(self._caller, held, self._answer, dispatcher.move)
         self._exits.callback(self._server.close)
         if not self._past.judged:  # parts that it started would pass for a run that goes on
             interrupts.checks.append(lambda: self._tend(self._terms is not None))
@@ -127,13 +127,15 @@ class Cluster(Peers):
             self._has_every_event = True
         else:
             self._roll_call = None
+            # Only another host's orders can show that this disk's are outdated.
+            self._has_every_event &= any(one.terms for one, _ in [*self._joiner.welcomes.values()])
             began = time.strftime("%F %T", time.localtime(found.terms.started_unix))
             self._note(f"rejoining the run that began at {began}")
         common = None if found.terms else Orders()
         self._relay = Relay(self._caller, dispatcher, part.layout.peers(part.host), common)
         self._exits.callback(self._relay.close)
         dispatcher.listeners.append(lambda _: self._save_soon())
-        return Joined(found.nonce, found.terms, found.epoch, saved.incarnation if saved else None)
+        return Joined(found.nonce, found.terms, found.epoch, self._file.last_start(held, part.host))
 
     def meet(self, values: list[float]) -> Met:
         request, self._stage = Meet(self._stage, values), self._stage + 1
@@ -273,7 +275,7 @@ class Cluster(Peers):
             ) from None
 
     def _number(self, table: str) -> Injected:
-        """On host 0. Back on another disk, it must first learn which numbers have been given."""
+        """On host 0. If its disk may be old, it first learns which numbers have been given."""
         if not self._has_every_event and self._dispatcher.position() is not None:
             unheard = self._relay.unheard(ASKING_S)
             left_s = self._joined_at + self._part.wait_s - time.monotonic()

@@ -59,18 +59,26 @@ class Saved(msgspec.Struct):
 
 
 class PartFile:
-    """``saved`` is None if the host has never run in this folder."""
+    """``saved`` is None if the host has never run in this folder, or the file is ``damaged``."""
 
     def __init__(self, folder: Path) -> None:
         self.saved: Saved | None = None
+        self.damaged = False
         self._path = folder / sources.PART_FILE
         self._synced: Saved | None = None
         try:
             self.saved = msgspec.json.decode(self._path.read_bytes(), type=Saved)
         except (FileNotFoundError, NotADirectoryError):
             pass
-        except msgspec.DecodeError as error:
-            raise InputError(f"{self._path}: {error}") from None
+        except ValueError:  # its logs name the run too, and the other hosts know the rest
+            self.damaged = True
+
+    def last_start(self, held: HostLog, host: int) -> int | None:
+        """The incarnation that last ran on this disk, if one did."""
+        if self.saved is not None:
+            return self.saved.incarnation
+        own = of_rounds(held.of_host(host)) if self.damaged else []
+        return own[-1].incarnation if own else None
 
     def change(self, **changes: Any) -> None:
         if self.saved is not None:
@@ -91,8 +99,8 @@ class Past(NamedTuple):
 
 def check_folder(part: Part, out: Path) -> None:
     """If ``out`` holds a run, that must be an unfinished one of these hosts."""
-    saved, info = PartFile(part.folder).saved, saved_info(out)
-    ours = info is not None and info.mark is not None and info.mark.hosts == part.names
+    saved, info, mark = PartFile(part.folder).saved, saved_info(out), sources.mark_of(out)
+    ours = mark is not None and mark.hosts == part.names
     done = saved is not None and (saved.collected if part.host else saved.ended)
     finished = (info is not None and info.complete) or (done and _is_judged(out))
     if (_is_judged(out) or (out / "run.json").exists()) and (finished or not ours):

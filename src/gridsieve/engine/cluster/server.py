@@ -39,10 +39,17 @@ _M_ARENA_MAX = -8
 
 
 class Server:
-    """``answer`` gets the asker's index and each request that is not about segments."""
+    """``answer`` gets the asker's index and each request that is not about segments.
+
+    ``moved`` gets the old and the new address of a host that has been replaced under its name.
+    """
 
     def __init__(
-        self, caller: Caller, held: HostLog, answer: Callable[[int, Request], Answer]
+        self,
+        caller: Caller,
+        held: HostLog,
+        answer: Callable[[int, Request], Answer],
+        moved: Callable[[str, str], None] = lambda old, new: None,
     ) -> None:
         self.turned_away: dict[str, None] = {}
         self.released_by: dict[int, Release] = {}
@@ -50,6 +57,7 @@ class Server:
         self._caller = caller
         self._held = held
         self._answer_other = answer
+        self._moved = moved
         self._closed = False
         _share_one_heap()
         self._server = self._listen()
@@ -108,11 +116,21 @@ class Server:
             if refusal := self._refusal(request if isinstance(request, Hello) else hello):
                 channel.send(Refused(refusal, True, bool(self._caller.mark.run)))
                 return self._turn_away(f"{address} ({refusal})")
+            if request is hello and address != self._caller.addresses[hello.host]:
+                Thread(target=self._look_up, args=(hello.host, address), daemon=True).start()
             channel.send(self._answer(hello.host, request))
             if isinstance(request, Release):  # only now, as it may end this process
                 self.released_by[hello.host] = request
             request = channel.receive()
         return None
+
+    def _look_up(self, host: int, address: str) -> None:
+        """A host has called from a new address. That counts only if its name now leads there."""
+        hosts, addresses = self._caller.hosts, self._caller.addresses
+        with suppress(InputError):
+            if host != hosts.here and hosts.address_of(host) == address != (old := addresses[host]):
+                addresses[host] = address
+                self._moved(old, address)
 
     def _refusal(self, hello: Hello) -> str | None:
         own = self._caller

@@ -12,7 +12,7 @@ from gridsieve import scenario as scenarios
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.group import ProcessGroup
 from gridsieve.engine.live.loops import PLANT_LEAD
-from gridsieve.engine.live.orders import Order, Orders, Stop
+from gridsieve.engine.live.orders import Move, Order, Orders, Stop
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.errors import InputError
 from gridsieve.runfolder.segment import End, Injected, Observation
@@ -37,6 +37,7 @@ class Dispatcher:
         self._scenario = scenario  # with the events that have been obeyed
         self._obeyed = 0
         self._unlogged: list[tuple[Injected, list[Observation]]] = []  # with the hijacks it ended
+        self._moves: list[Move] = []  # that the workers have not been given
         self._running: Running | None = None
         self._lock = RLock()
         self._injecting = Lock()
@@ -50,6 +51,13 @@ class Dispatcher:
                 self._obey(self._running)
         for listener in self.listeners:
             listener(own)
+
+    def move(self, old: str, new: str) -> None:
+        """Have the workers send to another host's new address."""
+        with self._lock:
+            self._moves.append(Move(old, new))
+            if self._running is not None:
+                self._obey(self._running)
 
     def brief(self, configs: Configs) -> list[Order]:
         """The events so far. They may be many, so they are read before a first round is fixed."""
@@ -134,6 +142,8 @@ class Dispatcher:
     def _obey(self, running: Running) -> None:
         configs, group, recorder = running
         clock = group.clock
+        while self._moves:
+            group.post(self._moves.pop(0))
         for order in self._translate(configs):
             group.post(order)
         soonest = max(clock.first, math.ceil(clock.position() + PLANT_LEAD))

@@ -17,7 +17,7 @@ from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.forkserver import Child, Holds, Plan
 from gridsieve.engine.live.keytables import KeyTables
-from gridsieve.engine.live.orders import Order
+from gridsieve.engine.live.orders import Move, Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.spool import Spool, memory_file
 from gridsieve.engine.live.status import DONE, EXPECTED, STAGE, WRITTEN, StatusPages
@@ -157,7 +157,7 @@ class ProcessGroup:
         self._started = True
         os.eventfd_write(self._start_gate, 1)
 
-    def post(self, order: Order) -> None:
+    def post(self, order: Order | Move) -> None:
         with open(self._orders, "ab", closefd=False) as file:
             pickle.dump(order, file)
         self.clock.set_orders(os.fstat(self._orders).st_size)

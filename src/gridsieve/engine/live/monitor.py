@@ -20,6 +20,7 @@ from gridsieve.engine.live.affinity import CROWDED_ROUNDS, ROAMING_ROUNDS, Overl
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.heartbeats import Heartbeats
 from gridsieve.engine.live.observer import CoreWaits, Observer
+from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.pacing import LOOK_ROUNDS, Pacer, braked
 from gridsieve.engine.live.scheduler import StealWatch, UsageWatch
 from gridsieve.engine.live.status import (
@@ -85,6 +86,7 @@ class Monitor:
         self._usage_due: i64 = 0
         self.heartbeats: Heartbeats | None = None
         self.backups: list[int] = []
+        self.orders: OrderReader | None = None  # only for the moves of other hosts
         self._usage: UsageWatch | None = None
         self._pacer: Pacer | None = None
         self._slowdown = self._round_s = 0.0
@@ -114,6 +116,8 @@ class Monitor:
                 self._send(round, outgoing)
             if beats is not None:
                 self._review(beats, round)
+            if self.orders is not None:
+                self.orders.read(clock.orders)
             if usage is not None and round % LOOK_ROUNDS == 0:
                 self._pace(round, self._pages.take(BEHIND))
             if self._pacer is not None:

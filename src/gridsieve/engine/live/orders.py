@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gridsieve._native.udp import Port
 from gridsieve.runfolder.segment import End
 from gridsieve.scenario.model import Event
 
@@ -46,11 +47,22 @@ class Order(NamedTuple):
     reinstatements: dict[int, bytes]  # by worker, sealed with its key: they may hold new keys
 
 
-class OrderReader:
-    """Reads a file of orders that the launcher appends to. The shared clock says how long it is."""
+class Move(NamedTuple):
+    """Another host has come back at a new address."""
 
-    def __init__(self, descriptor: int) -> None:
+    old: str
+    new: str
+
+
+class OrderReader:
+    """Reads a file of orders that the launcher appends to. The shared clock says how long it is.
+
+    The worker's ``port`` follows each move in that file.
+    """
+
+    def __init__(self, descriptor: int, port: Port | None = None) -> None:
         self._descriptor = descriptor
+        self._port = port
         self._offset = 0
 
     def read(self, size: int) -> list[Order]:
@@ -60,6 +72,9 @@ class OrderReader:
         new = BytesIO(os.pread(self._descriptor, size - self._offset, self._offset))
         orders = []
         while self._offset + new.tell() < size:
-            orders.append(pickle.load(new))
+            if not isinstance(order := pickle.load(new), Move):
+                orders.append(order)
+            elif self._port is not None:
+                self._port.move(*order)
         self._offset = size
         return orders

@@ -162,7 +162,7 @@ class ControllerConfig(NamedTuple):
         gc.collect()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
-        reader = OrderReader(shared.orders)
+        reader = OrderReader(shared.orders, port)
         if birth.restart is None:  # the launcher logs these as obeyed from the first round on
             clock.read()
             self._obey(node, reader, birth.worker, Observer(len, shared.address), clock.orders, 0)
@@ -264,7 +264,7 @@ class PlantConfig(NamedTuple):
             _warm_up(
                 pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], _no_orders)
             )
-        rig, reader = self._rig(plants, observer), OrderReader(shared.orders)
+        rig, reader = self._rig(plants, observer), OrderReader(shared.orders, port)
         clock.read()
         self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
         gc.freeze()
@@ -358,7 +358,7 @@ class MonitorConfig(NamedTuple):
             real.heartbeats = Heartbeats(
                 self.host, clock.first, slots, self.heartbeat_key, observer
             )
-            real.backups = self.backups
+            real.backups, real.orders = self.backups, OrderReader(shared.orders, port)
         if self.round_s is not None:
             first = rounded_up(clock.period / self.round_s)
             pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
