@@ -374,3 +374,15 @@ def test_a_lost_log_may_explain_a_later_failure(run, island, since, last_moments
     gone = {"host": 0, "round": since, "until": since + 50, "last_moments": last_moments}
     run.info(hosts=[{"name": "a", "islands": [island]}], gone=[gone])
     assert run.judge().status == status
+
+
+@pytest.mark.parametrize(("age", "excused"), [(1, True), (255, False)])
+def test_a_restart_may_begin_from_a_sample_of_a_plant_whose_log_is_lost(tmp_path, age, excused):
+    run = calm(tmp_path / "run", event(40, "crash", "i/1", until=90), rounds=100)
+    machines = [{"name": "a", "islands": ["i"]}, {"name": "b", "nodes": ["i/1"]}]
+    run.info(engine="live", hosts=machines)
+    run.drop("plant", "round >= 30")
+    run.measure("no_plant", 30, None, *(f"i/{at}" for at in range(8)), detail="rows")
+    run.set("rounds", rows("i/1", 90), setpoint=lambda old: old + 0.01, sample_age=age)
+    found = ("durable", "a restart begins from the last setpoint") in broken(run.judge())
+    assert found != excused

@@ -221,3 +221,27 @@ def test_a_write_may_be_out_for_longer_than_a_chunk_remembers(long_write):
 
 def test_such_a_write_breaks_no_promise(long_write):
     assert broken(long_write.judge()) == set()
+
+
+def test_explain_does_not_vouch_for_a_node_whose_neighbors_records_are_lost(tmp_path):
+    run = calm(tmp_path / "run", rounds=200)
+    run.measure("lost", 150, None, OBSERVER, detail="host")
+    lose_host(run, [OBSERVER])
+    assert explained(run).exit_code == 0
+    run.store(OBSERVER).unlink()
+    found = explained(run)
+    assert (found.exit_code, found.intact) == (3, False)
+    assert "never isolated" not in found.text and "from round 150" in found.text
+    assert explained(run, "i/0").exit_code == 0  # it is no neighbor of that one
+
+
+@pytest.mark.parametrize(("until", "exit_code"), [(120, 1), (190, 3)])
+def test_a_store_from_rounds_whose_log_is_lost_may_be_of_another_disk(tmp_path, until, exit_code):
+    run = calm(tmp_path / "run", HIJACK, rounds=200)
+    drop_records(run, OBSERVER)
+    run.drop("rounds", f"node == '{OBSERVER}' and round >= 150")
+    run.measure("lost", 150, None, OBSERVER, detail="host")
+    gone = {"host": 0, "round": until - 40, "until": until, "last_moments": False}
+    lose_host(run, [OBSERVER], gone=[gone])
+    assert run.judge().exit_code == exit_code
+    assert (explained(run).exit_code == 1) == (exit_code == 1)

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import psutil
 import pytest
 from live_rigs import ENDLESS, NAMES, hijack, scenario, wait_for
 from machine_share import free_port
@@ -384,3 +385,65 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
         last = max(clock.rows("rounds", node=node), key=lambda row: row["round"])
         assert (last["status"], last["heard"] >= 2) == ("ok", True)
     assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")
+
+
+NO_WAY = """
+import os, socket
+connect = socket.create_connection
+def or_not(*arguments):
+    if os.path.exists("amiss"):
+        print(file=open("tries", "a"))
+        raise TimeoutError("timed out")
+    return connect(*arguments)
+socket.create_connection = or_not
+"""
+
+
+def test_a_judged_host_0_waits_for_a_host_that_it_cannot_reach(part, start, write, tmp_path):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(50)
+    first.kill()
+    start("host0", verb=["gather"]).ends(0, 3)
+    (tmp_path / "sitecustomize.py").write_text(NO_WAY)
+    (amiss := tmp_path / "amiss").touch()
+    (tries := tmp_path / "tries").touch()
+    back = part(0, 2, *SPREAD, env={"PYTHONPATH": str(tmp_path)})
+    wait_for(lambda: tries.stat().st_size > 10 or back.process.poll() is not None)
+    amiss.unlink()
+    run_on_and_stop(first, back, second)
+
+
+def test_a_verdict_from_before_its_last_start_does_not_bar_host_0(part, start, write):
+    write(OPEN_ENDED)
+    first, second = (part(index, 2, *SPREAD) for index in range(2))
+    first.reach(50)
+    first.kill()
+    start("host0", verb=["gather"]).ends(0, 3)
+    back = part(0, 2, *SPREAD)
+    back.says("started")
+    first.wait(50)
+    for command in (back, second):
+        command.kill(first)
+    back = part(0, 2, *SPREAD)
+    back.says("started")
+    second = part(1, 2, *SPREAD)
+    second.says("started")
+    run_on_and_stop(first, back, second)
+
+
+def test_a_part_that_is_told_to_end_is_started_again_in_an_open_ended_run(start, write):
+    write(OPEN_ENDED)
+    run = start("out", *two_hosts(), *SPREAD)
+    run.reach(50)
+
+    def parts():
+        children = psutil.Process(run.process.pid).children()
+        return {one for one in alive(children) if "cluster.ssh" in " ".join(one.cmdline())}
+
+    (told,) = parts()
+    told.terminate()
+    (again,) = wait_for(lambda: parts() - {told}, 20)
+    wait_for(lambda: len({key.incarnation for key in log.index([run.out / "host-1"])}) > 1)
+    run_on_and_stop(run, run)
+    assert not alive([again])

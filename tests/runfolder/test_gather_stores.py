@@ -6,7 +6,7 @@ from contextlib import closing
 import msgspec
 import pytest
 from gather_rigs import everything, flip, host
-from log_rigs import gathered, image, put_store, save
+from log_rigs import gathered, image, put_store, rows, save
 
 from gridsieve.engine.cluster.saved import Saved, log_stores
 from gridsieve.engine.live.hostlog import HostLog
@@ -213,7 +213,7 @@ def test_a_snapshots_stores_do_not_shadow_those_of_the_disk(tmp_path, order):
     for round in order:
         info = gather(own, [offered(tmp_path / str(round), host(1, end=None), image(round))])
     assert store.read(own / "state/isle/b").setpoint == 1.09
-    assert not info.hosts[1]["lost"]
+    assert not info.hosts[1]["final"]
 
 
 def test_the_stores_of_a_restarted_host_of_an_older_release_are_taken(tmp_path):
@@ -243,3 +243,10 @@ def test_a_store_with_a_torn_page_keeps_what_a_rejoin_has_added(tmp_path, into):
     own = save(tmp_path / "own", host(0)) if into == "another" else part
     gather(own, [part])
     assert store.read(own / "state/isle/b").notices == [b"liar"]
+
+
+def test_a_dead_host_that_offers_its_disk_has_not_restarted(tmp_path):
+    dead = host(1, range(50), end=None)
+    info = gathered(tmp_path / "own", host(0), offered(tmp_path / "part", dead, image(40)))
+    kinds = {row[4] for row in rows(tmp_path / "own", "faults")}
+    assert (kinds & {"lost", "restart"}, info.hosts[1]["lost"]) == ({"lost"}, True)

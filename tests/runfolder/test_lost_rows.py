@@ -1,11 +1,11 @@
 """Rows that a host ran and that no log has are named, and no promise that needs them is held."""
 
 import pytest
-from log_rigs import gathered, image, life, pair
+from log_rigs import gathered, image, life, pair, rows
 
 from gridsieve import api
 from gridsieve.runfolder.info import Gone
-from gridsieve.runfolder.segment import Observation, Segment, SegmentKey
+from gridsieve.runfolder.segment import Injected, Observation, Segment, SegmentKey
 
 SCENARIO = pair(rounds=1000)
 WORDS = "host 1 (h1) ran from round {} until {}, and no log here has all of those rows"
@@ -91,3 +91,16 @@ def test_a_rejoin_within_a_few_long_rounds_loses_only_last_moments(tmp_path, fir
     witness[0].start.slowdown = 100
     info = gathered(tmp_path, witness + second(range(9)) + second(range(first, 1000), "finished"))
     assert [one.last_moments for one in info.gone] == [last_moments]
+
+
+@pytest.mark.parametrize(("had_it", "in_force"), [(True, 90), (False, 140)])
+def test_a_cut_is_not_in_force_while_a_host_without_the_order_is_heard(tmp_path, had_it, in_force):
+    """Host 1's log ends in round 100, and it dies in round 140."""
+    (cut,) = pair({"at": 90, "until": 200, "do": "cut", "nodes": ["isle/a"]}, rounds=1000).events
+    witness, other = life(SCENARIO, 0, range(1000), hosts=2), second(range(100))
+    witness[1].injected = [Injected(0, cut)]
+    for segment in (witness[1], other[1])[: 1 + had_it]:
+        segment.observations = [Observation("obeyed", 90, detail="0")]
+    witness[-1].observations = [Observation("missed", 140, 1000, peer=1)]
+    gathered(tmp_path, witness + other)
+    assert [row[1] for row in rows(tmp_path, "events")] == [in_force]

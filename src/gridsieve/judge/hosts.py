@@ -60,6 +60,16 @@ def ran_until(run: RunInfo) -> dict[str, int]:
     )
 
 
+def unlogged(run: RunInfo) -> dict[str, list[range]]:
+    """By node, when its host ran in a lost log. It may have come back on another disk then."""
+    spans: dict[str, list[range]] = defaultdict(list)
+    machines = dict(enumerate(of(run)))
+    for span in run.gone:
+        for node in machines[span.host].nodes if span.host in machines else []:
+            spans[node] += [range(span.round, span.until)] * (not span.last_moments)
+    return spans
+
+
 def remote_nodes(run: RunInfo, island: str) -> list[str]:
     """The island's controllers that ran on another host than its plant. Format 1 has no ages."""
     apart = (host for host in of(run) if island not in host.islands and run.format > 1)

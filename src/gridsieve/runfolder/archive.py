@@ -101,6 +101,7 @@ class Dossier:
     unlisted: dict[str, list[DossierHit]]
     copied: set[str]  # nodes whose hosts were lost, so that their stores may be of any round
     maybe_hijacked: dict[str, list[range]]  # by full name: rounds that a lost event may cover
+    unlogged: dict[str, list[range]]  # by node, the rounds that its host ran in a lost log
     logged: int  # the last round that the tables cover
     crashes: list[Event]  # as scheduled
     groups: dict[str, list[tables.Group]]
@@ -169,7 +170,7 @@ class Archive:
             self._keys = msgspec.json.decode((folder / "keys.json").read_bytes(), type=PublicKeys)
         self._hits = self._read_hits()
         self._unlisted = self._read_unlisted()
-        self._copied = hosts.copied_nodes(self._run)
+        self._copied, self._unlogged = hosts.copied_nodes(self._run), hosts.unlogged(self._run)
         self._crashes = [event for event in self.scenario.events if event.do == "crash"]
         self._groups = {
             "verdicts": tables.locate(folder / "verdicts.parquet", "observer", self._problems),
@@ -192,6 +193,7 @@ class Archive:
             unlisted={node: self._unlisted[node] for node in island.nodes},
             copied=self._copied.intersection(island.nodes),
             maybe_hijacked={node: hosts.maybe_hijacked(run, node) for node in island.nodes},
+            unlogged={node: self._unlogged[node] for node in island.nodes},
             logged=run.rounds_run - 1,
             crashes=self._crashes,
             groups={table: found[island.name] for table, found in self._groups.items()},

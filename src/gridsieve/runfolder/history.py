@@ -210,7 +210,7 @@ class History:
             unlisted_round=min(self._unlisted_rounds, default=None),
             hosts=[
                 msgspec.structs.asdict(host)
-                | {"lost": not (at in latest and latest[at].end), "final": at in self._final}
+                | {"lost": at not in self._final, "final": at in self._final}
                 | ({"ran_until": self._overruns[at]} if at in self._overruns else {})
                 for at, host in enumerate(start.hosts)
             ],

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gridsieve.engine.node import timeline
+from gridsieve.runfolder.info import Gone
 from gridsieve.runfolder.segment import Fault, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS
 from gridsieve.runfolder.tables import Hit
@@ -26,6 +27,7 @@ class Witness(Protocol):
     seen: dict[str, list[Observation]]
     logged: NDArray[np.bool_]  # by round
     firsts: set[int]  # the first round of each of its starts
+    gone: list[Gone]  # rounds in which it ran unlogged
 
 
 def _by_node(hosts: Iterable[Witness], what: str) -> dict[str | None, list[Observation]]:
@@ -122,6 +124,10 @@ class Signals:
         return started if rebooted else back
 
 
+def _posted(host: Witness, order: int) -> list[int]:
+    return [seen.round for seen in host.seen["obeyed"] if seen.detail == str(order)]
+
+
 class Deliveries:
     """Every other event. ``homes`` has the host of each node, and of each island's plant."""
 
@@ -172,7 +178,8 @@ class Deliveries:
             if event.kind.target == "operator":  # it spreads from the first, and rekeys the links
                 nodes = self._islands[island].nodes
             obeyed = [hit.round, *(self._obeyed(order, node) for node in nodes)]
-            first, hit.round = min(obeyed), min(max(obeyed), end - happened)
+            last = max([*obeyed, *(self._unsure_until(order, node) for node in nodes)])
+            first, hit.round = min(obeyed), min(last, end - happened)
             for a, b in links if first < hit.round else []:
                 for ends in ((a, b), (b, a)):
                     self._faults.add(Fault(first, hit.round, *ends, "silence", "order"))
@@ -199,6 +206,12 @@ class Deliveries:
             if named.intersection(link) or frozenset(link) in pairs:
                 yield link
 
+    def _unsure_until(self, order: int, node: str) -> int:
+        """The end of the rounds in which its host ran unlogged, and may have lacked an order."""
+        host = self._homes[node]
+        posted = min(_posted(host, order), default=self._rounds)
+        return max((span.until for span in host.gone if span.until <= posted), default=0)
+
     def _find_obeyed(self, order: int, name: str) -> int:
         """The first round in which a node or a plant had an order; the run's end if it never had.
 
@@ -207,7 +220,7 @@ class Deliveries:
         host, at = self._homes[name], self._events[order].at
         if at >= self._rounds or not host.logged[at]:
             return at
-        posted = [seen.round for seen in host.seen["obeyed"] if seen.detail == str(order)]
+        posted = _posted(host, order)
         if at in posted:
             return at
         read = [seen.round for seen in self._read[name] if int(seen.detail) >= order]

@@ -15,10 +15,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gridsieve.runfolder import losses
 from gridsieve.runfolder.history import History, Incarnation
 from gridsieve.runfolder.hits import Deliveries, Signals
-from gridsieve.runfolder.info import Lossy
-from gridsieve.runfolder.segment import DATES, Fault, FaultKind, Observation
+from gridsieve.runfolder.info import Gone, Lossy
+from gridsieve.runfolder.segment import AFTER_THE_END, DATES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
 from gridsieve.runfolder.usage import Usage
@@ -66,9 +67,13 @@ class _Stall(NamedTuple):
 class _Host:
     """What one host's log says of it."""
 
-    def __init__(self, nodes: list[str], index: int, history: History, gaps: Gaps) -> None:
+    def __init__(
+        self, nodes: list[str], index: int, history: History, gaps: Gaps, gone: list[Gone]
+    ) -> None:
         self.nodes = nodes
-        self._lives = lives = [one for one in history.incarnations.values() if one.host == index]
+        own = (one for one in history.incarnations.values() if one.host == index)
+        self._lives = lives = [one for one in own if one.first_round < AFTER_THE_END]
+        self.gone = [span for span in gone if span.host == index]
         self._late = [one for one in history.late.values() if one.host == index]
         self._gaps = gaps
         self._rounds = rounds = history.rounds
@@ -247,7 +252,8 @@ class _Run:
         self._gaps = gaps
         self._rounds = history.rounds
         placed = history.start.hosts if history.start else []
-        self.hosts = [_Host(host.nodes, at, history, gaps) for at, host in enumerate(placed)]
+        gone = list(losses.gone(history, scenario.round_ms))
+        self.hosts = [_Host(host.nodes, at, history, gaps, gone) for at, host in enumerate(placed)]
         self._host_of = {node: at for at, host in enumerate(placed) for node in host.nodes}
         self._plant_of = {name: at for at, host in enumerate(placed) for name in host.islands}
         homes = {name: self.hosts[at] for name, at in (self._host_of | self._plant_of).items()}

@@ -15,7 +15,6 @@ from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.runfolder import folders
 
 ASKING_S = 1.0  # for answers that a host can do without
 
@@ -109,8 +108,11 @@ class Joiner:
                 if run.nonce == found.nonce:
                     found = found._replace(orders=found.orders.merged(run.orders))
             return found
-        if all_tried and self._past.judged:
-            raise folders.taken(self._out)
+        if self._past.judged and all_tried and (self._waited or not self._any_out_of_reach()):
+            raise InputError(
+                f"{self._out}: this folder is not empty, and results are never overwritten. Name "
+                "a new one. Or, to rejoin its run, try again once another of its hosts answers"
+            )
         saved, chair = self._past.file.saved, self.welcomes.get(0)
         if all_tried and saved is not None and saved.left and chair and chair[0].calling:
             raise NewRunCalled
@@ -156,11 +158,14 @@ class Joiner:
 
     def _may_be_over(self) -> bool:
         """For a host that has left: whether to wait for a new run. Not if it is only cut off."""
-        chair, troubles = self.welcomes.get(0), list(self._troubles.values())
+        chair = self.welcomes.get(0)
         if not self._all_tried() or (chair and chair[0].calling):
             return True
-        down = all(isinstance(one, ConnectionRefusedError | Refusal) for one in troubles)
-        return down and not self._waited
+        return not (self._any_out_of_reach() or self._waited)
+
+    def _any_out_of_reach(self) -> bool:
+        troubles = list(self._troubles.values())
+        return not all(isinstance(one, ConnectionRefusedError | Refusal) for one in troubles)
 
     def _no_answer(self, turned_away: list[str]) -> str:
         hosts = self._caller.hosts

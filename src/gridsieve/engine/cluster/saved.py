@@ -12,7 +12,7 @@ from gridsieve.engine.live.orders import Orders
 from gridsieve.engine.live.part import Part, Terms
 from gridsieve.engine.live.recorder import Recorder, read_stores
 from gridsieve.errors import InputError
-from gridsieve.runfolder import folders, log, sources
+from gridsieve.runfolder import folders, log, manifest, sources
 from gridsieve.runfolder.info import saved_info
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
@@ -108,7 +108,8 @@ def check_folder(part: Part, out: Path) -> None:
 
 
 def _is_judged(out: Path) -> bool:
-    return (out / "summary.json").exists()
+    """A verdict from before its host rejoined does not count."""
+    return (out / "summary.json").exists() and not manifest.is_outdated(out)
 
 
 def recall(part: Part, out: Path, digest: str) -> Past:

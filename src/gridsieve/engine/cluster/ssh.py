@@ -23,6 +23,7 @@ from typing import IO
 import msgspec
 
 from gridsieve.engine.cluster.hosts import Hosts, is_local
+from gridsieve.engine.cluster.saved import PartFile
 from gridsieve.engine.live import group
 from gridsieve.engine.progress import Silent
 from gridsieve.errors import InputError, SimulatorError
@@ -188,6 +189,9 @@ def main() -> None:
                 commands.run(
                     config.scenario, out, hosts, slowdown=slowdown, progress=start, secret=secret
                 )
+                saved = PartFile(hosts.folder(out)).saved
+                if saved is not None and not saved.ended:  # an open-ended run goes on without it
+                    sys.exit(3)
     except (InputError, SimulatorError, OSError) as error:
         with suppress(OSError):
             print(error, file=sys.stderr, flush=True)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridsieve.judge import windows
+from gridsieve.judge import hosts, windows
 from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
@@ -153,6 +153,12 @@ class CommitCheck:
         known = [memory.setpoint, committed if intact else math.nan, *chunk.followed[timely, node]]
         if not chunk.plant_present[timely, node].all():
             known += list(chunk.setpoint[max(row - 2 * TIMELY, 0) : row, node])
+        case = self._setting.case
+        unlogged = (
+            chunk.sample_age[row, node] <= TIMELY and not chunk.plant_present[timely, node].any()
+        )
+        if unlogged and name in hosts.remote_nodes(case.run, case.island.name):
+            return  # only the lost log of its plant has the sample that it began from
         setpoint = chunk.setpoint[row, node]
         distance = np.fmin.reduce(np.abs(setpoint - np.array(known)))
         if (memory.final or chunk.plant_present[row, node]) and distance > (

@@ -29,6 +29,7 @@ class Durable(Check):
         self._last = setting.case.rounds - 1
         self._copied = hosts.copied_nodes(setting.case.run)
         self._ran_until = hosts.ran_until(setting.case.run)
+        self._unlogged = hosts.unlogged(setting.case.run)
 
     def see(self, chunk: Chunk) -> None:
         self._commits.see(chunk)
@@ -74,7 +75,9 @@ class Durable(Check):
         logged, events = self._commits.memories[node].round, self.setting.case.settings.events
         taken = max(stored.round, self._ran_until[self.names[node]])
         wipe = stores.wiped_between(events, self.names[node], logged, taken)
-        return taken > logged and wipe is not None
+        unlogged = self._unlogged[self.names[node]]
+        unknown = any(logged < span.stop and span.start <= taken for span in unlogged)
+        return taken > logged and (wipe is not None or unknown)
 
     def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]

@@ -233,7 +233,7 @@ def _headline(node: str, charges: Charges, neighbors: int, damaged: bool) -> Ite
         )
     elif counted:
         yield f"An isolation of {node} was signed, but none is recorded as having taken effect."
-    elif charges.problems or damaged:
+    elif charges.problems or charges.unseen or damaged:
         yield f"What is left of the records holds no isolation of {node} by an honest neighbor."
     else:
         yield f"{node} was never isolated{' by an honest neighbor' if slanderers else ''}."

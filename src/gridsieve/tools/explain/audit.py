@@ -120,11 +120,20 @@ class Audit:
         ]
         altered = [text for node in sorted(consulted) for text in self._shelf(node).problems]
         charges.problems += altered
+        if self._has_tables() and not charges.isolations:
+            charges.unseen += self._unheard(subject)
         if not self._has_tables():
             has_keys = not self._dossier.key_problems  # a virtual run's come only at its end
             charges.problems = altered if self._unfinished and has_keys else []
         charges.isolations.sort(key=lambda each: each.round or each.found_round or 0)
         return charges
+
+    def _unheard(self, subject: int) -> Iterator[str]:
+        """A neighbor whose host was lost may have been only cut off, and have isolated it since."""
+        for node in self._links[subject]:
+            name, lost = self._names[node], self._lost_from(node)
+            if name in self._dossier.copied and lost is not None and self._dates.get(node, -1) < 0:
+                yield f"no store of its neighbor {name} is here, and no log from round {lost} on"
 
     def _has_tables(self) -> bool:
         return not self._unfinished and not self._dossier.problems
@@ -315,9 +324,18 @@ class Audit:
         if self._names[node] in self._dossier.copied and written < since:
             have = f"its store as of round {written}" if written >= 0 else "nothing of its store"
             return f"The observer's host left no final stores, and this folder has {have}."
+        lost, unlogged = self._lost_from(node), self._dossier.unlogged[self._names[node]]
+        before = (one for one in unlogged if not 0 <= written < one.start)  # or it is blank
+        if lost is not None and any(lost < one.stop for one in before):
+            return "The log of the observer's host is lost, and this store may be of another disk."
         if not self._has_tables():
             return "The record is in no store of the observer's that this folder has."
         return None
+
+    def _lost_from(self, node: int) -> int | None:
+        """The round from which to the end the logs have nothing of a node."""
+        lost = (hit for hit in self._hits(node) if (hit.event, hit.do) == (MEASURED, "crash"))
+        return min((hit.round for hit in lost if hit.until is None), default=None)
 
     def _was_held_up(self, node: int, start: int, stop: int) -> bool:
         """Whether a fault may have kept something from its disk between these rounds."""
