@@ -197,12 +197,12 @@ def test_a_sound_store_stands_against_its_damaged_twin(tmp_path, at, rotten, rec
     assert (tmp_path / "own/state/isle/a/store").read_bytes() == sound
 
 
-def offered(folder, segments, data, incarnation=0):
+def offered(folder, segments, data, incarnation=0, **options):
     """Host 1's log, once it has added the store on its disk as it does for ``gather --hosts``."""
     path = put_store(save(folder, segments), "isle/b", data)
     part = Saved("", Terms("a run", [], 1, 0), "", 0, {"isle/b": (0, 1)}, incarnation=incarnation)
     with closing(HostLog(folder, 1)) as held:
-        log_stores(held, folder, 1, part)
+        log_stores(held, folder, 1, part, **options)
     path.unlink()
     return folder
 
@@ -213,7 +213,7 @@ def test_a_snapshots_stores_do_not_shadow_those_of_the_disk(tmp_path, order):
     for round in order:
         info = gather(own, [offered(tmp_path / str(round), host(1, end=None), image(round))])
     assert store.read(own / "state/isle/b").setpoint == 1.09
-    assert not info.hosts[1]["final"]
+    assert not info.hosts[1]["lost"]
 
 
 def test_the_stores_of_a_restarted_host_of_an_older_release_are_taken(tmp_path):
@@ -247,6 +247,8 @@ def test_a_store_with_a_torn_page_keeps_what_a_rejoin_has_added(tmp_path, into):
 
 def test_a_dead_host_that_offers_its_disk_has_not_restarted(tmp_path):
     dead = host(1, range(50), end=None)
-    info = gathered(tmp_path / "own", host(0), offered(tmp_path / "part", dead, image(40)))
+    info = gathered(
+        tmp_path / "own", host(0), offered(tmp_path / "part", dead, image(40), offered=True)
+    )
     kinds = {row[4] for row in rows(tmp_path / "own", "faults")}
     assert (kinds & {"lost", "restart"}, info.hosts[1]["lost"]) == ({"lost"}, True)

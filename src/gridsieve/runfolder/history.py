@@ -42,6 +42,11 @@ class Incarnation:
     def whole(self) -> bool:
         return self.end is not None and not self.holes
 
+    @property
+    def is_a_start(self) -> bool:
+        """Else it only carries the stores that ``gather --hosts`` found on a dead host's disk."""
+        return all(seen.what != "offered" for seen in self.observations)
+
 
 class History:
     """``start`` is None if no segment that was found has one."""
@@ -175,6 +180,7 @@ class History:
         virtual = start.engine == "virtual"
         lives = list(self.incarnations.values())
         latest = {own.host: own for own in self._latest()}
+        ended = {host for host, own in latest.items() if own.end and own.is_a_start}
         hosts = range(len(scenario.islands if virtual else start.hosts))
         reached = [latest[host].rounds if host in latest else 0 for host in hosts]
         rounds = self.rounds
@@ -210,7 +216,7 @@ class History:
             unlisted_round=min(self._unlisted_rounds, default=None),
             hosts=[
                 msgspec.structs.asdict(host)
-                | {"lost": at not in self._final, "final": at in self._final}
+                | {"lost": at not in ended, "final": at in self._final}
                 | ({"ran_until": self._overruns[at]} if at in self._overruns else {})
                 for at, host in enumerate(start.hosts)
             ],

@@ -19,7 +19,7 @@ from gridsieve.runfolder import losses
 from gridsieve.runfolder.history import History, Incarnation
 from gridsieve.runfolder.hits import Deliveries, Signals
 from gridsieve.runfolder.info import Gone, Lossy
-from gridsieve.runfolder.segment import AFTER_THE_END, DATES, Fault, FaultKind, Observation
+from gridsieve.runfolder.segment import DATES, Fault, FaultKind, Observation
 from gridsieve.runfolder.series import TIMELY_ROUNDS, Gaps, Span
 from gridsieve.runfolder.tables import Hit
 from gridsieve.runfolder.usage import Usage
@@ -72,7 +72,7 @@ class _Host:
     ) -> None:
         self.nodes = nodes
         own = (one for one in history.incarnations.values() if one.host == index)
-        self._lives = lives = [one for one in own if one.first_round < AFTER_THE_END]
+        self._lives = lives = [one for one in own if one.is_a_start]
         self.gone = [span for span in gone if span.host == index]
         self._late = [one for one in history.late.values() if one.host == index]
         self._gaps = gaps

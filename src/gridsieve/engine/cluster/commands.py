@@ -90,7 +90,7 @@ def collect(
         file = PartFile(folder)
         orders, ended = (file.saved.orders, file.saved.ended) if file.saved else (Orders(), False)
         if file.saved is not None:
-            parts.log_stores(held, folder, hosts.here, file.saved)
+            parts.log_stores(held, folder, hosts.here, file.saved, offered=True)
 
         def answer(host: int, request: Request) -> Answer:
             if isinstance(request, Hello):

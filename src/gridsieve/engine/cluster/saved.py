@@ -15,7 +15,7 @@ from gridsieve.errors import InputError
 from gridsieve.runfolder import folders, log, manifest, sources
 from gridsieve.runfolder.info import saved_info
 from gridsieve.runfolder.mark import Mark, difference
-from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
+from gridsieve.runfolder.segment import AFTER_THE_END, Observation, SegmentKey
 
 OPTIONS = "another scenario, --hosts, --spread or --slowdown"  # what the digest stands for
 
@@ -154,14 +154,21 @@ def set_aside(folder: Path) -> None:
         folder.rename(folder.with_name(f"earlier-{run_in(folder)[:8]}-{folder.name}"))
 
 
-def log_stores(held: HostLog, folder: Path, host: int, saved: Saved) -> None:
-    """Add the stores to the log of a host that no longer runs, unless its last segment has them."""
+def log_stores(
+    held: HostLog, folder: Path, host: int, saved: Saved, *, offered: bool = False
+) -> None:
+    """Add the stores to the log of a host that no longer runs, unless its last segment has them.
+
+    They are ``offered`` if the host has not come back to run, but only to be gathered from.
+    """
     last = of_rounds(held.after(SegmentKey(host, saved.incarnation, -1)))[-1:]
     if not last or log.decode(held.frames(last)[0], range(0)).end is None:
         stores = read_stores(folder, saved.nodes)
         disk = 1 + crc32(msgspec.msgpack.encode(stores)) // 2  # a snapshot must not pass for it
         key = SegmentKey(host, disk * AFTER_THE_END + saved.incarnation, 0)
-        Recorder(held, saved.terms.nonce, key, None).close(0, "finished", stores)
+        recorder = Recorder(held, saved.terms.nonce, key, None)
+        recorder.add(*[Observation("offered", 0)] * offered)
+        recorder.close(0, "finished", stores)
 
 
 def of_rounds(keys: list[SegmentKey]) -> list[SegmentKey]:
