@@ -1,6 +1,6 @@
 # A sweep imported the caller's modules again, and so emptied a file that one of them opens
 
-**Open** in part. Found by a model that tested the connectors. It was a regression of [the fix for stale modules](sweep-stale-imported-helper.md).
+Found by a model that tested the connectors. It was a regression of [the fix for stale modules](sweep-stale-imported-helper.md).
 
 **Cause.** To learn whether a module in memory still was what its file gives, the sweep imported it twice more, in other processes.
 
@@ -8,7 +8,9 @@
 
 **What lost.** An audit hook could refuse the writes of such an import, but it does not see those of native code.
 
-**What is open.** Two unchanged sweeps are now refused as other sweeps: one that is resumed without importing that module first, and one whose plug-in uses `getattr` beside a clock's reading.
-Only a second import could tell, and a lost file is worse.
+**What that broke.** Two unchanged sweeps were then refused: one that was resumed without importing that module first, and one whose plug-in uses `getattr` beside a clock's reading.
+Loading the plug-in imports its modules anyway, so the sweep now also records what they hold then, and resumes if that is the same, whoever imported them. A `getattr` of a name that is written out no longer counts as a search.
 
-**Test.** In `tests/firmware/test_plug_in_sweeps.py`, `test_a_sweep_does_not_import_the_callers_module_again`. The two cases that passed before are strict xfails there.
+**Cost.** A sweep pickles the modules that its plug-ins import, once at its start. Beside a name that is worked out, a clock's reading in the caller's module still bars a resume, as the run may use it.
+
+**Test.** In `tests/firmware/test_plug_in_sweeps.py`, `test_a_sweep_does_not_import_the_callers_module_again`, the test after it, and `test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file`.

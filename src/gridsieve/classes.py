@@ -8,7 +8,6 @@ import base64
 import importlib
 import keyword
 import pickle
-import re
 import sys
 import warnings
 from collections.abc import Container, Hashable, Iterable, Iterator
@@ -22,13 +21,15 @@ from weakref import WeakValueDictionary
 from networkx.utils import UnionFind
 
 from gridsieve import imports, parts, pickling
+from gridsieve.caches import CACHED
 from gridsieve.errors import InputError
 from gridsieve.parts import ABSENT, Names
-from gridsieve.reach import Reach
+from gridsieve.reach import Reach, words_in
 
 _Found = tuple[Names, object, pickling.Copy | None]  # without a copy if it cannot be pickled
 
 _CLASS: Names = ("", "the class")  # in a module that only `load` has
+_OPENED = dict, list, tuple, SimpleNamespace, FunctionType, CACHED  # if they cannot be pickled
 _UNUSED_BYTES = 2**20  # smaller values go even if no code has a name for them
 _originals: WeakValueDictionary[str, type] = WeakValueDictionary()  # by their own fingerprint
 
@@ -90,12 +91,15 @@ def as_source(plug_in: type) -> Source:
         f"from {__name__} import load",
         f"{plug_in.__name__} = load(__file__)\n#",  # a comment is quick to compile, however long
     ]
-    # Modules that import each other may work from one end only: the class's, or the last to finish.
-    framed = {frame.place[0] for frame in frames}
-    order = [name for name in (plug_in.__module__, *reversed([*sys.modules])) if name in framed]
-    sent = own, words, order, frames, groups
+    sent = own, words, _in_order(frames, plug_in.__module__), frames, groups
     text = "\n".join(lines).encode() + base64.b64encode(pickle.dumps(sent))
     return Source(text, _fingerprint(groups), _fingerprint(_usable(groups, reach)))
+
+
+def _in_order(frames: list[_Frame], *first: str) -> list[str]:
+    """Modules that import each other may work from one end only: the class's, or the last done."""
+    framed = {frame.place[0] for frame in frames}
+    return [name for name in (*first, *reversed([*sys.modules])) if name in framed]
 
 
 def _fingerprint(groups: list[_Group]) -> str:
@@ -104,7 +108,11 @@ def _fingerprint(groups: list[_Group]) -> str:
 
 def load(file: str) -> Any:
     """What such a file calls. Where the user's own class is there, and unchanged, that runs."""
-    pickled = base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2])
+    return take(base64.b64decode(Path(file).read_bytes().rpartition(b"#")[2]))
+
+
+def take(pickled: bytes) -> Any:
+    """Import the modules, and have them hold what was sent. Gives the class, if one was."""
     own, words, modules, frames, groups = pickle.loads(pickled)
     roots: dict[str, Any] = {name: importlib.import_module(name) for name in modules}
     roots[""] = {_CLASS[1]: _originals.get(own)}
@@ -157,10 +165,20 @@ def _counts(owner: object, name: Any, value: object) -> bool:
     return not str(name).startswith("__") or FunctionType in (type(owner), type(value))
 
 
-def held(modules: dict[str, ModuleType], source: str) -> str:
-    """A fingerprint of what these modules hold, as far as this source can use it."""
-    state = _state(modules, set(modules), set(re.findall(r"\w+", source)))
+def held(modules: dict[str, ModuleType], files: Iterable[Path]) -> str:
+    """A fingerprint of what these modules hold, as far as these plug-ins' files can use it."""
+    state = _state_for(modules, files)
     return _fingerprint(_usable(_grouped(state.found), state.reach))
+
+
+def as_sent(modules: dict[str, ModuleType], files: Iterable[Path]) -> bytes:
+    """What they hold, for another process to `take`."""
+    found, frames, _, words = _state_for(modules, files)
+    return pickle.dumps(("", words, _in_order(frames), frames, list(_grouped(found))))
+
+
+def _state_for(modules: dict[str, ModuleType], files: Iterable[Path]) -> _State:
+    return _state(modules, set(modules), set[str]().union(*map(words_in, files)))
 
 
 def _left_to_loaders(lacking: list[Names], modules: list[str], words: set[str]) -> set[Hashable]:
@@ -274,7 +292,7 @@ def _values(
                 yield place, _Large(value), None
             except Exception:  # as for a lock in it: then its parts may yet come
                 yield place, value, None
-                plain = isinstance(value, dict | list | tuple | SimpleNamespace | FunctionType)
+                plain = isinstance(value, _OPENED)
                 home = type(value).__module__
                 if (plain or home in own or home == "__main__") and id(value) not in opened:
                     yield from _values(value, place, own, reach, copies, (*opened, id(value)))

@@ -5,7 +5,7 @@ import hashlib
 import os
 import re
 import sys
-from collections.abc import Container
+from collections.abc import Container, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from importlib.machinery import ModuleSpec, PathFinder
@@ -111,16 +111,43 @@ def drop_folder(folder: str) -> None:
 
 
 def local_imports(file: Path) -> dict[str, Path]:
-    """The local modules that import statements reach from a file, also in its functions."""
+    """The local modules that import statements reach from a file, also in its functions.
+
+    Code that edits the path may not have done so yet, so the folders around it are searched too.
+    """
     found: dict[str, Path] = {}
     waiting: list[tuple[Path, str | None]] = [(file, None)]
+    around: list[str] = []
     while waiting:
         path, package = waiting.pop()
+        around += _folders_around(path)
         for name in named(parsed(path), package):
-            if name not in found and (spec := _find(name)) and is_local(name, spec.origin):
+            if name not in found and (spec := _find(name, around)) and is_local(name, spec.origin):
                 found[name] = Path(str(spec.origin))
                 waiting.append((found[name], spec.parent))
     return dict(sorted(found.items()))
+
+
+def _folders_around(file: Path) -> list[str]:
+    """Its own and the one above, and those in either that it names, if it edits the path."""
+    text = file.read_bytes() if file.suffix == ".py" and os.access(file, os.R_OK) else b""
+    if not _EDITS_PATH.search(text):
+        return []
+    words = ["", *sorted(set(re.findall(r"[\w-]+", text.decode(errors="replace"))))]
+    near = (os.path.join(one, word) for one in file.absolute().parents[:2] for word in words)
+    return list(filter(os.path.isdir, near))
+
+
+def imported_by(files: Iterable[Path]) -> dict[str, ModuleType]:
+    """The local modules in this process that the files' import statements reach."""
+    names, modules = set[str]().union(*map(local_imports, files)), local_modules()
+    return {name: modules[name] for name in sorted(names & modules.keys())}
+
+
+def root(module: ModuleType) -> str:
+    """The folder that a process needs on its path to import the module."""
+    depth = module.__name__.count(".") + hasattr(module, "__path__")
+    return str(Path(str(module.__file__)).absolute().parents[depth])
 
 
 def digest(name: str) -> str | None:
@@ -149,13 +176,13 @@ def named(tree: ast.AST, package: str | None) -> set[str]:
     return {name.rsplit(".", cut)[0] for name in names for cut in range(name.count(".") + 1)}
 
 
-def _find(name: str) -> ModuleSpec | None:
+def _find(name: str, more_folders: Sequence[str] = ()) -> ModuleSpec | None:
     """Unlike ``find_spec``, this imports no parent."""
     parent, _, last = name.rpartition(".")
     if not parent:
         with suppress(ValueError):  # such as __main__
-            return find_spec(name)
-    elif (above := _find(parent)) and above.submodule_search_locations:
+            return find_spec(name) or PathFinder.find_spec(name, more_folders)
+    elif (above := _find(parent, more_folders)) and above.submodule_search_locations:
         if spec := PathFinder.find_spec(last, list(above.submodule_search_locations)):
             spec.name = name
         return spec

@@ -10,12 +10,13 @@ from functools import partial
 from types import CellType, FunctionType
 from typing import Any
 
-from gridsieve import imports, pickling
+from gridsieve import caches, imports, pickling
 
 Names = tuple[Any, ...]  # of a module, and the attributes and keys that lead from it to a value
 
 ABSENT = object()
-_WRAPPERS = staticmethod, pickling.CACHED
+_WRAPPERS = staticmethod, caches.CACHED
+_CACHE = "<cache>"
 
 
 def of(owner: object) -> dict[Any, Any]:
@@ -28,7 +29,8 @@ def of(owner: object) -> dict[Any, Any]:
         with suppress(ValueError):  # it is empty
             return {"cell_contents": owner.cell_contents}
     if isinstance(owner, _WRAPPERS):
-        return {"__wrapped__": owner.__wrapped__}
+        cache = {_CACHE: caches.entries(owner)} if caches.can_be_filled(owner) else {}
+        return {"__wrapped__": owner.__wrapped__} | cache
     if isinstance(owner, dict):
         return {key: part for key, part in owner.items() if _can_be_named(key)}
     if isinstance(owner, list | tuple):
@@ -76,8 +78,10 @@ def outline(value: object) -> str:
 
 
 def closure_of(place: Names) -> Names | None:
-    """The place of the function in whose closure this lies."""
-    return place[: place.index("cell_contents") - 1] if "cell_contents" in place else None
+    """The place of the function in whose closure this lies, or of the cache in which it does."""
+    if "cell_contents" in place:
+        return place[: place.index("cell_contents") - 1]
+    return place[: place.index(_CACHE) + 1] if _CACHE in place else None
 
 
 def dotted(names: Names) -> str:
@@ -87,7 +91,9 @@ def dotted(names: Names) -> str:
 def _put(owner: Any, name: Any, value: object) -> None:
     put: Callable[[object], None]
     take: Callable[[], None]
-    if isinstance(owner, type | FunctionType | CellType):
+    if name == _CACHE and caches.can_be_filled(owner):
+        put, take = partial(caches.fill, owner), owner.cache_clear
+    elif isinstance(owner, type | FunctionType | CellType):
         put, take = partial(setattr, owner, name), partial(delattr, owner, name)
     elif slot := _slots(type(owner)).get(name):  # here and below, the owner may be frozen
         put, take = partial(slot.__set__, owner), partial(slot.__delete__, owner)

@@ -7,6 +7,7 @@ import inspect
 import io
 import re
 import sys
+import warnings
 from collections.abc import Callable, Iterator, Set
 from ctypes import CDLL
 from enum import Enum
@@ -18,11 +19,14 @@ import cloudpickle  # type: ignore[import-untyped]
 import msgspec
 import numpy as np
 
-from gridsieve import imports, views
+from gridsieve import caches, imports, views
+from gridsieve.caches import CACHED
 
 _TRACKING_ID = re.compile("[0-9a-f]{32}")
 _ADDRESS = re.compile(" at 0x[0-9a-f]+")
-CACHED = type(functools.cache(print))
+_WRITTEN_OUT = re.compile(
+    r"getattr LOAD_(FAST|GLOBAL|DEREF|NAME) (LOAD_ATTR )*TEXT ((LOAD_CONST|TEXT) )?(PRE)?CALL\b"
+)
 _STRUCT_OPTIONS = (
     *("frozen", "eq", "order", "array_like", "omit_defaults", "forbid_unknown_fields"),
     *("tag", "tag_field", "dict", "weakref"),
@@ -114,6 +118,16 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         """If it is a library's own object, as the generator behind ``random.gauss`` is."""
         return self._library(type(value).__module__).get(id(value))
 
+    def remembered(self, cached: Any) -> list[caches.Entry]:
+        """What cannot be sent is left to the function to make anew."""
+        found = caches.entries(cached) if caches.can_be_filled(cached) else []
+        try:
+            _Trial(SimpleNamespace(write=id)).dump(found)
+        except Exception:
+            warnings.warn(f"not sent, as it is made anew: {cached.__name__}.<cache>", stacklevel=1)
+            return []
+        return found
+
     def reducer_override(self, value: object) -> Any:
         if not isinstance(value, _NAMED) and (name := self.library_name(value)):
             return getattr, (sys.modules[type(value).__module__], name)
@@ -124,10 +138,11 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, CDLL):  # cloudpickle takes it, but cannot load it again
             raise TypeError(f"cannot pickle the C library {value._name}")
         if isinstance(value, CACHED) and value.__module__ == "__main__":  # else sent by name
-            return _make_cached, (value.__wrapped__, value.cache_parameters())
+            made = _make_cached, (value.__wrapped__, value.cache_parameters())
+            return *made, self.remembered(value) or None, None, None, caches.fill
         if isinstance(value, CodeType):
             self.modules.update(_imported_by(value))
-            self.words.update(value.co_names, (c for c in value.co_consts if isinstance(c, str)))
+            self.words.update(words_of(value))
         elif isinstance(value, (type, FunctionType, CACHED)):
             self.words.add(getattr(value, "__name__", ""))
         reduced = super().reducer_override(whole(value) if is_scripts(value) else value)
@@ -157,9 +172,17 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         return make, tuple(untracked), *state
 
 
+class _Trial(_Copier):
+    """Tells whether a cache's entries can be pickled. They may lead back to that cache."""
+
+    def remembered(self, cached: Any) -> list[caches.Entry]:
+        return []
+
+
 class _Canonical(_Copier):
     """Leaves out what differs between processes: a set's order, a TypeVar's id, which equal
-    strings are one object, and the file and line of a notebook's cell."""
+    strings are one object, the file and line of a notebook's cell, and the salt that attrs writes
+    into a ``__hash__``."""
 
     def persistent_id(self, value: object) -> object:
         if type(value) is str:
@@ -170,7 +193,8 @@ class _Canonical(_Copier):
             return value.__name__, value.__bound__, value.__constraints__
         if isinstance(value, CodeType):
             names = value.co_names, value.co_varnames, value.co_freevars
-            return value.co_code, value.co_exceptiontable, value.co_consts, names
+            salted = value.co_name == "__hash__" and value.co_filename.startswith("<attrs")
+            return value.co_code, value.co_exceptiontable, () if salted else value.co_consts, names
         return None
 
 
@@ -201,6 +225,22 @@ def _home(function: FunctionType) -> ModuleType | None:
     name = function.__globals__.get("__name__", "__main__")
     module = None if name == "__main__" else sys.modules.get(name)
     return module if module and module.__spec__ and vars(module) is function.__globals__ else None
+
+
+def words_of(code: CodeType) -> set[str]:
+    """Its names and strings. A ``getattr`` of a name that is written out looks nothing else up."""
+    words = {*code.co_names, *(one for one in code.co_consts if isinstance(one, str))}
+    if "getattr" in words:
+        steps = " ".join(map(_kind_of_step, dis.get_instructions(code)))
+        if "getattr" not in _WRITTEN_OUT.sub("", steps):
+            words.remove("getattr")
+    return words
+
+
+def _kind_of_step(step: dis.Instruction) -> str:
+    if step.argval == "getattr":
+        return "getattr"
+    return "TEXT" if step.opname == "LOAD_CONST" and isinstance(step.argval, str) else step.opname
 
 
 def _imported_by(code: CodeType) -> Iterator[str]:

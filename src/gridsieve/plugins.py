@@ -1,6 +1,7 @@
 """Finding a policy or an attack by name. Naming a plug-in runs its file."""
 
 import hashlib
+import json
 import os
 import select
 import signal
@@ -12,9 +13,9 @@ from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from types import ModuleType
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
-from gridsieve import imports, workers
+from gridsieve import imports, notebook, workers
 from gridsieve.control.baselines import Average, Threshold, Trim
 from gridsieve.control.policy import Policy
 from gridsieve.control.screened import Screened
@@ -34,6 +35,31 @@ POLICIES: dict[str, type[Policy]] = {
 }
 
 
+class Held(NamedTuple):
+    """What the caller's modules hold, if plug-ins' files import them. A fork has it already."""
+
+    sent: bytes
+    folders: list[str]
+
+
+to_take: list[Held] = []  # before this process runs a plug-in's file
+
+
+def held(scenario: Scenario) -> list[Held]:
+    own = files(scenario)
+    if not (modules := imports.imported_by(own)):
+        return []
+    from gridsieve import classes
+
+    return [Held(classes.as_sent(modules, own), list(map(imports.root, modules.values())))]
+
+
+def files(scenario: Scenario) -> list[Path]:
+    """Those of the user's own, and none that stands for a class."""
+    named = sorted({spec.rpartition(":")[0] for spec in specs(scenario)})
+    return [Path(file) for file in named if not notebook.is_class_file(file)]
+
+
 def policy(scenario: Scenario) -> type[Policy]:
     spec = scenario.control.policy
     return POLICIES.get(spec) or load(spec, Policy)
@@ -47,11 +73,28 @@ def specs(scenario: Scenario) -> list[str]:
 
 
 def try_out(scenario: Scenario) -> None:
-    """Refuse a file that ends the process that runs it, by running it in another one first."""
+    """Refuse a file that ends the process that runs it, by running it in another one first.
+
+    A process has one module of a name, so also refuse files that mean different ones by it.
+    """
+    meant: dict[str, Path] = {}
     for spec in specs(scenario):
-        path = Path(spec.rpartition(":")[0])
-        if path.is_file() and (how := _ending(path.resolve(), path.read_bytes())):
-            raise SimulatorError(f"plug-in {spec} {how} while it was being loaded")
+        if not (path := Path(spec.rpartition(":")[0])).is_file():
+            continue
+        if isinstance(tried := _tried(path.resolve(), path.read_bytes()), str):
+            raise SimulatorError(f"plug-in {spec} {tried} while it was being loaded")
+        for name, file in tried.items():
+            if not _are_alike(other := meant.setdefault(name, file), file):
+                raise InputError(
+                    f"plug-in {spec} imports {name} from {file}, and another plug-in from {other}. "
+                    "Rename one of those, or give the plug-ins to a sweep as its variants"
+                )
+
+
+def _are_alike(one: Path, other: Path) -> bool:
+    """Two copies of a module are, unless they may look around their own places."""
+    text = one.read_bytes()
+    return one.samefile(other) or (text == other.read_bytes() and b"__file__" not in text)
 
 
 def load(spec: str, base_class: type[T]) -> type[T]:
@@ -84,7 +127,7 @@ class _Turns:
 
     def forget(self) -> None:
         _run.cache_clear()
-        _ending.cache_clear()
+        _tried.cache_clear()
         imports.changes.close()
         self.key = None
 
@@ -123,7 +166,8 @@ def failure(spec: str, exception: BaseException) -> SimulatorError:
 
 
 @cache
-def _ending(path: Path, source: bytes) -> str | None:
+def _tried(path: Path, source: bytes) -> dict[str, Path] | str:
+    """The local modules that a file imports when it is run alone, or else how that ended."""
     reader, writer = os.pipe()
     parent = os.getpid()
     with workers.forking():
@@ -133,9 +177,12 @@ def _ending(path: Path, source: bytes) -> str | None:
             workers.adopt(parent)
             for stream in (1, 2):  # the real run will print all that again
                 os.dup2(os.open(os.devnull, os.O_WRONLY), stream)
+            found = {}
             with suppress(Exception):
                 _run(path, source)
-            os.write(writer, b"!")
+                found = imports.local_imports(path)
+            with open(writer, "w") as pipe:
+                print(json.dumps(found, default=str), file=pipe)
         except SystemExit as error:
             os._exit(error.code if isinstance(error.code, int) else int(error.code is not None))
         finally:
@@ -144,19 +191,28 @@ def _ending(path: Path, source: bytes) -> str | None:
     try:
         if not select.select([reader], [], [], START_S)[0]:
             return f"did not return in {START_S:.0f} s"
-        survived = os.read(reader, 1)
+        with open(reader, closefd=False) as pipe:
+            told = pipe.readline()
     finally:
         os.close(reader)
         status = None
         with suppress(ProcessLookupError, ChildProcessError):  # where SIGCHLD is ignored
             os.kill(child, signal.SIGKILL)
             status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
-    return None if survived else workers.ending(status)
+    if not told:
+        return workers.ending(status)
+    return {name: Path(file) for name, file in json.loads(told).items()}
 
 
 @cache
 def _run(path: Path, source: bytes) -> dict[str, Any]:
     """Runs a file once for a run or a sweep, as a module in which annotations can be looked up."""
+    for one in to_take:
+        from gridsieve import classes
+
+        sys.path += [folder for folder in one.folders if folder not in sys.path]
+        classes.take(one.sent)
+    to_take.clear()
     module = ModuleType(f"{_MODULE}_{hashlib.sha256(bytes(path)).hexdigest()[:8]}")
     module.__file__ = str(path)
     before, folders = set(sys.modules), set(sys.path)

@@ -1,6 +1,7 @@
 """What a plug-in's run can use of the user's own modules, as far as their source shows."""
 
 import ast
+import re
 import sys
 from collections.abc import Hashable, Iterable, Iterator
 from itertools import starmap
@@ -38,11 +39,11 @@ class Reach:
         run = (one for one in statements.items() if one[0] not in waiting)
         self.imported = set[str]().union(*starmap(named, run))
         self._uncalled = {function.name for function in waiting}
-        uncalled = (_last_name(node) for function in waiting for node in ast.walk(function))
+        uncalled = (name for function in waiting for name in _names_in(function))
         self._all = self._names.union(uncalled, others)
 
     def _take(self, node: ast.AST) -> None:
-        self._names.update(map(_last_name, ast.walk(node)))
+        self._names.update(_names_in(node))
         self._functions += [one for one in ast.walk(node) if type(one) is ast.FunctionDef]
 
     def may_use(self, name: str) -> bool:
@@ -59,6 +60,23 @@ class Reach:
     def setters(self) -> list[set[Hashable]]:
         """What each function that it can call assigns beyond its own variables."""
         return [set(_assigned(function)) - {None} for function in self._functions]
+
+
+def words_in(file: Path) -> set[str]:
+    """The names in a file, and the words in its strings."""
+    names = (name for name in _names_in(parsed(file)) if isinstance(name, str))
+    return set(re.findall(r"\w+", " ".join(names)))
+
+
+def _names_in(node: ast.AST) -> Iterator[Hashable]:
+    """A ``getattr`` of a name that is written out looks nothing else up."""
+    skipped = set()
+    for one in ast.walk(node):  # it comes to a call before its parts
+        match one:
+            case ast.Call(ast.Name("getattr") as function, [_, ast.Constant(str()), *_]):
+                skipped.add(function)
+        if one not in skipped:
+            yield _last_name(one)
 
 
 def _uses(node: ast.AST) -> Iterator[ast.AST]:

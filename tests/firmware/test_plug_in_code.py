@@ -329,3 +329,38 @@ def test_a_library_keeps_the_folder_that_it_put_on_the_path(script, tmp_path, ow
     (tmp_path / "detector.py").write_text(f"import kit; {own}{late}")
     body = "sys.path.append('site-packages'); print([used('detector.py:Mine') for _ in 'ab'])"
     assert script(body) == "[[7.0], [7.0]]"
+
+
+HERE = "import os, sys; sys.path.insert(0, os.path.dirname(__file__))"
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_file_gets_the_callers_module_on_both_engines(script, tmp_path, engine):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0\ndef more(): return 3.0")
+    uses = DETECTOR.replace("* LIMIT", "* LIMIT * more()")
+    (tmp_path / "detector.py").write_text(f"{uses}from tuning import LIMIT, more")
+    body = """
+        import tuning
+        tuning.LIMIT = 7.0
+        edit("tuning.py", "3.0", "50.0")
+        print(used("detector.py:Mine"))
+    """
+    assert script(body, engine=engine) == "[21.0]"
+
+
+@pytest.mark.parametrize("other, refused", [("LIMIT = 3.0", True), ("LIMIT = 2.0", False)])
+def test_two_plug_ins_of_a_run_do_not_get_one_anothers_module(script, tmp_path, other, refused):
+    for name, text in (("old", "LIMIT = 2.0"), ("new", other)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "model.py").write_text(text)
+        (tmp_path / name / "detector.py").write_text(f"{HERE}{DETECTOR}from model import LIMIT")
+    body = """
+        islands = [{"controllers": 4, "name": name} for name in ("old", "new")]
+        islands = [one | {"policy": one["name"] + "/detector.py:Mine"} for one in islands]
+        try:
+            print(gridsieve.run(TABLES | {"island": islands}, engine="virtual").verdict.status)
+        except gridsieve.InputError as error:
+            print(error)
+    """
+    said = script(body)
+    assert "new/model.py, and another plug-in from" in said if refused else said == "held"

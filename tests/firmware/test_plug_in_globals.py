@@ -466,3 +466,56 @@ def test_the_members_of_a_cells_enum_keep_their_attributes(script):
     """
     cell = DETECTOR.replace("* LIMIT", "* Level.HIGH.limit")
     assert script(ELSEWHERE, level, cell, "print(elsewhere(Mine))") == "7"
+
+
+CACHES = """
+import ctypes, functools, types
+
+@functools.lru_cache
+def settings(name="", *, more=0):
+    return types.SimpleNamespace(limit=1)
+
+def remembering(first):
+    @functools.lru_cache(maxsize=None, typed=True)
+    def table(*given, **named):
+        return [first]
+    return table
+
+table = remembering(1)
+
+@functools.cache
+def library():
+    return ctypes.CDLL(None)
+"""
+
+
+@pytest.mark.parametrize("home", ["module", "cell"])
+@pytest.mark.parametrize(
+    "place",
+    [
+        "settings().limit",
+        "settings('a').limit",
+        "settings('a', more=2).limit",
+        "table(1, b=2.0)[0]",
+    ],
+)
+def test_what_a_cached_function_remembers_arrives(script, tmp_path, home, place):
+    text = CACHES + DETECTOR.replace("* LIMIT", f"* library().abs({place})")
+    (tmp_path / "detector.py").write_text(text)
+    source = "from detector import *" if home == "module" else text
+    body = f"library(); {place} = 7; print(elsewhere(Mine))"
+    assert script(ELSEWHERE, source, body) == "7"
+
+
+def test_a_cache_counts_as_it_was_when_a_scenario_was_built_or_a_sweep_began(script, tmp_path):
+    (tmp_path / "detector.py").write_text(CACHES + DETECTOR.replace("LIMIT)", "settings().limit)"))
+    body = """
+        from detector import *
+        settings().limit = 7
+        built, _ = gridsieve.build(TABLES, policy=Mine), swept(Mine, 1)
+        settings().limit = 8
+        run = gridsieve.run(built, engine="virtual")
+        print(run.table("scores")["value"].unique().to_pylist(), settings().limit, swept(Mine, 2))
+    """
+    said = script(SWEEP, body)
+    assert said.startswith("[7.0] 8") and "holds another sweep" in said

@@ -48,13 +48,10 @@ def test_a_sweep_does_not_resume_after_a_change_in_what_its_plug_in_imports(scri
     assert "holds another sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
 
 
-ONLY_BY_IMPORT = pytest.mark.xfail(strict=True, reason="only a second import could tell")
-
-
 @pytest.mark.parametrize(
     "change",
     [
-        pytest.param("", marks=ONLY_BY_IMPORT),
+        "",
         "tuning.LIMIT = 3.0",
         "edit('tuning.py', '2.0', '3.0')",
     ],
@@ -65,6 +62,47 @@ def test_a_sweep_knows_that_it_ran_the_callers_module_and_not_its_file(script, t
     assert script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 1))") == "0"
     resumed = script(SWEEP, "print(swept('detector.py:Mine', 2))")
     assert "holds another sweep" in resumed if change else resumed == "1"
+
+
+@pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0"])
+def test_a_sweep_that_began_with_the_file_resumes_with_a_module_that_is_the_same(
+    script, tmp_path, change
+):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    (tmp_path / "detector.py").write_text(f"{DETECTOR}from tuning import LIMIT")
+    assert script(SWEEP, "print(swept('detector.py:Mine', 1))") == "0"
+    resumed = script(SWEEP, "import tuning", change, "print(swept('detector.py:Mine', 2))")
+    assert "holds another sweep" in resumed if change else resumed == "1"
+
+
+@pytest.mark.parametrize("name", ['"LIMIT"', '"LIM" + "it".upper()'])
+def test_a_sweep_sees_a_change_that_getattr_finds(script, tmp_path, name):
+    (tmp_path / "tuning.py").write_text("LIMIT = 2.0")
+    looked_up = DETECTOR.replace("* LIMIT", f"* getattr(tuning, {name})")
+    (tmp_path / "detector.py").write_text(f"import tuning{looked_up}".replace("LIMIT = 1.0", ""))
+    body = "import tuning; tuning.LIMIT = {}; print(swept('detector.py:Mine', 1))"
+    assert script(SWEEP, body.format(3)) == "0"
+    assert "holds another sweep" in script(SWEEP, body.format(4))
+
+
+@pytest.mark.parametrize("changed", ["weights.txt", "lib/model.py"])
+def test_a_sweep_watches_what_lies_beside_its_plug_in(script, tmp_path, changed):
+    (tmp_path / "mine/lib").mkdir(parents=True)
+    late = """
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        import os, sys
+        sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
+        import model
+"""
+    (tmp_path / "mine/detector.py").write_text(DETECTOR + late)
+    for name in ("weights.txt", "lib/model.py"):
+        (tmp_path / "mine" / name).write_text("1")
+    options = "TABLES['control'] = {'options': {'weights': 'weights.txt'}}"
+    parts = SWEEP, options, "print(swept('mine/detector.py:Mine', 1))"
+    assert [script(*parts), script(*parts)] == ["0", "1"]
+    (tmp_path / "mine" / changed).write_text("22")
+    assert "holds another sweep" in script(*parts)
 
 
 @pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0"])
@@ -83,7 +121,6 @@ def test_a_sweep_does_not_import_the_callers_module_again(script, tmp_path):
     assert (tmp_path / "results.txt").read_text() == "kept\n"
 
 
-@ONLY_BY_IMPORT
 def test_a_sweep_resumes_beside_a_clock_reading_in_the_callers_module(script, tmp_path):
     (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")
     looked_up = DETECTOR.replace("* LIMIT", '* getattr(tuning, "LIMIT")')
@@ -189,7 +226,6 @@ def test_a_sweep_resumes_whatever_ids_and_addresses_its_class_has(script, helper
     assert [script(*parts, SWEEP, "print(swept(Mine, 1))") for _ in range(2)] == ["0", "1"]
 
 
-@pytest.mark.xfail(strict=True, reason="generated code holds the hash of a string")
 def test_a_sweep_resumes_beside_a_frozen_class_of_attrs(script, tmp_path, monkeypatch):
     frozen = "import attrs\n@attrs.frozen\nclass Settings:\n    limit: float = 1.0\n"
     source = frozen + DETECTOR.replace("* LIMIT", "* Settings().limit")

@@ -5,7 +5,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 from msgspec import structs
-from report_rigs import HIJACK, LIAR, copy, island, run
+from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
 import gridsieve
 from gridsieve import scenario as scenarios
@@ -164,6 +164,23 @@ def test_a_stopped_run_is_compared_in_the_islands_that_ran(tmp_path, shell):
     found = json.loads(shell("compare", "run", "--json", expect=3).stdout)
     assert {one["name"] for one in found["islands"]} == ran != set(names)
     assert any("that only one of them ran" in note for note in found["notes"])
+
+
+def test_rounds_that_one_run_lost_are_left_out(tmp_path):
+    heavy = {"at": 300, "do": "load", "island": "isle", "scale": 2.6}
+    tables = {"rounds": 400, "island": [island()], "event": [heavy]}
+    whole = gridsieve.run(tables, tmp_path / "whole", engine="virtual", report=False)
+    assert whole.verdict.harm.unsafe_rounds > 50 and whole.verdict.promises["safe"] == "broken"
+    lost = copy(whole, tmp_path)
+    for table in ("plant", "rounds"):
+        (file,) = manifest.table_files(lost / f"{table}.parquet")
+        edit_table(file, lambda rows: [r for r in rows if r["round"] < 250])
+    gone = [{"round": 250, "node": one, "kind": "lost"} for one in whole.scenario.islands[0].nodes]
+    edit_table(lost / "faults.parquet", lambda rows: gone)
+    manifest.write(lost)
+    found = gridsieve.compare(whole, lost, out=tmp_path / "out")
+    assert (found.added_unsafe_s, found.broken) == (0, [])
+    assert found.notes == ["Left out: 150 rounds of isle that a run lacks."]
 
 
 def test_time_outside_the_limits_says_that_it_is_a_sum(compared):

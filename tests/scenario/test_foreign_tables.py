@@ -32,6 +32,10 @@ def test_a_spreadsheets_error_in_any_language_is_no_comment(site, mark, more):
         ("10-kW array (W)", 'unit = "w"'),
         ("Roof (W facing) (kW)", 'unit = "kw"'),
         ("PV kW (% of peak)", "multiply = 0.01"),
+        ("Meter 2 kW (avg)", 'unit = "kw"'),
+        ("meter2_kw_mean", 'unit = "kw"'),
+        ("L1kW", 'unit = "kw"'),
+        ("power_w_avg", 'unit = "w"'),
         ("kilowatts", 'unit = "kw"'),
         ("Load (percent)", "multiply = 0.01"),
     ],
@@ -41,7 +45,9 @@ def test_a_unit_counts_however_a_heading_spells_it(site, heading, advice):
         site.day(table(f"time,{heading}", HOURS), columns={"shop": heading})
 
 
-@pytest.mark.parametrize("heading", ["W wing", "5 kW pump", "NorthWest"])
+@pytest.mark.parametrize(
+    "heading", ["W wing", "5 kW pump", "7.5kW pump", "Wing W load", "NorthWest"]
+)
 def test_a_name_states_no_unit(site, heading):
     text = table(f"time,{heading}", HOURS, [1, 2, 3, 4])
     assert site.day(text, columns={"shop": heading}) == [10, 20, 30, 40]
@@ -90,3 +96,30 @@ def test_a_switch_opens_no_line_by_its_position(site):
 def test_an_hour_of_the_year_is_an_hour(site):
     text = table("hour_of_year,shop", "0|1|2|3")
     assert site.day(text, time="hour_of_year", **KW) == [10, 50, 30, 5]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [["1.200", "2.500,0"], pd.Categorical(["1.200", "2.500"]), [1200.0, 2500.0]],
+    ids=["text", "categories", "numbers"],
+)
+def test_a_decimal_mark_is_that_of_parquets_text(site, tmp_path, cells):
+    pd.DataFrame({"time": ["00:00", "01:00"], "shop": cells}).to_parquet(tmp_path / "p.parquet")
+    built = site.build({}, {"file": "p.parquet", "unit": "w", "decimal": ","})
+    assert drawn(built) == [1.2, 2.5, 2.5, 2.5]
+
+
+def test_and_not_of_its_numbers(site, tmp_path):
+    LINES.assign(ohm=[0.125, 1.125, 0.3]).to_parquet(tmp_path / "line.parquet")
+    assert ohms(site.build({}, lines={"file": "line.parquet", "decimal": ","})) == [
+        0.125,
+        1.125,
+        0.3,
+    ]
+
+
+@pytest.mark.parametrize("name, keys", [("time", {}), (None, {"time": ""})])
+def test_an_evenly_spaced_index_is_read_from_parquet(site, tmp_path, name, keys):
+    times = pd.RangeIndex(0, 4 * 3600, 3600, name=name)
+    pd.DataFrame({"shop": [10, 50, 30, 5]}, times).to_parquet(tmp_path / "p.parquet")
+    assert drawn(site.build({}, KW | {"file": "p.parquet"} | keys)) == [10, 50, 30, 5]

@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from test_misread_tables import BOTH, BUSES, DAY, HOURS, KW, Site, drawn, ohms, table
 
+from gridsieve import scenario
 from gridsieve.errors import InputError
 from gridsieve.scenario import resolve
 from gridsieve.scenario.place import Place
@@ -261,3 +262,12 @@ def test_nor_does_one_that_is_injected(site, profiles):
     event = resolve.injected(wanted, built, 100, Place("inject"))
     built = resolve.extended(built, event)
     assert (drawn(built, "mill"), drawn(built)) == ([-8] * 4, [10, 15, 15, 15])
+
+
+def test_a_shortened_scenario_means_the_same_when_it_is_read_again(site):
+    files = {"buses.csv": BOTH, "p.csv": "time,mill\n00:00,2"}
+    events = [{"at": 100, "do": "load", "island": "shops", "scale": 2}]
+    whole = site.build(files, KW | {"drives": "load", "at": 399}, events=events)
+    short = scenario.from_dict(scenario.to_dict(whole), rounds=390)
+    again = scenario.from_dict(scenario.to_dict(short))
+    assert again == short and drawn(again, "mill") == [-4] * 4

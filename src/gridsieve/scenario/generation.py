@@ -43,15 +43,50 @@ def spare(islands: list[Island], all_series: list[Series], events: list[Event]) 
     """
     buses = _buses(islands)
     spared = _driven(all_series, "factor") & _driven(all_series, "load_kw")
-    spared = {node for node in spared if _is_bare(buses[node])}
-    for series in (one for one in all_series if one.drives == "load_kw"):
-        if not spared.isdisjoint(series.nodes) and max(array("d", series.values)) > 0:
-            spared.difference_update(series.nodes)
+    spared = {node for node in spared - _concerned(buses, all_series) if _is_bare(buses[node])}
+    loads = [one for one in all_series if one.drives == "load_kw" and spared & {*one.nodes}]
+    spared &= _driven([one for one in loads if min(array("d", one.values)) < 0], "load_kw")
+    spared -= _driven([one for one in loads if max(array("d", one.values)) > 0], "load_kw")
     for event in (one for one in events if one.scale is not None and spared & {*one.nodes}):
         if spared.issuperset(event.nodes):
             cause = "has no starting load for a load event to scale; use its load_factor"
             raise InputError(f"{event.nodes[0]} {cause}")
         event.nodes = [node for node in event.nodes if node not in spared]
+
+
+def _concerned(buses: dict[str, Bus], all_series: list[Series]) -> set[str]:
+    """The buses that have a generation of their own."""
+    return _driven(all_series, "generation_kw") | {n for n, b in buses.items() if b.generation_kw}
+
+
+def _apart(buses: dict[str, Bus], all_series: list[Series], drawing: set[str]) -> set[str]:
+    generating, concerned = _driven(all_series, "generation_kw"), _concerned(buses, all_series)
+    apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
+    # An event's multiple of a starting value of 0 would erase what the profile generates.
+    apart |= {node for node in generating if _is_bare(buses[node])} - _driven(all_series, "factor")
+    for series in all_series:
+        if series.drives in ("scale", "load_kw"):
+            draws = series.drives == "load_kw" and max(array("d", series.values)) > 0
+            apart |= (concerned if draws else generating).intersection(series.nodes)
+    return apart
+
+
+def reminders(islands: list[Island], all_series: list[Series]) -> list[Series]:
+    """A series for each settled bus whose load comes only after the run's end.
+
+    It changes nothing, but keeps the generation apart when the scenario is read again.
+    """
+    buses = _buses(islands)
+    apart = _apart(buses, all_series, _driven(all_series, "load_kw"))
+    return [
+        Series(
+            drives="load_kw",
+            nodes=[node],
+            rounds=array("i", [0]).tobytes(),
+            values=array("d", [buses[node].load_kw]).tobytes(),
+        )
+        for node in sorted(_concerned(buses, all_series) - apart)
+    ]
 
 
 def settle(
@@ -62,16 +97,9 @@ def settle(
     A profile gives a load to the buses in `drawing`, whatever the series hold of it.
     """
     generating, buses = _driven(all_series, "generation_kw"), _buses(islands)
-    concerned = generating | {node for node, bus in buses.items() if bus.generation_kw}
-    if not concerned:
+    if not _concerned(buses, all_series):
         return islands, all_series
-    apart = {node for node in concerned if has_load(buses[node]) or node in drawing}
-    # An event's multiple of a starting value of 0 would erase what the profile generates.
-    apart |= {node for node in generating if _is_bare(buses[node])} - _driven(all_series, "factor")
-    for series in all_series:
-        if series.drives in ("scale", "load_kw"):
-            draws = series.drives == "load_kw" and max(array("d", series.values)) > 0
-            apart |= (concerned if draws else generating).intersection(series.nodes)
+    apart = _apart(buses, all_series, drawing)
 
     def settled(island: Island, bus: Bus) -> Bus:
         node = f"{island.name}/{bus.name}"

@@ -18,10 +18,13 @@ _SYMBOLS = {
     r"\bmega ?watts?\b": "mw",
     r"\bwatts?\b": "w",
     r"\bamp(ere)?s\b": "(a)",
+    r"(?<=\d)([km]) ?(wh?|va)\b": r" \1\2",
+    r"\bw(?=\W+(avg|average|mean|median|min|max|sum|total|net|dc)\b)|(?<=power )w\b": "(w)",
+    r"^[\d.,]+[ -]+[km](wh?|va) ": "",  # a rating, as in "5 kW pump"
 }
-# A lone letter may be part of a name, and after a number a unit is a rating, as in "5 kW pump".
+# A lone letter may be part of a name.
 _STATED_UNIT = re.compile(
-    r"%|\b([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)|(?<=[(\[])w\b|(?<!\d )\b[km](wh?|va)\b"
+    r"%|\b([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)|(?<=[(\[])w\b|\b[km](wh?|va)\b"
 )
 # What loggers write for a reading that they missed.
 _GAP_MARKS = (-99, -99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -999999, -32768)

@@ -121,12 +121,14 @@ def resolve(
         )
         driven, drawing = driven + read, drawing | loaded
     settled, driven = generation.settle(list(built.values()), driven, drawing)
-    generation.spare(settled, driven, listed)
+    generation.spare(settled, driven, fitting)
     if shortened := sum(series.changes_from(one, document.rounds) for one in driven):
         notify(f"dropped the changes of {shortened} profile columns after {document.rounds} rounds")
         if document.expect:
             document.expect.dropped_events += shortened
     driven = series.read(driven, built, document.rounds, base, place / "profile")
+    driven += generation.reminders(settled, driven)
+    generation.spare(settled, driven, fitting)  # as a second reading of what is left would
     scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
     # A run's own file names the policy that it was run with, beside the options that it came with.
     outside = "control.policy" in changes or (base / "run.json").is_file()

@@ -127,6 +127,10 @@ class Table:
     def column(self, heading: str) -> int:
         """The column with this heading. A heading may be written without its styling."""
         found = find(heading, self.headings)
+        if not found and not heading and self._range is not None:  # it counts only if it is named
+            self.headings.append("")
+            self._columns = [*self._columns, pa.chunked_array([self._range], pa.int64())]
+            return len(self.headings) - 1
         if not found:
             raise self.place.unknown("column", heading, self.headings)
         if found[1:] and heading:
@@ -212,7 +216,8 @@ class Table:
             return None if text in BLANK else math.nan
         percent = unit == "%" and text.endswith(unit)
         text = text.removesuffix(unit).rstrip()
-        marks = [mark for mark in decimal_marks(text) if self._decimal in (None, mark)]
+        given = self._decimal if self._is_text(column) else "."
+        marks = [mark for mark in decimal_marks(text) if given in (None, mark)]
         if not marks:
             raise self.at(row, column).error(f"expected a number, got {shown(cell)}")
         mark = marks[0]
@@ -232,8 +237,8 @@ class Table:
     ) -> NDArray[np.float64]:
         """A whole column, with NaN where it is blank or unknown."""
         values, marks = self._columns[column], self._known_marks(quantities or (column,))
-        if self._row_word == "row" and not pa.types.is_temporal(values.type):
-            plain_numbers = values
+        if not self._is_text(column):
+            plain_numbers = None if pa.types.is_temporal(values.type) else values
         elif values.null_count or len(marks) != 1:
             plain_numbers = None
         elif marks == {"."}:
@@ -255,6 +260,10 @@ class Table:
 
     def has_numbers(self, column: int) -> bool:
         return any(map(is_number, self.texts(column)))
+
+    def _is_text(self, column: int) -> bool:
+        """Parquet's other types have no decimal mark of their own."""
+        return self._columns[column].type in (pa.string(), pa.large_string())
 
     def _known_marks(self, columns: tuple[int, ...]) -> set[str]:
         """The decimal marks that these columns are known to use."""
@@ -281,8 +290,12 @@ class Table:
         except (pa.ArrowException, OSError) as error:
             raise self.place.error(f"not a Parquet table: {error}") from None
         match table.schema.pandas_metadata:
-            case {"index_columns": [{"start": int(start), "stop": int(stop), "step": int(step)}]}:
-                self._range = range(start, stop, step or 1)[: table.num_rows]
+            case {"index_columns": [{"start": int(), "stop": int(), "step": int()} as index]}:
+                labels = range(index["start"], index["stop"], index["step"] or 1)
+                if len(labels[: table.num_rows + 1]) == table.num_rows:
+                    self._range = labels
+                    if index.get("name") not in (None, *table.column_names):
+                        table = table.add_column(0, str(index["name"]), [list(labels)])
         headings = without_index_name(table.column_names)
         order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
         self.headings, columns = [headings[at] for at in order], table.select(order).columns
@@ -290,6 +303,8 @@ class Table:
             field = table.field(order[at])
             if "pandas.period" in f"{field.type} {field.metadata}":  # as pandas is loaded or not
                 self.periods.add(at)
+            if pa.types.is_dictionary(values.type):
+                columns[at] = values.cast(values.type.value_type)
             if pa.types.is_duration(values.type):
                 counts = values.cast(pa.int64()).cast(pa.float64(), safe=False)
                 columns[at] = pc.divide(counts, _PER_SECOND[values.type.unit])

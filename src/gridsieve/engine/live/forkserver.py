@@ -71,6 +71,7 @@ class Plan(NamedTuple):
     """What the launcher hands to the fork servers."""
 
     scenarios: list[Scenario]  # one for each policy, without islands or events
+    modules: list[plugins.Held]
     children: list[Child]  # by worker number
     holds: list[Holds]  # of the first so many, which are the controllers
     seed: int
@@ -449,6 +450,7 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])  # it wakes, and stays to be seen
     with open(int(sys.argv[2]), "rb") as file:
         plan: Plan = pickle.load(file)
+    plugins.to_take += plan.modules
     for scenario in plan.scenarios:
         with suppress(Exception):  # to share what it imports; each worker reports its own failure
             plugins.policy(scenario)

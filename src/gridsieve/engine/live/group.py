@@ -94,6 +94,7 @@ class ProcessGroup:
             }
             plan = Plan(
                 scenarios=configs.policies(),
+                modules=list(part.modules),
                 children=children,
                 holds=holds,
                 seed=part.scenario.seed,

@@ -2,6 +2,7 @@
 
 import os
 import socket
+from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from hashlib import blake2b
@@ -52,6 +53,7 @@ class Part:
     wait_s: float = 60.0
     out: Path | None = None  # a guest's, if ``folder`` is not in it
     secret: bytes = field(default_factory=lambda: os.urandom(32), repr=False)
+    modules: Sequence[plugins.Held] = ()  # the caller's, as far as plug-ins import them
     rig_s: float = 0.0  # how long a rig takes for a round's requests, or to act on them
 
     def __post_init__(self) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from gridsieve import api, notebook
@@ -12,6 +13,7 @@ from gridsieve.errors import InputError, SimulatorError
 from gridsieve.grammar import counted
 from gridsieve.judge import hosts
 from gridsieve.judge.case import Case
+from gridsieve.judge.terms import Array
 from gridsieve.judge.verdict import PROMISES, Harm, Verdict
 from gridsieve.runfolder import folders, manifest
 from gridsieve.runfolder.archive import Archive, Dossier
@@ -151,23 +153,34 @@ def _lengths(runs: list[api.Run], pairs: list[tuple[Case, Case]]) -> list[str]:
     return notes
 
 
-def _broken(verdict: Verdict, ends: dict[str, int]) -> set[str]:
-    """Before each island's end."""
+def _gaps(ran: dict[str, Array]) -> list[str]:
+    lost = {name: int((~rounds).sum()) for name, rounds in ran.items() if not rounds.all()}
+    if not lost:
+        return []
+    name = max(lost, key=lost.__getitem__)
+    others = f", and some of {counted(len(lost) - 1, 'other island')}" * (len(lost) > 1)
+    return [f"Left out: {counted(lost[name], 'round')} of {name} that a run lacks{others}."]
+
+
+def _broken(verdict: Verdict, ran: dict[str, Array]) -> set[str]:
+    """In the rounds that both ran."""
     return {
         promise
         for promise, finding in verdict.findings.items()
-        if any(one.round < ends.get(one.island, 0) for one in finding.violations)
+        if any(
+            ran[one.island][one.round :][:1].any()
+            for one in finding.violations
+            if one.island in ran
+        )
     }
 
 
-def _unsafe_rounds(verdict: Verdict, ends: dict[str, int]) -> int:
-    """Before each island's end. Incidents may overlap."""
-    total, counted_to = 0, dict.fromkeys(ends, 0)
-    for one in (incident for incident in verdict.incidents if incident.island in ends):
-        start, until = max(one.round, counted_to[one.island]), min(one.until, ends[one.island])
-        total += max(until - start, 0)
-        counted_to[one.island] = max(start, until)
-    return total
+def _unsafe_rounds(verdict: Verdict, ran: dict[str, Array]) -> int:
+    """In the rounds that both ran. Incidents may overlap."""
+    unsafe = {name: np.zeros_like(rounds) for name, rounds in ran.items()}
+    for one in (incident for incident in verdict.incidents if incident.island in ran):
+        unsafe[one.island][one.round : one.until] = True
+    return sum(int((unsafe[name] & ran[name]).sum()) for name in ran)
 
 
 def _write(
@@ -176,11 +189,11 @@ def _write(
     archives = [Archive(run.folder) for run in runs]
     if not (pairs := shifts.paired(*runs)):
         raise InputError("no island ran in both runs")
-    ends = {one.island.name: min(one.rounds, other.rounds) for one, other in pairs}
-    measured = list(each(shifts.measure, pairs, workers))
+    found = list(each(shifts.measure, pairs, workers))
+    measured, ran = [island for island, _ in found], {one.name: rounds for one, rounds in found}
     order = sorted(range(len(measured)), key=lambda number: -measured[number].size)
-    broken = [_broken(run.verdict, ends) for run in runs]
-    unsafe = [_unsafe_rounds(run.verdict, ends) for run in runs]
+    broken = [_broken(run.verdict, ran) for run in runs]
+    unsafe = [_unsafe_rounds(run.verdict, ran) for run in runs]
     result = Comparison(
         page=str(folder / "compare.html"),
         runs=list(map(_summary, runs, titles, (archive.scenario for archive in archives))),
@@ -189,7 +202,7 @@ def _write(
         voltage=shifts.greatest(island.voltage for island in measured),
         current=shifts.greatest(island.current for island in measured),
         islands=[measured[number] for number in order],
-        notes=notes + _lengths(runs, pairs),
+        notes=notes + _lengths(runs, pairs) + _gaps(ran),
     )
     differing = [number for number in order if measured[number].size] or order
     drawn = differing[: page.fitting([pairs[number][0].island for number in differing])]

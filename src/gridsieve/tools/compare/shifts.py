@@ -49,8 +49,8 @@ def buses(island: Island) -> dict[str, int]:
     return {name: at for at, name in enumerate(island.points) if at not in meters}
 
 
-def measure(cases: tuple[Case, Case]) -> IslandShifts:
-    """Over the rounds that both ran."""
+def measure(cases: tuple[Case, Case]) -> tuple[IslandShifts, Array]:
+    """Over the rounds in which both ran the island's plant. With it comes a mask of those."""
     island = cases[0].island
     names, converters = list(buses(island)), slice(len(island.converters))
     columns = [list(buses(case.island).values()) for case in cases]
@@ -65,15 +65,17 @@ def measure(cases: tuple[Case, Case]) -> IslandShifts:
         per_unit = most / float(bases[0][bus])
         return Shift(node=names[bus], round=start + int(row), per_unit=per_unit, real=most)
 
-    voltages, currents = [Shift()], [Shift()]
+    voltages, currents, ran = [Shift()], [Shift()], []
     for one, other in zip(*map(_grid_rows, cases), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
+        ran.append((one.plant_present[both] & other.plant_present[both]).any(axis=1))
         honest = one.honest[both, converters] & other.honest[both, converters]
         levels = [one.bus_voltage[both, columns[0]], other.bus_voltage[both, columns[1]]]
         voltages.append(shift(levels, volts, one.start))
         shares = [each.share[both, converters] * honest for each in (one, other)]
         currents.append(shift(shares, amperes, one.start))
-    return IslandShifts(name=island.name, voltage=greatest(voltages), current=greatest(currents))
+    found = IslandShifts(name=island.name, voltage=greatest(voltages), current=greatest(currents))
+    return found, np.concatenate(ran)
 
 
 def _grid_rows(case: Case) -> Iterator[chunks.Chunk]:

@@ -62,7 +62,7 @@ class Twins(NamedTuple):
             return [stored, twin], [_LIVE, *[_PROGRAM] * bool(self.attacked.programs)]
         again = made(self.attacked, FOLDERS[0])
         if not live and not any(
-            island.size for island in each(shifts.measure, shifts.paired(stored, again), workers)
+            island.size for island, _ in each(shifts.measure, shifts.paired(stored, again), workers)
         ):
             shutil.rmtree(again.folder)
             return [stored, twin], []

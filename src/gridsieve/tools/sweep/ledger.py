@@ -49,16 +49,22 @@ class FinishedRuns:
 def open_ledger(folder: Path, identity: Identity) -> Iterator[FinishedRuns]:
     """Take a new folder, or one that the same sweep has worked in and no other process has open."""
     mark = folder / IDENTITY
-    text = as_json(identity).decode()
     resumed = mark.is_file()
-    if resumed and mark.read_bytes() != text.encode():
+    text = mark.read_bytes() if resumed else as_json(identity)
+    if not _is_resumed_by(text, identity):
         raise InputError(
             f"{folder}: this folder holds another sweep; the scenario, a plug-in, the options or "
             "gridsieve's own code differ. Name a new folder."
         )
-    with folders.claim(mark, text, shared=resumed), ExitStack() as files:
+    with folders.claim(mark, text.decode(), shared=resumed), ExitStack() as files:
         try:
             fcntl.flock(files.enter_context(mark.open("r+b")), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(f"{folder}: this sweep is still running in another process") from None
         yield FinishedRuns(folder / LEDGER, files)
+
+
+def _is_resumed_by(text: bytes, identity: Identity) -> bool:
+    with suppress(ValueError):
+        return identity.resumes(msgspec.json.decode(text, type=Identity))
+    return False

@@ -10,6 +10,7 @@ import uuid
 from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -43,13 +44,23 @@ class Cell(NamedTuple):
 
 
 class Identity(msgspec.Struct):
-    """``sweep.json``. Results may be taken over only by a sweep with the very same one."""
+    """``sweep.json``. Results may be taken over only by a sweep that `resumes` it."""
 
     format: int
     version: str
     vary: list[tuple[str, list[str]]]
     first_seed: int
     inputs_sha256: str
+    # Of what the modules hold that plug-ins import: those that the caller had imported, and all.
+    callers_sha256: str = ""
+    modules_sha256: str = ""
+
+    def resumes(self, began: "Identity") -> bool:
+        """It does not matter who imported a module, if it holds the same."""
+        return self in (
+            msgspec.structs.replace(began, modules_sha256=self.modules_sha256),
+            msgspec.structs.replace(began, callers_sha256=self.callers_sha256),
+        )
 
 
 class SweepPlan:
@@ -79,29 +90,27 @@ class SweepPlan:
         self._programs: dict[str, str] = {}
         self._data: dict[str, str] = {}
         notes: list[str] = []
-        callers = imports.local_modules()
+        callers, states = imports.local_modules(), {}
         for variant in self.variants:
             scenario = self._first_that_runs(variant, seeds, notes.append)
-            self._data |= data_digests(scenario)
-            for file, digest in program_digests(scenario).items():
-                self._programs[file] = digest
+            data, programs = data_digests(scenario), program_digests(scenario)
+            self._data |= data
+            self._programs |= programs
+            for file, digest in (data | programs).items():
                 self._inputs.add(Path(file), digest)
             for file in plug_in_files(scenario):
                 if file not in self._plug_ins:
                     self._watch(file)
+            if forked and (own := tuple(plugins.files(scenario))) not in states:
+                states[own] = _held(imports.imported_by(own), own)
         # In `forked` workers, a module that the caller has imported runs as it is in memory.
-        files = (file for file in self._imports if not notebook.is_class_file(file))
+        files = [file for file in self._imports if not notebook.is_class_file(file)]
         imported = set[str]().union(*map(self._imports.__getitem__, files))
-        if held := {name: callers[name] for name in sorted(callers.keys() & imported)}:
-            from gridsieve import classes
-
-            if forked:
-                source = b" ".join(self._plug_ins.values()).decode(errors="replace")
-                self._inputs.mix(classes.held(held, source))
-            else:
-                notes.append(
-                    f"a cluster runs the files of {', '.join(held)}, not what Python holds"
-                )
+        held = {name: callers[name] for name in sorted(callers.keys() & imported)}
+        if held and not forked:
+            notes.append(f"a cluster runs the files of {', '.join(held)}, not what Python holds")
+        modules = hashlib.sha256("".join(states.values()).encode()).hexdigest()
+        in_memory = (_held(held, map(Path, files)), modules) if forked else ("", "")
         for note in dict.fromkeys(notes):
             notify(note)
         self._inputs.check()
@@ -109,7 +118,7 @@ class SweepPlan:
         first = self._first_seed
         self.seeds = range(first, first + seeds)
         spelled = [(key, _spell(values)) for key, values in self.vary.items()]
-        self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256)
+        self.identity = Identity(FORMAT, build(), spelled, first, self._inputs.sha256, *in_memory)
 
     def _watch(self, file: str) -> None:
         """A plug-in that has just been loaded, and the local modules that it imports."""
@@ -238,6 +247,12 @@ class _Inputs:
                     f"{path} changed during the sweep, so the runs would differ. If they write it "
                     "themselves, name it inside a longer word, as in --log=FILE"
                 )
+
+
+def _held(modules: dict[str, ModuleType], files: Iterable[Path]) -> str:
+    from gridsieve import classes
+
+    return classes.held(modules, files) if modules else ""
 
 
 def _version(path: Path) -> tuple[int, ...]:
