@@ -1,7 +1,13 @@
-# A sweep cannot resume if its class's module has a frozen class of attrs
+# A sweep could not resume beside a frozen class of attrs, a model of pydantic, or loguru's logger
 
-**Open.** Found by a model that tested the fixes, also at a099cb5. The unchanged sweep is refused as another one, and nothing is lost. It saw the same with loguru's `catch` and a script's pydantic model.
+**Open in part.** Found by a model that tested the fixes, also at a099cb5. The unchanged sweep was refused as another one, and nothing was lost.
 
-The likely cause is that attrs writes the hash of a string into the code of `__hash__`, which differs in each process and goes into the class's fingerprint. No mend was tried. A plug-in's file resumes.
+**Cause.** Each holds something that differs in every process, and went into the class's fingerprint. attrs writes the hash of a string into the code of `__hash__`.
+pydantic names a model by its id. loguru fills a dictionary in the order of a set.
 
-**Test.** The strict xfail `tests/firmware/test_plug_in_sweeps.py::test_a_sweep_resumes_beside_a_frozen_class_of_attrs`.
+**Fix.** The fingerprint leaves out that hash and that id. Both libraries then resumed.
+
+**What is open.** A dictionary whose order follows the hashes of strings, and so loguru's logger. Ignoring a dictionary's order would miss a change that can bear on a run.
+Taking the logger for its library's own would do so for every object that a package exports, settings included. A fixed `PYTHONHASHSEED`, or a plug-in's file, resumes.
+
+**Test.** In `tests/firmware/test_plug_in_sweeps.py`, `test_a_sweep_resumes_whatever_ids_and_addresses_its_class_has` and `test_a_sweep_resumes_whatever_strings_hash_to`, whose last case is a strict xfail.

@@ -181,12 +181,19 @@ class _Trial(_Copier):
 
 class _Canonical(_Copier):
     """Leaves out what differs between processes: a set's order, a TypeVar's id, which equal
-    strings are one object, the file and line of a notebook's cell, and the salt that attrs writes
-    into a ``__hash__``."""
+    strings are one object, the file and line of a notebook's cell, the salt that attrs writes into
+    a ``__hash__``, and a class's id in a string, as pydantic has."""
+
+    def __init__(self, file: object) -> None:
+        self._classes: dict[str, type] = {}  # that it has met, by id
+        super().__init__(file)
 
     def persistent_id(self, value: object) -> object:
         if type(value) is str:
-            return value.encode(errors="surrogatepass")
+            start, _, end = value.rpartition(":")
+            return (start if end in self._classes else value).encode(errors="surrogatepass")
+        if isinstance(value, type):
+            self._classes[str(id(value))] = value
         if isinstance(value, set | frozenset):
             return sorted(value, key=_described)
         if isinstance(value, TypeVar):

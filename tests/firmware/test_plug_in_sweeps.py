@@ -218,17 +218,33 @@ def test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name(script, tmp_pat
         "class Helper(typing.Generic[typing.TypeVar('T')]): pass",
         "class Helper:\n    def __init__(self, x=0): self.x = x\n"
         "ALL = [Helper(x) for x in random.sample(range(50), 50)]; Helper.ALL = set(ALL); del ALL",
+        "class Helper: pass\nHelper.ref = f'Helper:{id(Helper)}'",
     ],
-    ids=["TypeVar", "set"],
+    ids=["TypeVar", "set", "id"],
 )
 def test_a_sweep_resumes_whatever_ids_and_addresses_its_class_has(script, helper):
     parts = "import random, typing", helper, DETECTOR.replace("* LIMIT", "* bool(Helper())")
     assert [script(*parts, SWEEP, "print(swept(Mine, 1))") for _ in range(2)] == ["0", "1"]
 
 
-def test_a_sweep_resumes_beside_a_frozen_class_of_attrs(script, tmp_path, monkeypatch):
-    frozen = "import attrs\n@attrs.frozen\nclass Settings:\n    limit: float = 1.0\n"
-    source = frozen + DETECTOR.replace("* LIMIT", "* Settings().limit")
+BY_HASH = pytest.mark.xfail(strict=True, reason="the order of a dictionary may bear on a run")
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        pytest.param(
+            "import attrs\n@attrs.frozen\nclass Settings:\n    limit: float = 1.0", id="attrs"
+        ),
+        pytest.param(
+            "class Settings:\n    limit, theme = 1.0, dict.fromkeys(set('abcdefgh'))",
+            id="dictionary",
+            marks=BY_HASH,
+        ),
+    ],
+)
+def test_a_sweep_resumes_whatever_strings_hash_to(script, tmp_path, monkeypatch, settings):
+    source = settings + DETECTOR.replace("* LIMIT", "* Settings().limit")
     (tmp_path / "detector.py").write_text(source)
     reused = []
     for seed in "12":

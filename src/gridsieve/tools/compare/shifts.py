@@ -68,7 +68,7 @@ def measure(cases: tuple[Case, Case]) -> tuple[IslandShifts, Array]:
     voltages, currents, ran = [Shift()], [Shift()], []
     for one, other in zip(*map(_grid_rows, cases), strict=False):
         both = slice(one.start - one.first, min(one.stop, other.stop) - one.first)
-        ran.append((one.plant_present[both] & other.plant_present[both]).any(axis=1))
+        ran.append(one.plant_present[both].any(axis=1) & other.plant_present[both].any(axis=1))
         honest = one.honest[both, converters] & other.honest[both, converters]
         levels = [one.bus_voltage[both, columns[0]], other.bus_voltage[both, columns[1]]]
         voltages.append(shift(levels, volts, one.start))
