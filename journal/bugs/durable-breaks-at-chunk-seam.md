@@ -4,4 +4,4 @@ A model that tested the verdict found it: the same store held in a run of 1,024 
 
 It now carries that set from chunk to chunk, and empties it at each commit. The set is no wider than before.
 
-The test is `test_a_write_may_be_out_for_longer_than_a_chunk_remembers`.
+The test is `test_such_a_write_breaks_no_promise`.

@@ -33,8 +33,10 @@ def durable(isle: Island) -> Iterator[str]:
 
 
 def reinstated(isle: Island, j: int, start: int, stop: int) -> bool:
+    """An order's row has the round in which the last node had it. Others obey when it is due."""
     return any(
-        event["i"] == j and start <= event["round"] <= stop for event in isle.of("reinstate")
+        event["i"] == j and start <= event["round"] and event["spec"]["at"] <= stop
+        for event in isle.of("reinstate")
     )
 
 

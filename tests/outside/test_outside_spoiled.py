@@ -152,3 +152,14 @@ def test_rows_that_outlive_their_verdicts_are_left_out_only_under_a_lost_fault(s
     reseal(folder)
     (folder / "summary.json").write_text(shell("verify", folder, "--json").stdout)
     assert check(folder) == []
+
+
+def test_an_order_that_reached_some_nodes_late_lost_no_isolation(shell):
+    with running(shell, "every-kind", *VIRTUAL) as run:
+        assert run.wrong() == []
+    rewrite(
+        run.path,
+        "events",
+        lambda rows: rows.assign(round=rows["round"] + 20 * (rows.do == "reinstate")),
+    )
+    assert [text for text in check(run.path) if "lost its isolation" in text] == []
