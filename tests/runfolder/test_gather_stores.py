@@ -252,3 +252,9 @@ def test_a_dead_host_that_offers_its_disk_has_not_restarted(tmp_path):
     )
     kinds = {row[4] for row in rows(tmp_path / "own", "faults")}
     assert (kinds & {"lost", "restart"}, info.hosts[1]["lost"]) == ({"lost"}, True)
+
+
+def test_the_stores_of_a_host_that_left_before_the_end_are_not_final(tmp_path):
+    """It may have rejoined since, in a log that is not here."""
+    info = gathered(tmp_path, host(0) + host(1, range(50), end="interrupted"))
+    assert [(one["final"], one["lost"]) for one in info.hosts] == [(True, False), (False, False)]

@@ -181,6 +181,8 @@ class History:
         lives = list(self.incarnations.values())
         latest = {own.host: own for own in self._latest()}
         ended = {host for host, own in latest.items() if own.end and own.is_a_start}
+        # One that left earlier may have rejoined, in a log that is not here.
+        final = {host for host in self._final if latest[host].rounds >= self.rounds}
         hosts = range(len(scenario.islands if virtual else start.hosts))
         reached = [latest[host].rounds if host in latest else 0 for host in hosts]
         rounds = self.rounds
@@ -216,7 +218,7 @@ class History:
             unlisted_round=min(self._unlisted_rounds, default=None),
             hosts=[
                 msgspec.structs.asdict(host)
-                | {"lost": at not in ended, "final": at in self._final}
+                | {"lost": at not in ended, "final": at in final}
                 | ({"ran_until": self._overruns[at]} if at in self._overruns else {})
                 for at, host in enumerate(start.hosts)
             ],

@@ -1,0 +1,7 @@
+# `explain` cried tampering if a host had left and rejoined, and only its first log was there
+
+A model that tested the operator's tools found it. The store of round 80 was said to lack an isolation of round 502.
+
+The stores that a host logged as it left counted as final. Now only those of the run's last round do, and others are compared as of their own round.
+
+The test is `test_the_stores_of_a_host_that_left_before_the_end_are_not_final`. It costs nothing.
