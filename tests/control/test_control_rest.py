@@ -342,6 +342,19 @@ def test_inside_wide_limits_no_converter_overloads_itself_for_those_that_hold():
     assert trial.promises["safe"] == "held"
 
 
+@pytest.mark.xfail(strict=True, reason="the rest may not rise while a large converter is missing")
+def test_a_shared_sag_ends_although_a_large_converter_rejoins_slowly():
+    slow = event(250, "disk", "d", until=262, fault="slow", delay_ms=700)
+    events = event(233, "trip", "c"), event(246, "reinstate", "d"), slow
+    loads = {"a": 9.5, "b": 8.2, "c": 30.2, "d": 21.2}
+    lines = [*chain("abcda", 0.05), *chain(["a", "hub", "c"], 0.05)]
+    tables = written(loads, lines, *events, plain=[("hub", 8)], links=combinations("abcdm", 2))
+    tables["island"][0]["meters"] = [{"name": "m", "bus": "hub"}]
+    for bus, kw in zip(tables["island"][0]["buses"], (20, 20, 80, 40), strict=False):
+        bus["rating_kw"] = kw
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
 @pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 1.5), (0.12, 20)])
 def test_one_step_of_fixed_power_to_nearly_full_load(droop, lag_ms):
     step = event(230, "load", "abcdef", scale=3.76)
