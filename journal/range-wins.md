@@ -39,4 +39,4 @@ A node leans toward nominal only if no healthy majority contradicts that, so it 
 They stood for one. A silent node is outside the piece, or as many links away as its silence is long, and the way there leads through nearer members.
 
 On chains with links 5 rounds late at 20% loss, a reading took 7 rounds a link on average, and the slowest in a hundred 15 to 30 more. One that takes over 130 is dropped, so in an island of over 30 any missing node may be healthy and far.
-That parted the voltage estimates in 1 of 1,200 runs, with 20 of 64 nodes missing (seed 56000450).
+That [parted the estimates of a split island](bugs/a-split-island-took-the-missing-for-far.md), so it now holds only where nearer readings come late too.

@@ -6,7 +6,7 @@ A model that reviewed the controller found it, with links 5 rounds late at 19% l
 A missing node now counts toward a majority [for as long as it could be that far away](../range-wins.md#missing-readings). Voltage estimates may then part.
 The test is `test_a_majority_that_is_over_130_rounds_away_keeps_the_voltage_in_range`.
 
-Three earlier rules went by how late other readings came. One slow link, or a liar that signs late, set off the first two. The third asked for nodes at every lesser delay, which liars could in principle hide by relaying only those.
+Three earlier rules went by how late other readings came. One slow link, or a liar that signs late, set off the first two. The third asked for nodes at every lesser delay, which liars could in principle hide by relaying only those. [So they can now](a-split-island-took-the-missing-for-far.md).
 
 I ran a heartbeat of 50 rounds in place of 80, on chains with links 5 rounds late at 20% loss. At one end, a mean of 1.3 nodes of 17 were missing where 2.0 were, and 48 of 64 where 49 were.
 It cannot bring a reading that takes longer than its life, and it broke one kept case, so I did not keep it.

@@ -106,21 +106,24 @@ def test_neighbors_that_say_the_same_at_one_time_vouch_for_it(site):
 
 
 @pytest.mark.parametrize(
-    ("size", "silent_rounds", "last_delay", "fewest"),
+    ("size", "silent_rounds", "last_delay", "slowest", "fewest"),
     [
-        (17, 0, 0, 5),  # the four may be its neighbors
-        (17, 60, 0, 5),  # or the last four along a chain
-        (17, 70, 0, 7),
-        (17, 90, 0, 9),
-        (17, 60, 100, 9),  # none of the nearest nine is so slow
-        (33, 1000, 0, 15),  # but beyond 15 links a reading may never come in time
+        (17, 0, 0, 0, 5),  # the four may be its neighbors
+        (17, 60, 0, 0, 5),  # or the last four along a chain
+        (17, 70, 0, 0, 7),
+        (17, 90, 0, 0, 9),
+        (17, 60, 100, 0, 9),  # none of the nearest nine is so slow
+        (33, 1000, 0, 100, 15),  # but beyond 15 links a reading may never come in time
+        (33, 1000, 0, 10, 17),  # if nearer ones come late too
     ],
 )
-def test_a_majority_can_lack_only_nodes_that_are_far(size, silent_rounds, last_delay, fewest):
+def test_a_majority_can_lack_only_nodes_that_are_far(
+    size, silent_rounds, last_delay, slowest, fewest
+):
     links = " ".join(NAMES[k] + NAMES[k + 1] for k in range(size - 1))
     board, round = Board(Rig(size, links)["a"].site), params.HEARTBEAT_ROUNDS + silent_rounds
     for node in range(size - 4):
-        board.post(node, round, 1.0, 0.5, 0, 1.0, 0.5)
+        board.post(node, round, 1.0, 0.5, 0, 1.0, 0.5, slowest)
     for entry in board.entries[-4:]:
         entry.delay = last_delay
     assert fewest_healthy(board.entries, round, 0) == fewest
