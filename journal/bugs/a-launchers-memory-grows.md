@@ -19,3 +19,5 @@ Those 5 MB are no leak. The same 48 controllers were run through 40 kills in 7 m
 | host 2, the backup | 114.6 | 116.4 | 116.5 | 118.5 | 118.7 | 117.1 |
 
 Both went up and down by 2 to 3 MB between kills, and neither passed 122. Threads and descriptors did not grow after the first kill.
+
+`test_a_launcher_does_not_grow_with_the_failures_of_another_host` holds threads, descriptors and memory to that over eight failures of a small run.

@@ -6,6 +6,8 @@ import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import psutil
 import pytest
 from live_rigs import ENDLESS, NAMES, scenario, stop_alone, wait_for
 from machine_share import free_port
@@ -390,3 +392,25 @@ def test_the_parts_that_host_0_starts_get_every_value_that_toml_has(start, write
     control = '[control]\npolicy = "chatty.py:Chatty"\n'
     write(scenario(60) + control + "options = { limit = inf, since = 2026-01-01 }")
     start("out", "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread").ends(0)
+
+
+def test_a_launcher_does_not_grow_with_the_failures_of_another_host(three, part):
+    first, second, third = three(0, "")
+    launchers = [psutil.Process(command.process.pid) for command in (first, third)]
+
+    def sizes():
+        """Threads, descriptors and its own MB."""
+        memories = [(one, one.memory_info()) for one in launchers]
+        return np.array(
+            [(one.num_threads(), one.num_fds(), (m.rss - m.shared) >> 20) for one, m in memories]
+        )
+
+    for failure in range(8):
+        died = second.kill(first)
+        shutil.rmtree(second.out)
+        second = part(1, 3, *PACE)
+        wait_for(lambda: logged(second, 1) and logged(second, 0) > died)  # noqa: B023
+        if failure == 1:
+            before = sizes()
+    # Less than one of each for each failure. A connection may still be on its way out.
+    wait_for(lambda: (sizes() - before < 6).all(), 20)
