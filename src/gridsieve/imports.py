@@ -120,20 +120,20 @@ def local_imports(file: Path) -> dict[str, Path]:
     around: list[str] = []
     while waiting:
         path, package = waiting.pop()
-        around += _folders_around(path)
-        for name in named(parsed(path), package):
+        around += _folders_around(path, tree := parsed(path))
+        for name in named(tree, package):
             if name not in found and (spec := _find(name, around)) and is_local(name, spec.origin):
                 found[name] = Path(str(spec.origin))
                 waiting.append((found[name], spec.parent))
     return dict(sorted(found.items()))
 
 
-def _folders_around(file: Path) -> list[str]:
+def _folders_around(file: Path, tree: ast.Module) -> list[str]:
     """Its own and the one above, and those in either that it names, if it edits the path."""
-    text = file.read_bytes() if file.suffix == ".py" and os.access(file, os.R_OK) else b""
-    if not _EDITS_PATH.search(text):
+    if not tree.body or not _EDITS_PATH.search(file.read_bytes()):
         return []
-    words = ["", *sorted(set(re.findall(r"[\w-]+", text.decode(errors="replace"))))]
+    texts = (str(node.value) for node in ast.walk(tree) if isinstance(node, ast.Constant))
+    words = ["", *sorted(set(re.findall(r"[\w-]+", " ".join(texts))))]
     near = (os.path.join(one, word) for one in file.absolute().parents[:2] for word in words)
     return list(filter(os.path.isdir, near))
 
