@@ -15,6 +15,8 @@ I considered three other proofs:
 | A break with the sender's last message | It is lost with one datagram, and would isolate a `spoof` at its end. |
 | A checksum that covers the round | The attacker holds the key. It would pass the test only because the attack did not know of the field. |
 
+In 500 directed replays beside a node with no other neighbor, 89 broke `caught` at a05139e. Now 19 do, all among those 89, and 17 of them have sensors with steps or no noise.
+
 A node with no other neighbor that missed the start has only the sender's gate to go by. I tried that, and it fails where the estimates move by less than the gate's step of 1/4096.
 The xfail is `test_a_node_with_no_other_neighbor_isolates_a_replay_that_began_unheard_at_rest`.
 

@@ -132,3 +132,10 @@ def test_messages_that_waited_through_a_long_pause_are_not_held_against_the_newe
     pause = {"at": 200, "until": 550, "do": "pause", "nodes": ["i/m"]}
     step = {"at": 540, "do": "load", "island": "i", "scale": 2.5}
     assert metered(pause, step, rounds=620).false_alarms == 0
+
+
+@miss("the sag takes the meter's voltage back toward where it was, and its count begins anew")
+def test_a_small_bias_of_a_meter_is_marked_in_time_although_a_load_steps_just_after():
+    step = {"at": 122, "do": "load", "nodes": ["i/a"], "scale": 1.5}
+    trial = metered(broken("m", "bias", 0.021, at=109), step, ohm=0.15, seed=153, rounds=309)
+    assert trial.promises["caught"] == "held"
