@@ -2,7 +2,7 @@
 
 import pandas as pd
 import pytest
-from test_misread_tables import BOTH, HOURS, KW, Site, drawn, ohms, table
+from test_misread_tables import BOTH, DAY, HOURS, KW, Site, drawn, ohms, table
 
 from gridsieve import scenario
 from gridsieve.errors import InputError
@@ -123,3 +123,48 @@ def test_an_evenly_spaced_index_is_read_from_parquet(site, tmp_path, name, keys)
     times = pd.RangeIndex(0, 4 * 3600, 3600, name=name)
     pd.DataFrame({"shop": [10, 50, 30, 5]}, times).to_parquet(tmp_path / "p.parquet")
     assert drawn(site.build({}, KW | {"file": "p.parquet"} | keys)) == [10, 50, 30, 5]
+
+
+LONG = {"bus_column": "bus", "value_column": "kw", "step_s": 3600, **KW}
+
+
+def long_table(lacking=None):
+    rows = [f"0{hour}:00,{bus},{kw}" for hour, kw in enumerate(DAY) for bus in ("mill", "shop")]
+    return "\n".join(["time,bus,kw", *(row for row in rows if row != lacking)])
+
+
+def test_a_row_that_one_bus_lacks_shifts_no_later_step(site):
+    assert site.day(long_table(), **LONG) == DAY
+    assert site.day(long_table("03:00,mill,5"), **LONG) == DAY
+    with pytest.raises(InputError, match="'02:00' is another step"):
+        site.day(long_table("01:00,shop,50"), **LONG)
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        HOURS,
+        "-3|-2|-1|0",
+        "0.125|0.25|0.5|1",
+        '"0,25"|"0,5"|"0,75"|1',
+        "1.1.2026|2.1.2026|3.1.2026|4.1.2026",
+    ],
+)
+def test_steps_are_not_counted_along_times_that_fall(site, times):
+    assert site.day(table("time,shop", times), step_s=3600, **KW) == DAY
+    with pytest.raises(InputError, match="sort by time"):
+        site.day(table("time,shop", "|".join(times.split("|")[::-1])), step_s=3600, **KW)
+
+
+@pytest.mark.parametrize("offset, zone", [("", "Europe/Oslo"), ("Z", "Europe/Oslo"), ("", "UTC")])
+def test_a_timezone_that_overrules_a_heading_is_noted(site, offset, zone):
+    times = "|".join(f"2026-01-01T{hour}{offset}" for hour in HOURS.split("|"))
+    assert site.day(table("Time (UTC),shop", times), timezone=zone, **KW) == DAY
+    assert site.noted("not in UTC") == (not offset and zone != "UTC")
+
+
+def test_a_named_column_of_a_bus_table_is_in_its_keys_unit(site):
+    files = {"buses.csv": "name,rating_kw,P (MW)\nbat,90,\nshop,,0.01\nmill,,0.001\n"}
+    assert drawn(site.build(files, buses={"file": "buses.csv", "load_mw": "P (MW)"})) == [10] * 4
+    with pytest.raises(InputError, match="is in mw, and load_kw is not"):
+        site.build(files, buses={"file": "buses.csv", "load_kw": "P (MW)"})

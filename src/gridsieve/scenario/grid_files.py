@@ -175,7 +175,7 @@ class _Sheet:
         self._quantities = tuple(quantities.values())
         table.take_units(self._quantities)
         for key, at in quantities.items():
-            stated = "%" if "%" in table.headings[at] else table.units.get(at)
+            stated = _unit_in(table.headings[at]) or table.units.get(at)
             own = (key.rpartition("_")[2], key, _UNITS.get(key, ""))
             settled = key in self._named and key != "scaling" and stated not in _OTHER_KEYS_UNITS
             if stated and not settled and stated.replace(".", "") not in own:
@@ -486,3 +486,11 @@ def _ends(sheet: _Sheet, row: int, spelled: Callable[[str], str]) -> tuple[str, 
         if not sheet.text(row, key):
             raise sheet.table.at(row, sheet.columns[key]).error("missing")
     return spelled(sheet.text(row, "from")), spelled(sheet.text(row, "to"))
+
+
+def _unit_in(heading: str) -> str | None:
+    """A percent sign, or the unit of some key in brackets at its end."""
+    bracketed = re.search(r"[(\[]([^(\[]+)[)\]]$", tidy(heading))
+    if bracketed and bracketed[1] in _OTHER_KEYS_UNITS:
+        return bracketed[1]
+    return "%" if "%" in heading else None

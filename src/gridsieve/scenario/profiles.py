@@ -279,6 +279,8 @@ class _Reader:
             steps.check_last_row(table, self._own, rest, list(numbers.values()))
         groups = {id(part.rows): part.rows for part in parts}
         seconds = {key: self._seconds(rows) for key, rows in groups.items()}
+        if profile.step_s:
+            steps.check_times(table, self._own, [(groups[key], seconds[key]) for key in groups])
         found = []
         for name, each in sources.items():
             if nodes[name]:

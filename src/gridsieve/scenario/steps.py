@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,6 +12,7 @@ from gridsieve.scenario.place import shown
 from gridsieve.scenario.table import Hole, Table
 
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
+_FIGURE = re.compile(r"(?:^-)?\d+(?:[.,]\d+(?![.\d]))?")
 _FEWEST_SUMMED = 3  # rows
 
 
@@ -45,6 +47,35 @@ def _steps(table: Table, rows: Sequence[int], holes: list[Hole]) -> NDArray[np.f
         table.note(f"a row without values is a step, through which the value before holds: {lines}")
     before = np.searchsorted([hole.row for hole in holes], rows, "right")
     return np.arange(len(rows), dtype=np.float64) + before
+
+
+def check_times(
+    table: Table, times: list[int], groups: list[tuple[Sequence[int], NDArray[np.float64]]]
+) -> None:
+    """If the table has times too, they must not show that a row is out of place.
+
+    A group is the rows of one name in ``bus_column``, or else all rows, with their seconds.
+    """
+    written = [" ".join(cells) for cells in zip(*map(table.texts, times), strict=False)]
+    known: dict[str, set[float]] = {}
+    for rows, seconds in groups if written else ():
+        figures = (_figures(written[row]) for row in rows)
+        if len(rows) > 2 and all(later < earlier for earlier, later in pairwise(figures)):
+            raise table.at(rows[1], times[0]).error("the times fall; sort by time")
+        own: dict[str, set[float]] = {}  # a time may repeat, as when the clocks go back
+        for row, second in zip(rows, seconds.tolist(), strict=True) if groups[1:] else ():
+            own.setdefault(written[row], set()).add(second)
+        for time, steps in own.items():
+            if time and known.setdefault(time, steps).isdisjoint(steps):
+                row = next(row for row in rows if written[row] == time)
+                raise table.at(row, times[0]).error(
+                    f"{shown(time)} is another step here than for an earlier name; "
+                    "add the row that one of them lacks, or leave out step_s"
+                )
+
+
+def _figures(time: str) -> list[float]:
+    return [float(figure.replace(",", ".")) for figure in _FIGURE.findall(time)]
 
 
 def check_headers(table: Table) -> None:

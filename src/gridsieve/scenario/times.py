@@ -99,6 +99,8 @@ class Times:
             self._moment = cache(partial(_parse, reading.format, year=_LEAP_YEAR))
         self._counts, self._unit, self.assumed = np.zeros(0), 1.0, False
         heading = spaced(f"{table.headings[self._column]} ({table.units.get(self._column, '')})")
+        if re.search(r"\b(utc|gmt)\b(?! ?[+-])", heading) and self._takes_another_zone():
+            table.note(f"{shown(table.headings[own[0]])} is read in {reading.zone}, not in UTC")
         if self.kind == "count":
             self._counts = table.numbers(self._column, "", (self._column, *quantities))
             for row in np.flatnonzero(~np.isfinite(self._counts))[:1]:
@@ -119,6 +121,10 @@ class Times:
     def doubt(self, other: str) -> InputError:
         cause = f"{shown(self.texts[0])} and the rest may be {other}"
         return self._table.at(0, self._column).error(cause)
+
+    def _takes_another_zone(self) -> bool:
+        zone, first = self._reading.zone, self.kind == "date" and self._moment(self.texts[0])
+        return bool(zone and zone.key != "UTC" and first and not first.tzinfo)
 
     def written(self, seconds: float) -> str:
         """A count that `of` reads as this time."""
