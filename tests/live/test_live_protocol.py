@@ -16,7 +16,7 @@ from live_rigs import NAMES, wait_for
 from machine_share import free_port
 
 from gridsieve.engine.cluster import backup as backups
-from gridsieve.engine.cluster.backup import Backup
+from gridsieve.engine.cluster.backup import Backup, fetch, send
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.client import Caller, Client, Refusal
 from gridsieve.engine.cluster.hosts import Hosts
@@ -110,6 +110,20 @@ def test_a_host_that_has_lost_its_disk_gets_its_log_back(hosts, tmp_path):
     with closing(Backup(caller, own, [1, 2], lambda: (1, 0))) as backup:
         wait_for(backup.idle)
     assert len(log.index([tmp_path / "0"])) == len(far.keys) == 201
+
+
+@pytest.mark.parametrize("way", ["sent", "fetched"])
+def test_a_segment_that_rots_on_the_disk_holds_up_no_other(hosts, tmp_path, way):
+    (near, own), (far, copy), _ = hosts
+    keys = own.add(frames(range(9)))
+    own.sync()
+    rotten = log.index([tmp_path / "0"])[keys[4]]
+    with rotten.path.open("r+b") as file:
+        file.seek(rotten.offset + rotten.size - 4)
+        file.write(b"rot!")
+    with Client(near, 1) if way == "sent" else Client(far, 0) as client:
+        list(send(client, own, keys, True) if way == "sent" else fetch(client, copy, keys))
+    assert copy.keys == keys[:4] + keys[5:]
 
 
 def test_an_hours_segments_take_about_a_megabyte_of_memory(tmp_path):

@@ -136,7 +136,7 @@ class HostLog:
                 raise self.error
 
     def frames(self, keys: Iterable[SegmentKey]) -> list[bytes]:
-        """Of the first so many of these as make a batch, if they are here."""
+        """Of the first so many of these as make a batch, if they are here and intact."""
         frames: list[bytes] = []
         size = 0
         for key in keys:
@@ -164,7 +164,12 @@ class HostLog:
             path, offset, size = self._index.location(key)
         with folders.naming(path), path.open("rb") as file:
             file.seek(offset)
-            return file.read(size)
+            frame = file.read(size)
+        try:
+            log.head(frame)
+        except ValueError:  # whoever got it would refuse the whole batch, again and again
+            return None
+        return frame
 
     def _write(self) -> None:
         file: log.Log | None = None

@@ -218,6 +218,7 @@ class OperatorServer:
             with held.changed:
                 if sent == held.count:
                     held.changed.wait(_RETRY_S)
-            for frame in held.frames(held.since(sent, 64)):
-                connection.send_bytes(frame)
+            for key in held.since(sent, 64):
+                for frame in held.frames([key]):
+                    connection.send_bytes(frame)
                 sent += 1
