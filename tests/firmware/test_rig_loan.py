@@ -243,6 +243,13 @@ def test_a_converter_in_local_mode_is_not_the_controllers_fault(
     assert [one[2] for one in bench.writes()[100:]].count(FOUND[2]) >= min(rounds, 10)
 
 
+def test_an_answer_that_makes_no_sense_is_told_without_a_traceback(shell, gateway):
+    answer = gateway._answer
+    gateway._answer = lambda request: answer(request)[:4] + b"\0\3\1\x63\0"
+    said = shell(*gateway.drive, expect=2).stderr
+    assert "cannot read the rig" in said and "Traceback" not in said
+
+
 @pytest.mark.serial
 def test_a_rig_that_acts_late_sets_the_pace(shell, bench):
     late = "--set=converters.lag_ms=100", "--set=event=unset", "--set=expect=unset", "--rounds=40"

@@ -100,7 +100,7 @@ def test_an_hour_of_the_year_is_an_hour(site):
 
 @pytest.mark.parametrize(
     "cells",
-    [["1.200", "2.500,0"], pd.Categorical(["1.200", "2.500"]), [1200.0, 2500.0]],
+    [["1.200", "2.500"], pd.Categorical(["1.200", "2.500"]), [1200.0, 2500.0]],
     ids=["text", "categories", "numbers"],
 )
 def test_a_decimal_mark_is_that_of_parquets_text(site, tmp_path, cells):

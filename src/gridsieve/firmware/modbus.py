@@ -1,5 +1,6 @@
 """A rig's registers over Modbus TCP, as volts and amperes."""
 
+import asyncio
 import logging
 import math
 import socket
@@ -96,6 +97,8 @@ async def _connect(rig: Rig) -> AsyncModbusTcpClient:
             end = client.ctx.transport.get_extra_info("socket")
             end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORT)
 
+    # The loop is this client's own. An answer that makes no sense fails its request all the same.
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
     client = AsyncModbusTcpClient(
         rig.host,
         port=rig.port,

@@ -1,0 +1,11 @@
+# A malformed Modbus answer printed a traceback
+
+A lead from a model that tested the connectors. The run itself went on rightly.
+
+**Cause.** pymodbus raises inside asyncio's callback, and the loop logs that.
+
+**Fix.** The client's loop logs nothing. The request fails as any lost one does, and that is told.
+
+**Ruled out.** A plant's process that is stopped from outside does not keep the rig for good: the run ends with status 3 a minute after its last round was due, or at Ctrl-C, and the setpoints go back.
+
+**Test.** `tests/firmware/test_rig_loan.py::test_an_answer_that_makes_no_sense_is_told_without_a_traceback`.
