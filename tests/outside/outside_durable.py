@@ -73,7 +73,9 @@ def lives(isle: Island, i: int) -> Iterator[str]:
         elif k not in wiped and "measured" not in disks[k]:
             began = isle.column["committed"][back, i], isle.column["setpoint"][back, i]
             followed = isle.column["followed"][back - 1 : back + 1, i]
-            if not on_disk(isle, i, last, began[0]) or began[1] not in (began[0], *followed):
+            waits = np.isnan(began[1]) and not isle.running[back, i]  # for its plant's first sample
+            known = waits or began[1] in (began[0], *followed)
+            if not (on_disk(isle, i, last, began[0]) and known):
                 yield f"{node} begins from another setpoint in round {back}"
     if isle.honest[-1, i] and len(rows) not in wiped:
         yield from stored(isle, i, rows[-1], len(rows) in disks)

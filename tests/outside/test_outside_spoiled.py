@@ -163,3 +163,21 @@ def test_an_order_that_reached_some_nodes_late_lost_no_isolation(shell):
         lambda rows: rows.assign(round=rows["round"] + 20 * (rows.do == "reinstate")),
     )
     assert [text for text in check(run.path) if "lost its isolation" in text] == []
+
+
+def test_a_node_may_restart_without_a_setpoint_only_while_its_plant_is_away(sound, shell):
+    def objects():
+        return any("begins from another setpoint" in text for text in check(folder))
+
+    def blank(rows):
+        rows.loc[rows.eval("round == 420 and node == 'w/1'"), "setpoint"] = float("nan")
+        return rows
+
+    folder = shutil.copytree(sound, shell.folder / "plantless")
+    rewrite(folder, "rounds", blank)
+    assert objects()
+    away = {"round": 410, "until": 430, "node": "w/1", "kind": "no_plant", "detail": ""}
+    schema = pq.read_schema(folder / "faults.parquet")
+    pq.write_table(pa.Table.from_pylist([away], schema), folder / "faults.parquet")
+    reseal(folder)
+    assert not objects()
