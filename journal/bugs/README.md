@@ -9,21 +9,26 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
+- [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
+- [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
+- [An event that host 0 confirmed all alone is lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
+- [Near an overload, a sag lasts while a large converter is missing](a-sag-lasts-while-a-large-converter-is-missing.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
-- [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A node that holds on a full disk can report a `committed` that its store no longer has](committed-differs-from-the-store-during-a-hold.md)
+- [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
+- [A sweep could not resume beside a frozen class of attrs, a model of pydantic, or loguru's logger](generated-code-bars-resuming.md)
 - [Liars that are down make a false majority with a new liar](liars-that-are-down-make-a-majority.md)
+- [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
-- [Healthy readings ran out on long, slow paths, and liars drew the voltage out of `range`](readings-run-out-on-slow-paths.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
@@ -31,14 +36,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Mended
 
+- [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
+- [Settings behind `functools.lru_cache` never reached a live run](a-cached-functions-results-missed-a-live-run.md)
+- [The members of a cell's enum lost their attributes in a live run](a-cells-enum-loses-its-attributes.md)
+- [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
 - [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
+- [An injected `cut` was held against a node that a dying host still talked to](a-cut-counts-while-a-dying-host-lacks-it.md)
+- [A host could not rejoin if its `part.json` or `run.json` was damaged](a-damaged-part-json-bars-the-rejoin.md)
 - [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
+- [A plug-in's file ran the caller's module in a virtual run, and that module's file in a live one](a-files-helper-differed-between-the-engines.md)
 - [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
 - [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
+- [A shortened gate passed although its restart never ran](a-gate-passed-without-its-restart.md)
 - [An unchanged sweep could not resume if its class used a `TypeVar`, or a set of objects](a-generic-class-bars-resuming.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
@@ -47,38 +60,63 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
+- [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
+- [A malformed Modbus answer printed a traceback](a-malformed-modbus-answer-printed-a-traceback.md)
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
+- [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
 - [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
+- [A replacement under the old name, but at a new address, was never heard](a-replacement-at-a-new-address-is-never-heard.md)
+- [A replay of a liar's first message after a restart was isolated by nobody](a-replay-that-quotes-nobody-got-away.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
+- [A rig whose converter was at a limit was called `broken`](a-rig-at-its-limit-was-called-broken.md)
+- [A converter that was turned to local mode gave status 1, not 3](a-rig-in-local-mode-blamed-the-controllers.md)
+- [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
 - [A rig that refused every setpoint gave status 0](a-rig-that-refuses-every-write-passes.md)
+- [A load step on a rig, or its stated noise, broke `agreement`](a-rigs-load-steps-and-noise-were-called-broken.md)
+- [A second run was let in after a keeper was killed, or was told the wrong cause](a-rigs-reservation-had-two-gaps.md)
+- [One segment that went bad on a running host's disk kept the rest of its log from every other host](a-rotten-segment-holds-up-a-log.md)
 - [An island could stay in a sag that overloaded every converter](a-sag-inside-wide-limits.md)
+- [A node that was mended during a long pause woke up `faulty`](a-self-doubt-outlasts-a-pause.md)
+- [A skip of a few rounds on a slow disk gave a false `broken` for `durable`](a-short-skip-on-a-slow-disk-is-called-broken.md)
+- [A shortened scenario meant another grid when it was read again](a-shortened-scenario-scaled-its-pv.md)
+- [`P+` took the column `P-`, a large CSV was refused, and `check` passed a missing program](a-sign-a-quote-and-a-missing-program.md)
+- [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)
 - [Behind a slow way to the plant, any break of `agreement` was inconclusive](a-slow-way-cast-doubt-on-any-break.md)
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
+- [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
+- [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep's worker kept what it had loaded for another run](a-sweeps-worker-kept-what-another-run-loaded.md)
 - [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
+- [A table that contradicted its keys was read in silence](a-table-contradicts-its-keys-in-silence.md)
 - [A test failed if any process on the machine ended as it looked](a-test-met-a-process-as-it-ended.md)
 - [After Ctrl-C or a failure, `compare` and `export` left a marker that barred the next try](a-tool-that-is-cut-short-bars-its-retry.md)
 - [A hijack whose value was the truth made the run inconclusive](a-true-constant-makes-the-run-inconclusive.md)
+- [`Meter 2 kW (avg)` was read as multiples of the load](a-unit-after-a-meters-number-passed-unseen.md)
 - [`run --hosts` and `gather` took a user's folder for a run's, and deleted or overwrote files](a-users-folder-is-taken-for-a-run.md)
 - [In a live run, a view no longer followed an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
+- [An injected `load` event switched off a bus's generation profile](an-injected-load-erased-generation.md)
+- [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
 - [In an ASCII locale, a name with an accent ended the run in a traceback](ascii-locale-crashes-a-run.md)
 - [`attack` and `study` failed if another island had a program](attack-and-study-fail-with-a-program-on-another-island.md)
 - [A backup given as a PART did not give a finished run its lost store back](backup-does-not-restore-a-finished-runs-store.md)
 - [A backup that sent heartbeats but did not answer was never passed over](backup-without-tcp-is-never-passed-over.md)
+- [A liar could cost its neighbor six signature checks in every round, for good](bad-signatures-cost-time-for-good.md)
 - [In a blackout, healthy nodes with stepped voltmeters were marked `faulty`](blackout-marks-healthy-nodes-faulty.md)
 - [`caught` was called `broken` at the seam between the judge's chunks](caught-breaks-at-chunk-seam.md)
 - [`check` said that a false voltage would be named, and a lie of 5% went unnoticed](check-counts-a-line-that-may-be-empty.md)
 - [`check` promised that a false voltage would be named across lines that carry no current](check-counts-lines-without-current.md)
 - [`check` called a valid file bad when the temporary folder was full](check-fails-without-room-in-tmp.md)
+- [`check` gave a rig the all-clear at setpoints that it may not be given](check-ignored-a-rigs-setpoint-limits.md)
 - [`check` said that a site was inside the assumptions when its PV was dark](check-load-ignores-limits.md)
 - [`check` missed a peak that no single load had on its own](check-misses-joint-peak.md)
 - [`check` foresaw nothing where long delay spikes took an island out of `minority`](check-misses-long-spikes.md)
@@ -100,6 +138,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [With `step_s` and `bus_column`, a row that was commented out moved that bus's later loads earlier](commented-row-shifts-a-long-table.md)
 - [`compare` said that a current moved by up to 5 A, when another moved by 88](compare-amperes-not-greatest.md)
 - [`compare` blamed an attack for a change of the control law, or of a plug-in](compare-blames-attacks-for-the-upgrade.md)
+- [`compare` counted rounds that one run's island never ran](compare-counted-rounds-that-a-lost-host-never-ran.md)
 - [`compare` ended in a traceback on a virtual run that was stopped](compare-fails-on-a-stopped-run.md)
 - [`compare` credited a shorter run with the harm that it never reached](compare-ignores-that-one-run-is-shorter.md)
 - [`compare` of a live run took an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
@@ -109,7 +148,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
 - [A confirmed `inject` or `stop` could be lost](confirmed-orders-are-lost.md)
 - [A confirmed `stop` was lost if its host was cut off for a few seconds](confirmed-stop-is-lost.md)
-- [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [An island swung for good where meters and converters at a limit were the majority](converters-at-a-limit-swing-the-median.md)
 - [A backup that was taken during a run was judged `broken`](copy-of-a-running-run-is-called-broken.md)
 - [A crash event that ended just as its host rejoined broke `durable` and `caught`](crash-that-ends-as-its-host-rejoins.md)
@@ -135,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A truncated table made `explain` call a true isolation false, and its evidence invented](explain-blames-the-evidence-for-a-damaged-table.md)
 - [`explain` called the evidence intact when a killed run's stores were all empty or garbage](explain-calls-evidence-intact-when-every-store-is-gone.md)
 - [After a kill, `explain` called the last isolation of a real liar false](explain-calls-the-last-isolation-of-a-killed-run-false.md)
+- [`explain` cried tampering if a host had left and rejoined, and only its first log was there](explain-cries-tampering-after-a-host-left-and-rejoined.md)
 - [`explain` cried tampering after a host was lost or replaced](explain-cries-tampering-after-a-lost-host.md)
 - [After a `gather` and a rejoin of host 0, `explain` said that the evidence did not stand](explain-cries-tampering-after-gather-and-rejoin.md)
 - [`explain` said that a store was altered, in the moment in which a virtual run ended](explain-cries-tampering-as-a-virtual-run-ends.md)
@@ -144,8 +183,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`explain` said that a sound run had kept an isolation out of its verdicts](explain-misses-a-record-that-waited-for-the-disk.md)
 - [`explain` cried tampering when a run was killed just after a scheduled restart on an empty disk](explain-rejects-evidence-after-a-kill.md)
 - [In mid-run, `explain` took an injected liar for an honest observer](explain-trusts-an-injected-liar-while-the-run-goes-on.md)
+- [`explain` said "never isolated" of a liar whose neighbors' records were all on a lost host](explain-vouches-for-stores-that-it-lacks.md)
 - [`export` left a broken sensor's readings blank, which gave its label away](export-blanks-a-broken-sensors-readings.md)
 - [`export` said that a plug-in attack lied when it only drove its converter](export-calls-a-driving-plug-in-a-liar.md)
+- [`export` labelled a measured partition `normal`](export-labelled-a-measured-cut-normal.md)
 - [`export` labelled a node `normal` while its host was down](export-labels-a-measured-crash-normal.md)
 - [The export of a stopped run lacked the profile that its scenario named](export-lacks-a-stopped-runs-profile.md)
 - [On a full disk, `export` did not say where it was writing](export-on-a-full-disk-names-no-folder.md)
@@ -153,6 +194,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One failed try to rejoin on an empty disk left host 0's folder unusable](failed-rejoin-of-host-0-seals-its-folder.md)
 - [An honest site with PV on long lines did not share its load](far-bus-parts-the-shares.md)
 - [A far load got less help than the last release gave it](far-load-is-left-under-its-limit.md)
+- [Feeders with no fault had voltage estimates apart, and were called `held`](few-links-kept-the-voltage-estimates-apart.md)
 - [Under `ulimit -f`, a live run failed with "File too large" and no cause](file-size-limit-is-not-named.md)
 - [A forger that was left out all through its forgery "was never marked"](forger-left-out-in-time-is-called-never-marked.md)
 - [A frozen Dask scheduler stalled a sweep for good](frozen-dask-scheduler-stalls-a-sweep.md)
@@ -170,12 +212,15 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`gather` wrote and deleted through the links in a stranger's folder](gather-follows-symlinks.md)
 - [`gather --hosts` failed on all hosts but one when they shared a file system](gather-hosts-in-a-shared-folder-collides.md)
 - [`gather --hosts` copied a later run's logs into a finished folder](gather-hosts-leaves-another-runs-logs-in-a-folder.md)
+- [`gather --hosts` recorded a restart that never happened](gather-hosts-turns-a-lost-host-into-a-restart.md)
 - [A `gather` in a guest's own `host-K` barred that host from rejoining](gather-in-a-guests-part-bars-its-rejoin.md)
+- [After one `gather` in mid-run, host 0 was refused whenever no other host answered at once](gather-in-between-bars-a-later-rejoin.md)
 - [`gather NEW PART...` refused the hosts' own `--out` folders](gather-into-a-new-folder-is-refused.md)
 - [`gather` found no run whose only part had been set aside](gather-misses-a-lone-earlier-folder.md)
 - [`gather` silently never added the log of a host that had left in good order and rejoined](gather-never-adds-a-rejoined-hosts-log.md)
 - [A `gather` in mid-run barred that host from rejoining](gather-on-a-guest-bars-its-rejoin.md)
 - [`gather` refused a host's folder that held a later run's part beside the wanted one](gather-refuses-a-part-that-a-later-run-has-used.md)
+- [After a `gather` and a rejoin, a store with one torn page was replaced by its old copy](gather-rolls-back-a-torn-store-after-a-rejoin.md)
 - [`gather` said that whole logs lacked segments, for a stored run with a rejoin](gather-says-that-whole-logs-lack-segments.md)
 - [`gather runs/*` overwrote a killed run's only stores with another run's](gather-takes-another-runs-stores.md)
 - [`gather` emptied a finished run that lacked one table](gather-wipes-a-finished-run.md)
@@ -243,6 +288,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The only healthy converter had to hold, and was blamed for the mean voltage](lone-healthy-node-is-not-excused-as-must-hold.md)
 - [A list in `columns` was refused for a table with a row for each time and meter](long-table-list-refused.md)
 - [One missed heartbeat elsewhere hid 16 s of a lost log](lost-log-goes-unseen-beside-a-missed-beat.md)
+- [A log with a hole made a sound restart `broken`](lost-rows-make-a-restart-broken.md)
 - [A low `ulimit -v` made a run hang or crash](low-shell-limits-hang-or-crash.md)
 - [A stranger's manifest made `verify` read any file, or never end](manifest-makes-commands-read-any-file.md)
 - [With many links at each node, the mean voltage rang past round 200](many-links-make-the-voltage-ring.md)
@@ -262,6 +308,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host that was restored from a snapshot was called `broken`, if a crash event had wiped its stores in between](old-disk-after-a-wiping-crash-is-called-broken.md)
 - [A replaced host's old disk put its stale stores over the final ones](old-disk-overwrites-the-final-stores.md)
 - [A part left from an earlier run, in which the machine had another index, voided the next run](old-guest-folder-voids-the-next-run.md)
+- [Host 0 on an outdated disk gave an event's number out twice, and a sound run was `broken`](old-host-0-reuses-an-event-number.md)
 - [One step to nearly full load kept an island in a sag for 50 rounds](one-heavy-step-sags-without-a-cause.md)
 - [At a fixed pace, one wait of 11 rounds for a core made a run inconclusive](one-long-wait-at-a-fixed-pace.md)
 - [A pause of one round in a forgery switched `caught` off](one-round-gap-still-voids-a-forgers-duty.md)
@@ -269,6 +316,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One slow link in short spikes switched `agreement` off for its whole island](one-slow-link-switches-agreement-off.md)
 - [One global that could not be pickled dropped every changed global, in silence](one-unpicklable-global-drops-all-changes.md)
 - [A stopped open-ended virtual run exited with 0, although its attacked island never ran](open-ended-virtual-run-holds-without-its-islands.md)
+- [The outside check called an isolation lost after an order that reached one host late](outside-check-fails-a-late-reinstatement.md)
 - [With `verify --outside`, a gap of one round turned `broken` into `held`](outside-gap-of-one-round-excuses-agreement.md)
 - [An overload beside a large compromised converter was laid to the controllers](overload-beside-a-broken-sensor-has-no-cause.md)
 - [A bus table far past the limit was read whole before it was refused](oversize-table-memory.md)
@@ -277,6 +325,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A Parquet profile with a column of bytes ended in a traceback](parquet-bytes-traceback.md)
 - [A Parquet column of durations was read as seconds, whatever its unit](parquet-duration-unit.md)
 - [A gap mark in a single-precision Parquet column became 100 kW of generation](parquet-float32-missing-ignored.md)
+- [Parquet ignored `decimal` for text, and lost an evenly spaced index](parquet-ignored-decimal-and-a-range-index.md)
 - [A PART with some of the logs kept `gather` from restoring a store](part-with-logs-blocks-store-restore.md)
 - [A pause over a crash, both begun while the host was away, made the run inconclusive](pause-over-a-crash-at-a-rejoin-is-inconclusive.md)
 - [A plain `kill` of one controller ended the whole run](plain-kill-of-a-controller-ends-the-run.md)
@@ -289,6 +338,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A host that rejoined quickly was said to have run while it was dead](quick-rejoin-is-called-lost-rows.md)
 - [With long rounds, a host that rejoined at once made the run inconclusive](quick-rejoin-with-long-rounds-is-inconclusive.md)
 - [`range` was not judged for 60 rounds after the assumptions returned, and an estimate needed 30](range-rests-too-long-after-the-assumptions-return.md)
+- [Healthy readings ran out on long, slow paths, and liars drew the voltage out of `range`](readings-run-out-on-slow-paths.md)
 - [Real packet loss between hosts gave a false `broken` for `caught`](real-packet-loss-gives-false-broken-caught.md)
 - [A refused host 0 left its `scenario.toml` behind, now and then](refused-host-0-leaves-its-scenario.md)
 - [In a live run, reinstating one of a liar's f + 1 accusers gave a false `broken` for `caught`](reinstated-accuser-gives-false-broken-caught-live.md)
@@ -344,6 +394,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A second hijack erased the plain lie of `spoof` with `spare`, and `caught` was called broken](second-hijack-erases-a-spoofs-plain-lie.md)
 - [A bus's generation vanished when its scenario was read again](second-reading-erases-generation.md)
 - [A second run on other hosts took over a running one](second-run-ousts-host-0-of-the-first.md)
+- [Healthy nodes were `faulty` while their plant was away](self-doubts-needed-samples-to-run-out.md)
 - [Beside `--policy`, an island's policy that was set by name was dropped](set-island-policy-by-name-is-dropped.md)
 - [`--set KEY=unset` with a misspelled key did nothing](set-unset-ignores-an-unknown-key.md)
 - [Two `--set event.N=unset` removed an event that was not named](set-unset-removes-the-wrong-entry.md)
@@ -371,6 +422,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A spike that a link's own delay took over 10 rounds was no measured fault](spike-on-a-slow-link-is-not-measured.md)
 - [An island that was cut into halves wandered out of its voltage limits](split-island-wanders-out-of-its-limits.md)
 - [`--ssh` with an open quote gave a traceback, and `~` in `--remote-python` was not expanded](ssh-options-with-a-quote-or-a-tilde.md)
+- [In an open-ended run, a part that got SIGTERM was never started again](ssh-part-of-an-open-ended-run-stays-dead.md)
 - [While its terminal took no output, a live run logged nothing](stalled-terminal-stops-the-log.md)
 - [`stealth` crashed a detector, or hardly lied to it](stealth-tries-its-lies-in-an-impossible-grid.md)
 - [With `step_s`, a row of gaps moved all later loads earlier](step-rows-gap-shifts.md)
@@ -404,8 +456,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
 - [`--timeout` did not stop a slow or hung program on the virtual engine](timeout-ignores-hung-program.md)
+- [Times without a year lost their weekdays and their summer time](times-without-a-year-lost-days-and-summer-time.md)
 - [With `step_s`, a title above a header of numbered buses was refused, and no key settled it](title-above-a-numbered-bus-is-refused.md)
 - [Two live tests passed by a hair, and could fail on a fast and quiet machine](two-live-tests-passed-by-a-hair.md)
+- [Two plug-ins of one run got one another's helper](two-plug-ins-shared-a-helpers-name.md)
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
