@@ -49,6 +49,28 @@ def test_a_run_that_is_frozen_out_of_reach_or_dead_is_not_live(shell, tabs):
                 expect(page.locator("#stop")).to_be_enabled()
 
 
+def test_nothing_can_be_ordered_before_the_first_round(shell, tabs):
+    tabs.add_init_script(
+        """const json = Response.prototype.json;
+        Response.prototype.json = async function () {
+          const news = await json.call(this);
+          if (news.fleet && !window.started) news.fleet.round = 0;
+          return news;
+        };"""
+    )
+    with watched(shell) as (_, address):
+        page = tabs.new_page()
+        page.goto(address)
+        page.locator("[name=node]").select_option("i-0/2")
+        expect(page.locator("#target")).to_have_text("i-0/2")
+        expect(page.locator("h1")).to_have_text("Starting")
+        buttons = [page.get_by_role("button", name=name) for name in ("Hijack", "Inject", "Stop")]
+        assert not any(button.is_enabled() for button in buttons)
+        page.evaluate("window.started = true")
+        for button in buttons:
+            expect(button).to_be_enabled()
+
+
 def test_only_what_the_user_asked_for_is_injected(shell, tabs):
     with watched(shell) as (process, address):
         page = opened(tabs, address)

@@ -30,9 +30,9 @@ const rest = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 function enable() {
   const off = over || !connected;
   $("#stop").hidden = over;
-  $("#stop").disabled = $("#any").disabled = off;
+  $("#stop").disabled = $("#any").disabled = off || !fleet?.round;
   $("#feed").classList.toggle("off", off);
-  $("#actions").disabled = off || !viewer.picked;
+  $("#actions").disabled = $("#any").disabled || !viewer.picked;
   for (const tile of $(".tiles").children) tile.disabled = off;
 }
 
