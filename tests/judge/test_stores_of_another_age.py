@@ -245,3 +245,12 @@ def test_a_store_from_rounds_whose_log_is_lost_may_be_of_another_disk(tmp_path, 
     lose_host(run, [OBSERVER], gone=[gone])
     assert run.judge().exit_code == exit_code
     assert (explained(run).exit_code == 1) == (exit_code == 1)
+
+
+@pytest.mark.parametrize(("left", "status"), [(150, 1), (55, 0)])
+def test_a_store_must_hold_what_was_synced_before_its_host_left(tmp_path, left, status):
+    run = calm(tmp_path / "run", HIJACK, rounds=200)
+    shutil.copy(calm(tmp_path / "earlier", rounds=50).store(OBSERVER), run.store(OBSERVER))
+    run.info(hosts=[{"name": "h", "nodes": [OBSERVER], "final": False, "left": left}])
+    assert run.judge().exit_code == status
+    assert (explained(run).exit_code == 1) == (status == 1)

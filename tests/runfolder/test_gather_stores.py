@@ -258,3 +258,4 @@ def test_the_stores_of_a_host_that_left_before_the_end_are_not_final(tmp_path):
     """It may have rejoined since, in a log that is not here."""
     info = gathered(tmp_path, host(0) + host(1, range(50), end="interrupted"))
     assert [(one["final"], one["lost"]) for one in info.hosts] == [(True, False), (False, False)]
+    assert [one.get("left") for one in info.hosts] == [None, 50]

@@ -24,6 +24,7 @@ class HostRecord(msgspec.Struct):
     name: str
     lost: bool = False
     final: bool = True  # its stores were logged when its last start ended
+    left: int = 0  # the first round that it did not run, if it logged its stores then and left
     ran_until: int = -1  # if it missed the order to stop; its stores may be as of then
     nodes: list[str] = []
     islands: list[str] = []  # those whose plant it ran
@@ -51,6 +52,11 @@ def of(run: RunInfo) -> list[HostRecord]:
 def copied_nodes(run: RunInfo) -> set[str]:
     """Their hosts logged no stores at the end, so a folder's copies may be of any round."""
     return {node for host in of(run) if host.lost or not host.final for node in host.nodes}
+
+
+def stored_by(run: RunInfo) -> dict[str, int]:
+    """By node, a round whose writes its store must have, as its host logged it afterward; or -1."""
+    return defaultdict(lambda: -1, {node: host.left - 1 for host in of(run) for node in host.nodes})
 
 
 def ran_until(run: RunInfo) -> dict[str, int]:

@@ -100,6 +100,7 @@ class Dossier:
     # If the tables are damaged, all that was scheduled.
     unlisted: dict[str, list[DossierHit]]
     copied: set[str]  # nodes whose hosts were lost, so that their stores may be of any round
+    stored_by: dict[str, int]  # by full name: but they must have this round's writes
     maybe_hijacked: dict[str, list[range]]  # by full name: rounds that a lost event may cover
     unlogged: dict[str, list[range]]  # by node, the rounds that its host ran in a lost log
     logged: int  # the last round that the tables cover
@@ -171,6 +172,7 @@ class Archive:
         self._hits = self._read_hits()
         self._unlisted = self._read_unlisted()
         self._copied, self._unlogged = hosts.copied_nodes(self._run), hosts.unlogged(self._run)
+        self._stored_by = hosts.stored_by(self._run)
         self._crashes = [event for event in self.scenario.events if event.do == "crash"]
         self._groups = {
             "verdicts": tables.locate(folder / "verdicts.parquet", "observer", self._problems),
@@ -192,6 +194,7 @@ class Archive:
             hits={bus: self._hits[bus] for bus in island.points if bus in self._hits},
             unlisted={node: self._unlisted[node] for node in island.nodes},
             copied=self._copied.intersection(island.nodes),
+            stored_by={node: self._stored_by[node] for node in island.nodes},
             maybe_hijacked={node: hosts.maybe_hijacked(run, node) for node in island.nodes},
             unlogged={node: self._unlogged[node] for node in island.nodes},
             logged=run.rounds_run - 1,

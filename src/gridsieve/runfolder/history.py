@@ -219,6 +219,7 @@ class History:
             hosts=[
                 msgspec.structs.asdict(host)
                 | {"lost": at not in ended, "final": at in final}
+                | ({"left": latest[at].rounds} if at in self._final - final else {})
                 | ({"ran_until": self._overruns[at]} if at in self._overruns else {})
                 for at, host in enumerate(start.hosts)
             ],

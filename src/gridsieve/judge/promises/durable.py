@@ -28,6 +28,7 @@ class Durable(Check):
         self._isolations = Isolations(setting, self.ledger)
         self._last = setting.case.rounds - 1
         self._copied = hosts.copied_nodes(setting.case.run)
+        self._stored_by = hosts.stored_by(setting.case.run)
         self._ran_until = hosts.ran_until(setting.case.run)
         self._unlogged = hosts.unlogged(setting.case.run)
 
@@ -79,11 +80,16 @@ class Durable(Check):
         unknown = any(logged < span.stop and span.start <= taken for span in unlogged)
         return taken > logged and (wipe is not None or unknown)
 
+    def _as_of(self, node: int, stored: stores.Stored) -> int:
+        """A write that a disk has lost takes the store's own date back too."""
+        logged = min(self._stored_by[self.names[node]], self._commits.memories[node].round)
+        return max(stored.round, logged)
+
     def _setpoint(self, node: int, stored: stores.Stored) -> _Faults:
         memory = self._commits.memories[node]
         coeval = stored.round <= self._last
         if self.names[node] in self._copied:
-            coeval = memory.confirmed <= stored.round <= memory.round
+            coeval = memory.confirmed <= self._as_of(node, stored) <= memory.round
         if coeval and not memory.allows(stored.setpoint):
             yield f"has the setpoint {stored.setpoint:.6f}, not {memory.committed:.6f}", False
 
@@ -91,7 +97,7 @@ class Durable(Check):
         isolations, last, edges = self._isolations, self._last, self.graph.listening(node)
         round = last
         if self.names[node] in self._copied:
-            round = min(self._commits.memories[node].round, stored.round)
+            round = min(self._commits.memories[node].round, self._as_of(node, stored))
         kept = [edge for edge in edges if isolations.must_hold(edge, round, last)]
         lifted = [edge for edge in edges if isolations.lifted(edge, round)]
         if not kept and not lifted:

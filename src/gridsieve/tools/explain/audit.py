@@ -321,7 +321,8 @@ class Audit:
     def _not_in_folder(self, node: int, since: int) -> str | None:
         """Why the folder's copy of a store need not hold what was synced by this round."""
         written = self._dates.get(node, -1)
-        if self._names[node] in self._dossier.copied and written < since:
+        known = max(written, self._dossier.stored_by[self._names[node]])
+        if self._names[node] in self._dossier.copied and known < since:
             have = f"its store as of round {written}" if written >= 0 else "nothing of its store"
             return f"The observer's host left no final stores, and this folder has {have}."
         lost, unlogged = self._lost_from(node), self._dossier.unlogged[self._names[node]]
