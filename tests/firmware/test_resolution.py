@@ -71,7 +71,8 @@ def test_one_coarse_sensor_beside_a_fine_one_leaves_the_grid_right(sensors):
         assert run(sensors=sensors, seed=seed).verdict.promises["agreement"] == "held"
 
 
-def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
+@pytest.fixture(scope="module")
+def lossy_loop():
     tables = {
         "seed": 2,
         "rounds": 500,
@@ -79,5 +80,14 @@ def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop():
         "sensors": {"resolution_a": 4},
         "island": [{"name": "isle", "controllers": 4, "degree": [2, 2]}],
     }
-    (island,) = gridsieve.run(tables, engine="virtual").verdict.islands
+    return gridsieve.run(tables, engine="virtual").verdict
+
+
+def test_share_estimates_agree_with_coarse_steps_on_a_lossy_loop(lossy_loop):
+    (island,) = lossy_loop.islands
     assert island.estimate_spread <= 0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the law ignores its droop line")
+def test_the_true_shares_agree_there_too(lossy_loop):
+    assert lossy_loop.promises["agreement"] == "held"

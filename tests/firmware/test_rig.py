@@ -61,8 +61,8 @@ def test_an_interrupted_run_puts_the_setpoints_back(shell, bench, number):
 
 @pytest.mark.serial
 def test_a_lost_connection_is_a_no_plant_fault(shell, bench):
-    """At this pace a busy machine's delays are no fault, and two seconds of silence are one."""
-    pace = "--slowdown=5", "--set=rig.timeout_s=2"
+    """The silence lasts 50 rounds, as in real time, but a busy machine's delays are no fault."""
+    pace = "--slowdown=5", "--set=rig.timeout_s=2.5"
     with shell.start(*bench.drive, "--set", "event.0.at=500", *pace) as process:
         eventually(lambda: len(bench.writes()) > 10)
         bench.process.send_signal(signal.SIGSTOP)
