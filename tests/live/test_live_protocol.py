@@ -2,6 +2,7 @@
 
 import math
 import os
+import pickle
 import socket
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from hypothesis import strategies as st
 from live_rigs import NAMES, wait_for
 from machine_share import free_port
 
+from gridsieve._native.udp import Port
 from gridsieve.engine.cluster import backup as backups
 from gridsieve.engine.cluster.backup import Backup, fetch, send
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
@@ -25,6 +27,7 @@ from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.heartbeats import SILENT_ROUNDS, Heartbeats
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.observer import Observer
+from gridsieve.engine.live.orders import Move, OrderReader
 from gridsieve.errors import Superseded
 from gridsieve.runfolder import log
 from gridsieve.runfolder.mark import Mark
@@ -229,3 +232,19 @@ def test_a_backup_may_answer_just_while_it_is_being_timed(monkeypatch):
 
     monkeypatch.setattr(backups, "time", SimpleNamespace(monotonic=answer_meanwhile))
     assert copy.answers()
+
+
+def test_only_the_host_that_moves_is_followed_though_another_has_its_old_address(tmp_path):
+    with ExitStack() as exits:
+        ends = [exits.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in NAMES[1:]]
+        for end, name in zip(ends, NAMES[1:], strict=True):
+            end.bind((name, 0))
+            end.settimeout(10)
+        first = [(NAMES[at], end.getsockname()[1]) for at, end in enumerate(ends)]
+        port = Port(socket.socket(type=socket.SOCK_DGRAM).detach(), first)
+        moves = pickle.dumps(Move(1, NAMES[1])) + pickle.dumps(Move(2, NAMES[2]))
+        (tmp_path / "orders").write_bytes(moves)
+        orders = exits.enter_context((tmp_path / "orders").open("rb"))
+        assert OrderReader(orders.fileno(), port, [1, 2]).read(len(moves)) == []
+        port.send([(0, b"one"), (1, b"two")])
+        assert [end.recv(9) for end in ends] == [b"one", b"two"]

@@ -182,13 +182,13 @@ static PyObject *port_send(Port *port, PyObject *const *args, Py_ssize_t count) 
 }
 
 static PyObject *port_move(Port *port, PyObject *args) {
-    const char *old_host, *new_host;
-    struct in_addr old, new;
-    if (!PyArg_ParseTuple(args, "ss", &old_host, &new_host)) return NULL;
-    if (inet_pton(AF_INET, old_host, &old) != 1 || inet_pton(AF_INET, new_host, &new) != 1)
-        return PyErr_Format(PyExc_ValueError, "%s or %s is not an IPv4 address", old_host, new_host);
-    for (Py_ssize_t slot = 0; slot < Py_SIZE(port); slot++)
-        if (port->addresses[slot].sin_addr.s_addr == old.s_addr) port->addresses[slot].sin_addr = new;
+    Py_ssize_t slot;
+    const char *host;
+    if (!PyArg_ParseTuple(args, "ns", &slot, &host)) return NULL;
+    if (slot < 0 || slot >= Py_SIZE(port))
+        return PyErr_Format(PyExc_IndexError, "there is no address with this index");
+    if (inet_pton(AF_INET, host, &port->addresses[slot].sin_addr) != 1)
+        return PyErr_Format(PyExc_ValueError, "%s is not an IPv4 address", host);
     Py_RETURN_NONE;
 }
 

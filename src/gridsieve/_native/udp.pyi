@@ -4,8 +4,8 @@ class Port:
     """Sends to a list of addresses, and takes datagrams from anywhere. It owns the socket."""
 
     def __init__(self, descriptor: int, addresses: list[tuple[str, int]], /) -> None: ...
-    def move(self, old: str, new: str, /) -> None:
-        """From now on, send to the new IPv4 address what was meant for the old."""
+    def move(self, index: int, host: str, /) -> None:
+        """Give the address with this index another IPv4 host."""
 
     def receive(self) -> list[bytes]:
         """What has arrived."""

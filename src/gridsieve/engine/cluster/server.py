@@ -41,7 +41,7 @@ _M_ARENA_MAX = -8
 class Server:
     """``answer`` gets the asker's index and each request that is not about segments.
 
-    ``moved`` gets the old and the new address of a host that has been replaced under its name.
+    ``moved`` gets the index and the new address of a host that has been replaced under its name.
     """
 
     def __init__(
@@ -49,7 +49,7 @@ class Server:
         caller: Caller,
         held: HostLog,
         answer: Callable[[int, Request], Answer],
-        moved: Callable[[str, str], None] = lambda old, new: None,
+        moved: Callable[[int, str], None] = lambda host, address: None,
     ) -> None:
         self.turned_away: dict[str, None] = {}
         self.released_by: dict[int, Release] = {}
@@ -128,9 +128,9 @@ class Server:
         """A host has called from a new address. That counts only if its name now leads there."""
         hosts, addresses = self._caller.hosts, self._caller.addresses
         with suppress(InputError):
-            if host != hosts.here and hosts.address_of(host) == address != (old := addresses[host]):
+            if host != hosts.here and hosts.address_of(host) == address != addresses[host]:
                 addresses[host] = address
-                self._moved(old, address)
+                self._moved(host, address)
 
     def _refusal(self, hello: Hello) -> str | None:
         own = self._caller

@@ -192,7 +192,7 @@ class Configs:
         return self._part.key(self._nonce, f"orders {one.island} {one.place}")
 
     def _address(self, host: int, worker: int) -> Address:
-        return self._part.addresses[host], self._ports[host][worker]
+        return Address(host, self._part.addresses[host], self._ports[host][worker])
 
     def _link(self, number: int, host: int, worker: int) -> LinkConfig:
         return LinkConfig(

@@ -52,10 +52,10 @@ class Dispatcher:
         for listener in self.listeners:
             listener(own)
 
-    def move(self, old: str, new: str) -> None:
+    def move(self, host: int, address: str) -> None:
         """Have the workers send to another host's new address."""
         with self._lock:
-            self._moves.append(Move(old, new))
+            self._moves.append(Move(host, address))
             if self._running is not None:
                 self._obey(self._running)
 

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+from collections.abc import Sequence
 from io import BytesIO
 from typing import NamedTuple
 
@@ -50,19 +51,22 @@ class Order(NamedTuple):
 class Move(NamedTuple):
     """Another host has come back at a new address."""
 
-    old: str
-    new: str
+    host: int
+    address: str
 
 
 class OrderReader:
     """Reads a file of orders that the launcher appends to. The shared clock says how long it is.
 
-    The worker's ``port`` follows each move in that file.
+    The worker's ``port`` follows each move in that file. ``hosts`` has the host of each address.
     """
 
-    def __init__(self, descriptor: int, port: Port | None = None) -> None:
+    def __init__(
+        self, descriptor: int, port: Port | None = None, hosts: Sequence[int] = ()
+    ) -> None:
         self._descriptor = descriptor
         self._port = port
+        self._hosts = hosts
         self._offset = 0
 
     def read(self, size: int) -> list[Order]:
@@ -75,6 +79,7 @@ class OrderReader:
             if not isinstance(order := pickle.load(new), Move):
                 orders.append(order)
             elif self._port is not None:
-                self._port.move(*order)
+                for index in (at for at, host in enumerate(self._hosts) if host == order.host):
+                    self._port.move(index, order.address)
         self._offset = size
         return orders

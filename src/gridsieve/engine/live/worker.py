@@ -70,7 +70,11 @@ COLD_ROUNDS = 12  # of those, which take the page faults and are not measured
 _LINE_UP_ROUNDS = 4
 _GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples lie evenly in any run of workers
 
-Address = tuple[str, int]
+
+class Address(NamedTuple):
+    host: int
+    ip: str
+    port: int
 
 
 class Shared(NamedTuple):
@@ -126,7 +130,8 @@ class ControllerConfig(NamedTuple):
         clock, page = SharedClock(shared.clock), StatusPages(shared.pages, birth.worker, 1)
         os.close(shared.clock)
         os.close(shared.pages)
-        port, observer = Port(birth.socket, self.addresses), shared.observer(birth.worker)
+        port, reader = _connect(birth, shared, self.addresses)
+        observer = shared.observer(birth.worker)
         rows, notes = (Ring(shared.spool, area) for area in self.areas)
         stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
         drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
@@ -162,7 +167,6 @@ class ControllerConfig(NamedTuple):
         gc.collect()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
         node = Node(kit, secrets.randbits(62), writer, *records, announce)
-        reader = OrderReader(shared.orders, port)
         if birth.restart is None:  # the launcher logs these as obeyed from the first round on
             clock.read()
             self._obey(node, reader, birth.worker, Observer(len, shared.address), clock.orders, 0)
@@ -241,7 +245,7 @@ class PlantConfig(NamedTuple):
     def run(self, birth: Birth, shared: Shared) -> None:
         _go_first()
         clock, pages = SharedClock(shared.clock), StatusPages(shared.pages, 0, birth.worker + 1)
-        port = Port(birth.socket, [config.far for config, _ in self.links])
+        port, reader = _connect(birth, shared, [config.far for config, _ in self.links])
         observer = shared.observer(birth.worker)
         rings = [Ring(shared.spool, area) for area in self.areas]
 
@@ -264,7 +268,7 @@ class PlantConfig(NamedTuple):
             _warm_up(
                 pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], _no_orders)
             )
-        rig, reader = self._rig(plants, observer), OrderReader(shared.orders, port)
+        rig = self._rig(plants, observer)
         clock.read()
         self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
         gc.freeze()
@@ -338,7 +342,8 @@ class MonitorConfig(NamedTuple):
         _go_first()
         clock = SharedClock(shared.clock, writable=True)
         pages = StatusPages(shared.pages, 0, birth.worker + 1)
-        port = Port(birth.socket, [*(end.link.far for end in self.ends), *self.peers.values()])
+        addresses = [*(end.link.far for end in self.ends), *self.peers.values()]
+        port, reader = _connect(birth, shared, addresses)
         observer = shared.observer(birth.worker)
 
         def monitor(observer: Observer, incarnation: int | None) -> Monitor:
@@ -358,12 +363,17 @@ class MonitorConfig(NamedTuple):
             real.heartbeats = Heartbeats(
                 self.host, clock.first, slots, self.heartbeat_key, observer
             )
-            real.backups, real.orders = self.backups, OrderReader(shared.orders, port)
+            real.backups, real.orders = self.backups, reader
         if self.round_s is not None:
             first = rounded_up(clock.period / self.round_s)
             pacer = Pacer(first, clock.end, pages.get(birth.worker, LEAST_SLOWDOWN))
             real.govern(pacer, self.round_s)
         real.run(min(now, clock.first), clock.end)
+
+
+def _connect(birth: Birth, shared: Shared, addresses: list[Address]) -> tuple[Port, OrderReader]:
+    port = Port(birth.socket, [(one.ip, one.port) for one in addresses])
+    return port, OrderReader(shared.orders, port, [one.host for one in addresses])
 
 
 def _tell_read(observer: Observer, name: str, orders: list[Order], round: int) -> None:
