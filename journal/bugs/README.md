@@ -281,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [The live page lifted an isolation whose neighbors were paused, and counted four silent nodes for one](live-page-miscounts-nodes.md)
 - [The live page said "Live" of a dead run, and "ended" of a running one](live-page-says-live-of-a-dead-run.md)
 - [The live page sent a hijack again on Enter, and crashed a node for too short a time](live-page-sends-what-was-not-asked.md)
+- [The live page offered its buttons before the run had started](live-page-took-clicks-before-the-run-began.md)
 - [A `load` event still erased a generation profile if the bus had a `load_factor`](load-event-erases-generation-beside-a-factor.md)
 - [A `load_factor` for `all` scaled a generation profile](load-factor-for-all-scales-a-generation-profile.md)
 - [A load step on resistors made full converters give more than their limit, often for good](load-step-on-resistors-latches-an-overdraw.md)
