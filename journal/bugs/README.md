@@ -82,6 +82,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An island could stay in a sag that overloaded every converter](a-sag-inside-wide-limits.md)
 - [A node that was mended during a long pause woke up `faulty`](a-self-doubt-outlasts-a-pause.md)
 - [A skip of a few rounds on a slow disk gave a false `broken` for `durable`](a-short-skip-on-a-slow-disk-is-called-broken.md)
+- [Without noise, a spoof of one round was isolated as a replay](a-short-spoof-was-taken-for-a-replay.md)
 - [A shortened scenario meant another grid when it was read again](a-shortened-scenario-scaled-its-pv.md)
 - [`P+` took the column `P-`, a large CSV was refused, and `check` passed a missing program](a-sign-a-quote-and-a-missing-program.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)

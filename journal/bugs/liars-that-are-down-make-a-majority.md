@@ -9,3 +9,5 @@ Ours keeps `agreement`. We [built the other choice](../range-wins.md), and it st
 Waiting out the last readings alone cost less, but still broke islands with no fault.
 
 The xfails are each `test_the_*_of_liars_that_are_down_make_no_majority`, `test_a_mended_sensors_last_reading_and_a_new_liar_make_no_majority[300-1]` and `test_neighbors_that_are_false_in_turn_vouch_for_nothing[3]`.
+
+The seed `[300-1]` had passed at a05139e, where `[346-17]` failed. Since the rule was built and undone it is the other way round, and I did not trace why.

@@ -80,6 +80,19 @@ def test_a_replayers_own_controller_isolates_no_neighbor_that_is_at_rest(tmp_pat
     assert {subject for _, subject, _ in found} <= {"L"}
 
 
+def test_the_end_of_a_spoof_at_rest_is_no_replay(tmp_path):
+    spoof = {"do": "hijack", "attack": "spoof", "share": 0.05}
+    events = [
+        spoof | {"at": 1900 + 17 * k, "until": 1901 + 17 * k, "nodes": [f"a-{k}/1"]}
+        for k in range(8)
+    ]
+    islands = [{"name": "a", "count": 8, "controllers": 4, "degree": [3, 3]}]
+    sensors = {"voltage_noise": 0, "current_noise": 0}
+    case = {"seed": 69, "rounds": 2100, "sensors": sensors, "island": islands, "event": events}
+    run = api.run(api.build(case), tmp_path, engine="virtual", workers=1, report=False)
+    assert "hijacked" not in run.table("verdicts")["verdict"].to_pylist()
+
+
 def seen_by_a_leaf(folder, age, unheard, **top):
     events = [
         {"at": 349, "do": "load", "nodes": "L", "scale": 1.1},

@@ -53,6 +53,15 @@ def test_a_liar_that_is_heard_first_after_a_start_draws_no_voltage(site, start, 
         assert min(healthy) <= message.low_voltage <= message.high_voltage <= max(healthy)
 
 
+@given(st.lists(st.floats(0.9, 1.1), min_size=4, max_size=4), st.lists(VALUES, max_size=3))
+def test_nor_do_three_liars_while_nodes_are_awaited(site, healthy, lies):
+    board = Board(site)
+    for node, value in enumerate(healthy + lies):
+        board.post(node, 0, value, value, 0, 1.0, 0.5)
+    board.refresh(0)
+    assert board.low_voltage >= min(healthy) and board.high_voltage <= max(healthy)
+
+
 @given(st.data(), st.lists(st.sampled_from([None, 0.2, 0.5, 0.8]), min_size=7, max_size=7))
 def test_the_links_vouch_for_no_share_beyond_the_healthy(site, data, shares):
     """Any nodes may be missing, and any liars inside the assumptions may be known or not."""
@@ -97,11 +106,15 @@ def test_neighbors_that_are_false_in_turn_vouch_for_nothing(site, turns):
         assert message.low_voltage == 1.0
 
 
-def test_neighbors_that_say_the_same_at_one_time_vouch_for_it(site):
-    def values_at(round):
-        return [0.9, *[0.9 if round < 100 else 0.4] * (site.grid.f + 1)]
+def test_what_the_links_vouch_for_is_reported_only_after_a_readings_life(site):
+    start = params.RANGE_WINDOW_ROUNDS
 
-    *_, message = bounds_through(site, range(110 + params.READING_LIFE_ROUNDS + 20), values_at)
+    def values_at(round):
+        return [0.9, *[0.9 if round < start else 0.4] * (site.grid.f + 1)]
+
+    for message in bounds_through(site, range(2 * start), values_at):
+        if message.round < start + params.READING_LIFE_ROUNDS:
+            assert message.low_share == 0.9
     assert message.low_share == 0.4
 
 

@@ -12,7 +12,8 @@ that has heard what all the others heard:
 - another message quotes that very round truly.
 
 A message may quote nobody, as the first after a start does. It is proof if it both repeats another
-round's message and does not continue from the last. The end of a spoof does only the second.
+round's message and does not continue from the last. The end of a spoof does only the second,
+but for a node at rest without noise, whose message then quotes its neighbors.
 """
 
 from math import nan
@@ -56,8 +57,9 @@ class Speaker:
         return self._breaks_off(message) or (not message.flags and self._repeats(message))
 
     def jumps_back(self, message: Message) -> bool:
-        joining = message.flags & JOINING != 0
-        return not joining and self._breaks_off(message) and self._times_heard(message) > 0
+        if message.flags & JOINING or not self._breaks_off(message):
+            return False
+        return self._repeats(message) if len(message.quoted) else self._times_heard(message) > 0
 
     def _breaks_off(self, message: Message) -> bool:
         follows = message.incarnation == self._incarnation and message.round == self._round + 1
