@@ -8,6 +8,6 @@ Found by a model that tested the connectors. `Power (Watts)` and `PowerMW` were 
 
 **Cost.** Such files now need `unit` or `time_unit`.
 
-**What failed.** At first the earliest unit won, so `10-kW array (W)` passed as kW, and `hour_of_year` was refused. A model that tested the fix found both. The last unit now counts.
+**What failed.** At first the earliest unit won, so `10-kW array (W)` passed as kW, and `hour_of_year` was refused. A model that tested the fix found both. The last unit now counts, or the last that stands alone in brackets: a second such model saw that `Load (W) 5 kW inverter` passed as kW.
 
 **Test.** `tests/scenario/test_foreign_tables.py::test_a_unit_counts_however_a_heading_spells_it`, and the three after it.

@@ -30,6 +30,8 @@ def test_a_spreadsheets_error_in_any_language_is_no_comment(site, mark, more):
         ("LoadkW", 'unit = "kw"'),
         ("MW_total", 'unit = "mw"'),
         ("10-kW array (W)", 'unit = "w"'),
+        ("Load (W) 5 kW inverter", 'unit = "w"'),
+        ("Load [kW] 50 kVA feeder", 'unit = "kw"'),
         ("Roof (W facing) (kW)", 'unit = "kw"'),
         ("PV kW (% of peak)", "multiply = 0.01"),
         ("Meter 2 kW (avg)", 'unit = "kw"'),

@@ -69,7 +69,10 @@ class Quantities:
         words = table.units.get(column, "" if self._is_name(heading) else spaced(heading))
         for spelled, symbol in _SYMBOLS.items():
             words = re.sub(spelled, symbol, words)
-        *_, stated = None, *_STATED_UNIT.finditer(words)  # any before the last is part of a name
+        # The last counts, or the last that stands alone in brackets. Others are part of a name.
+        found = [*_STATED_UNIT.finditer(words)]
+        alone = [one for one in found if f"({one[0]})" in words or f"[{one[0]}]" in words]
+        *_, stated = None, *(alone or found)
         if not stated or stated[0] == self._unit or self._converts(stated[0]):
             return
         cause = f"the column {shown(heading)} is in {stated[0]}"
