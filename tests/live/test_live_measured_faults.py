@@ -311,6 +311,22 @@ def test_and_one_that_never_begins_only_by_a_killed_process_that_was_seen_to_lin
     assert spans(found, "slow_sync") == [(900, None)] * lingered
 
 
+@pytest.mark.parametrize("rejoins", [False, True])
+@pytest.mark.parametrize(
+    ("stages", "until"),
+    [(["lingering"], 600), (["step", "opening"], 600), (["step", "opening", "opened"], 500)],
+)
+def test_a_restart_that_its_disk_holds_up_lasts_until_its_host_fails(stages, until, rejoins):
+    crash = {"at": 400, "until": 500, "do": "crash", "nodes": [B]}
+    seen = [Observation("step", 400, node=B, detail="400")]
+    seen += [Observation(what, 500, node=B, detail="500") for what in stages]
+    later = [Observation("step", 800, node=B, detail="800")]
+    later += [Observation(what, 900, node=B, detail="900") for what in ("step", "opening", "ready")]
+    lives = [life(1, *seen, rounds=600, end=None), *[life(1, *later, first=700)] * rejoins]
+    found = derive(*lives, events=[crash, crash | {"at": 800, "until": 900}])
+    assert rounds_of(found) == [(0, 400, until)] + [(1, 800, 900)] * rejoins
+
+
 def test_a_pause_that_outlasts_a_crash_begins_with_the_kill_of_a_host_that_rejoins():
     pause = {"at": 120, "until": 450, "do": "pause", "nodes": [B]}
     steps = [

@@ -20,6 +20,8 @@ from gridsieve.runfolder.series import TIMELY_ROUNDS
 from gridsieve.runfolder.tables import Hit
 from gridsieve.scenario.model import Event, Scenario
 
+_NEVER = 1 << 62
+
 
 class Witness(Protocol):
     """One host's log."""
@@ -104,24 +106,35 @@ class Signals:
             real = told.get(step.round)
             if real is not None and step.action == "start":
                 real = self._back(node, step.round, real)
-            elif step.round in lingered and self._homes[node].logged[step.round :].all():
-                self._stuck.setdefault(node, step.round)
+            elif step.round in lingered:
+                real = self._logged_until(node, step.round)
+                if real >= self._rounds:
+                    self._stuck.setdefault(node, step.round)
             steps.append((step.round, self._rounds if node in self._stuck else real))
         return steps
 
     def _back(self, node: str, planned: int, started: int) -> int:
         """A node is down until it has opened its store and started its policy or program.
 
-        If it never does, only its disk accounts for that: a policy that hangs is no excuse.
+        If it does not while its host runs, only its disk accounts for that: a policy that hangs
+        is no excuse.
         """
+        reboot = self._reboot(node, started)
         opening, opened, ready = (
-            [one.round for one in stage[node] if int(one.detail) >= planned]
+            [one.round for one in stage[node] if int(one.detail) >= planned and one.round < reboot]
             for stage in (self._opening, self._opened, self._ready)
         )
-        never = self._rounds if len(opening) > len(opened) else started
-        back = max(started, min(ready, default=never))
-        rebooted = any(started < first <= back for first in self._homes[node].firsts)
-        return started if rebooted else back
+        never = self._logged_until(node, started) if len(opening) > len(opened) else started
+        return max(started, min(ready, default=never))
+
+    def _reboot(self, node: str, round: int) -> int:
+        """The first round of its host's next start after this round."""
+        return min((first for first in self._homes[node].firsts if first > round), default=_NEVER)
+
+    def _logged_until(self, node: str, round: int) -> int:
+        """Where the log ends of that start of its host which ran this round."""
+        logged = self._homes[node].logged[round : self._reboot(node, round)]
+        return round + len(np.trim_zeros(logged, "b"))
 
 
 def _posted(host: Witness, order: int) -> list[int]:
