@@ -84,6 +84,10 @@ def closure_of(place: Names) -> Names | None:
     return place[: place.index(_CACHE) + 1] if _CACHE in place else None
 
 
+def is_cache(place: Names) -> bool:
+    return bool(place[-1] == _CACHE)
+
+
 def dotted(names: Names) -> str:
     return ".".join(map(str, names))
 

@@ -61,6 +61,17 @@ class Reach:
         """What each function that it can call assigns beyond its own variables."""
         return [set(_assigned(function)) - {None} for function in self._functions]
 
+    def run_once(self, cached: str, lacking: set[Hashable]) -> set[Hashable]:
+        """A cached function that gives nothing, or sets what is `lacking`, works by its effect.
+        Gives its name then, and what it and the functions that it names assign."""
+        called = [one for one in self._functions if one.name == cached]
+        idle = not any(map(_gives_something, called))
+        for function in called:  # which grows meanwhile
+            names = set(_names_in(function)) - {one.name for one in called}
+            called += [one for one in self._functions if one.name in names]
+        assigned = {name for function in called for name in _assigned(function)} - {None}
+        return {cached, *assigned} if called and (idle or assigned & lacking) else set()
+
 
 def words_in(file: Path) -> set[str]:
     """The names in a file, and the words in its strings."""
@@ -86,6 +97,12 @@ def _uses(node: ast.AST) -> Iterator[ast.AST]:
             yield node
         case _:
             yield from (use for child in ast.iter_child_nodes(node) for use in _uses(child))
+
+
+def _gives_something(function: ast.FunctionDef) -> bool:
+    """Something other than None or True, which only say that it is done."""
+    results = (one.value for one in ast.walk(function) if isinstance(one, ast.Return))
+    return any(one and ast.unparse(one) not in ("None", "True") for one in results)
 
 
 def _assigned(function: ast.FunctionDef) -> Iterator[Hashable]:

@@ -519,3 +519,41 @@ def test_a_cache_counts_as_it_was_when_a_scenario_was_built_or_a_sweep_began(scr
     """
     said = script(SWEEP, body)
     assert said.startswith("[7.0] 8") and "holds another sweep" in said
+
+
+RUN_ONCE = """
+import ctypes, functools, os
+MATH, LIBRARY, PARTS = ctypes.CDLL("libm.so.6"), None, []
+
+@functools.cache
+def declare():
+    MATH.fabs.restype, MATH.fabs.argtypes = ctypes.c_double, [ctypes.c_double]
+
+def register():
+    PARTS.append(7)
+
+@functools.cache
+def set_up():
+    register()
+    return True
+
+@functools.cache
+def load():
+    global LIBRARY
+    LIBRARY = ctypes.CDLL(None)
+    return "loaded"
+"""
+
+
+@pytest.mark.parametrize(
+    "call, value",
+    [
+        ("declare", "int(MATH.fabs(ctypes.c_double(-7)))"),
+        ("set_up", "sum(PARTS)"),
+        ("load", "LIBRARY.abs(-7)"),
+    ],
+)
+def test_a_cached_function_that_works_by_its_effect_runs_once_there(script, tmp_path, call, value):
+    text = DETECTOR.replace("own.record", f"{call}(); own.record").replace("LIMIT)", f"{value})")
+    (tmp_path / "detector.py").write_text(RUN_ONCE + text)
+    assert script(ELSEWHERE, f"from detector import *; {call}(); print(elsewhere(Mine))") == "7"
