@@ -158,6 +158,26 @@ def test_steps_are_not_counted_along_times_that_fall(site, times):
         site.day(table("time,shop", "|".join(times.split("|")[::-1])), step_s=3600, **KW)
 
 
+@pytest.mark.parametrize(
+    "form, first, step",
+    [
+        ("%m/%d/%Y %I:%M %p", "2026-01-05", "h"),
+        ("%d.%m.%Y %H:%M", "2026-01-31", "h"),
+        ("%Y-%m-%d %H:%M", "2026-10-25", "15min"),  # an hour repeats
+        ("%d/%m/%y", "2025-12-31", "28D"),
+        ("%m/%d/%Y", "2025-11-30", "ME"),
+        ("%d.%m.%Y", "2026-01-30", "6h"),
+        ("%H:%M", "2026-01-01 12:00", "h"),
+    ],
+)
+def test_the_newest_row_may_not_come_first_although_some_figures_rise(site, form, first, step):
+    times = pd.date_range(first, periods=30, freq=step, tz="Europe/Oslo").strftime(form)
+    rows = [f"{time},10\n" for time in times]
+    assert site.day("time,shop\n" + "".join(rows), step_s=3600, **KW) == [10] * 4
+    with pytest.raises(InputError, match="sort by time"):
+        site.day("time,shop\n" + "".join(rows[::-1]), step_s=3600, **KW)
+
+
 @pytest.mark.parametrize("offset, zone", [("", "Europe/Oslo"), ("Z", "Europe/Oslo"), ("", "UTC")])
 def test_a_timezone_that_overrules_a_heading_is_noted(site, offset, zone):
     times = "|".join(f"2026-01-01T{hour}{offset}" for hour in HOURS.split("|"))
@@ -170,3 +190,39 @@ def test_a_named_column_of_a_bus_table_is_in_its_keys_unit(site):
     assert drawn(site.build(files, buses={"file": "buses.csv", "load_mw": "P (MW)"})) == [10] * 4
     with pytest.raises(InputError, match="is in mw, and load_kw is not"):
         site.build(files, buses={"file": "buses.csv", "load_kw": "P (MW)"})
+
+
+@pytest.mark.parametrize(
+    "key, wrong, right",
+    [
+        ("ohm_per_km", "R (mΩ/km)", "R (Ohms per km)"),
+        ("ohm_per_km", "R [Ω/m] at 20 °C", "R (20 °C) (Ω / km)"),
+        ("ohm_per_km", "r_mohm_per_km", "R_ohm_km"),
+        ("ohm", "R (p.u.)", "R (loop)"),
+        ("ohm", "r_ohm_per_km", "R_Ohms"),
+        ("length_m", "Length (ft)", "Length (m)"),
+        ("length_m", "len_km", "len_m"),
+        ("rating_kw", "Sn (MVA)", "Sn (kVA)"),
+        ("rating_kw", "sn_mva", "PV (kWp)"),
+        ("load_kw", "Load (A)", "Load A"),
+        ("load_kw", "p_mw", "P (A) (kW)"),
+    ],
+)
+def test_a_named_column_may_state_no_other_unit(site, key, wrong, right):
+    def build(heading):
+        if key.endswith("kw"):
+            text = f"name,rating_kw,{heading}\nbat,90,90\nshop,,\nmill,,"
+            return site.build({"t.csv": text}, buses={"file": "t.csv", key: heading})
+        text = f"from,to,ohm_per_km,length_km,{heading}\nbat,shop,1,0.1,0.1\nbat,mill,1,0.1,0.1"
+        return site.build({"t.csv": text}, lines={"file": "t.csv", key: heading})
+
+    build(right)
+    with pytest.raises(InputError, match=f"is in .*, and {key} is not"):
+        build(wrong)
+
+
+@pytest.mark.parametrize("heading", ["PV+Battery", "PV + Battery", "PV- Battery"])
+def test_a_name_without_a_sign_finds_the_one_heading_that_has_its_words(site, heading):
+    assert site.day(table(f"time,{heading}", HOURS), columns={"shop": "pv_battery"}, **KW) == DAY
+    with pytest.raises(InputError, match="twice"):
+        site.day("time,P+,P-\n00:00,1,2\n01:00,1,2", columns={"shop": "p"}, **KW)

@@ -29,16 +29,21 @@ def plain(heading: str) -> str:
 
 
 def find(heading: str, headings: Sequence[str]) -> list[int]:
-    """The columns that have exactly this heading, or else this heading in another style."""
+    """The columns that have exactly this heading, or else this heading in another style.
+
+    A sign is no styling, as ``P+`` and ``P-`` are a meter's two directions. It may be left out.
+    """
     (heading,) = without_index_name([heading])
     exact = [at for at, other in enumerate(headings) if other == heading]
-    return exact or [at for at, other in enumerate(headings) if _signed(other) == _signed(heading)]
+    if exact:
+        return exact
+    alike = [at for at, other in enumerate(headings) if plain(other) == plain(heading)]
+    signed = [at for at in alike if _signs(headings[at]) == _signs(heading)]
+    return signed if signed or _signs(heading) or not plain(heading) else alike
 
 
-@cache
-def _signed(heading: str) -> tuple[str, list[str]]:
-    """A sign is no styling: ``P+`` and ``P-`` are a meter's two directions."""
-    return plain(heading), _SIGN.findall(tidy(heading))
+def _signs(heading: str) -> list[str]:
+    return _SIGN.findall(tidy(heading))
 
 
 def speller(known: Collection[str]) -> Callable[[str], str]:

@@ -17,7 +17,7 @@ from typing import Any, Literal, TypeVar
 from msgspec import Struct
 
 from gridsieve.errors import InputError
-from gridsieve.scenario import graphml, limits, service
+from gridsieve.scenario import graphml, limits, service, units
 from gridsieve.scenario.cells import KW_IN, find, listed, plain, speller, tidy
 from gridsieve.scenario.model import Bus, Line, Positive
 from gridsieve.scenario.place import Place, shown
@@ -59,8 +59,6 @@ _RESISTANCES = ("ohm", "milliohm", "per_unit", "ohm_per_km")
 _RATINGS = ("rating_kw", "rating_w", "rating_mw")
 _ALTERNATIVES = _RESISTANCES, ("length_km", "length_m")  # keys that give the same quantity
 _WORDS = ("name", "from", "to", *service.KEYS, *_KEYS["switches"])  # every other key is a quantity
-_UNITS = {"ohm": "ohms", "milliohm": "mohm", "per_unit": "pu", "ohm_per_km": "ohm/km"}
-_OTHER_KEYS_UNITS = (*KW_IN, *_UNITS.values(), "ohm", "m", "km")
 _CONDUCTORS = ("cables", "circuits")  # may be in parallel, or may be one circuit's conductors
 _ROUNDING = 0.05  # by which two columns for one quantity may differ
 _COUPLER_OHM = 1e-6
@@ -175,10 +173,9 @@ class _Sheet:
         self._quantities = tuple(quantities.values())
         table.take_units(self._quantities)
         for key, at in quantities.items():
-            stated = _unit_in(table.headings[at]) or table.units.get(at)
-            own = (key.rpartition("_")[2], key, _UNITS.get(key, ""))
-            settled = key in self._named and key != "scaling" and stated not in _OTHER_KEYS_UNITS
-            if stated and not settled and stated.replace(".", "") not in own:
+            if stated := units.other(
+                key, table.headings[at], table.units.get(at), key in self._named
+            ):
                 raise table.place.error(
                     f"the column {shown(table.headings[at])} is in {stated}, and {key} is not; "
                     f"convert it, or give its heading for the right key, as in {example}"
@@ -486,11 +483,3 @@ def _ends(sheet: _Sheet, row: int, spelled: Callable[[str], str]) -> tuple[str, 
         if not sheet.text(row, key):
             raise sheet.table.at(row, sheet.columns[key]).error("missing")
     return spelled(sheet.text(row, "from")), spelled(sheet.text(row, "to"))
-
-
-def _unit_in(heading: str) -> str | None:
-    """A percent sign, or the unit of some key in brackets at its end."""
-    bracketed = re.search(r"[(\[]([^(\[]+)[)\]]$", tidy(heading))
-    if bracketed and bracketed[1] in _OTHER_KEYS_UNITS:
-        return bracketed[1]
-    return "%" if "%" in heading else None

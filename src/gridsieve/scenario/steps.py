@@ -1,8 +1,8 @@
 """A profile with ``step_s``: a row's time is its place, so no row may be lost or added."""
 
 import re
-from collections.abc import Sequence
-from itertools import pairwise
+from collections.abc import Iterable, Sequence
+from itertools import groupby, islice, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,9 @@ from gridsieve.scenario.table import Hole, Table
 
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
 _FIGURE = re.compile(r"(?:^-)?\d+(?:[.,]\d+(?![.\d]))?")
+_DATE = re.compile(r"\b(\d\d?)[./-](\d\d?)[./-](\d\d|\d{4})\b")
+_DATE_ORDERS = r"\1 \2 \3", r"\3 \2 \1", r"\3 \1 \2"  # if year, day or month comes first
+_SAMPLE_TIMES = 100  # that show which way a table runs
 _FEWEST_SUMMED = 3  # rows
 
 
@@ -59,8 +62,7 @@ def check_times(
     written = [" ".join(cells) for cells in zip(*map(table.texts, times), strict=False)]
     known: dict[str, set[float]] = {}
     for rows, seconds in groups if written else ():
-        figures = (_figures(written[row]) for row in rows)
-        if len(rows) > 2 and all(later < earlier for earlier, later in pairwise(figures)):
+        if _fall(written[row] for row in rows):
             raise table.at(rows[1], times[0]).error("the times fall; sort by time")
         own: dict[str, set[float]] = {}  # a time may repeat, as when the clocks go back
         for row, second in zip(rows, seconds.tolist(), strict=True) if groups[1:] else ():
@@ -72,6 +74,15 @@ def check_times(
                     f"{shown(time)} is another step here than for an earlier name; "
                     "add the row that one of them lacks, or leave out step_s"
                 )
+
+
+def _fall(times: Iterable[str]) -> bool:
+    """Whether most do under some order of a date's parts, and some under each. Not all need to,
+    as a clock wraps around, and an hour may repeat."""
+    sample = [time for time, _ in islice(groupby(filter(_has_digit, times)), _SAMPLE_TIMES)]
+    readings = ([_figures(_DATE.sub(order, time)) for time in sample] for order in _DATE_ORDERS)
+    falls = [sum(later < earlier for earlier, later in pairwise(one)) for one in readings]
+    return min(falls) > 0 and max(falls) > max(1, 2 / 3 * (len(sample) - 1))
 
 
 def _figures(time: str) -> list[float]:
