@@ -210,6 +210,19 @@ def test_each_type_has_the_usual_words(keys, value, words):
     assert 399 < codec.decode(codec.encode(1e9, 0, 399.7779)) <= 399.7779
 
 
+@pytest.mark.parametrize(("volts", "scale"), [(380, 0.001), (6000, 1), (380, 1)])
+def test_a_float_setpoint_reads_back_within_the_resolution(volts, scale):
+    keys = {"type": "float32", "scale": scale}
+    registers = [
+        one | keys | {"address": 2 * one["address"]}
+        for one in tomllib.loads((EXAMPLE / "rig.toml").read_text())["rig"]["registers"]
+    ]
+    scenario = load(**{"rig.registers": registers, "island.0.volts": volts})
+    codec, limits = Codec(scenario.rig.registers[0]), (0.95 * volts, 1.05 * volts)
+    errors = [codec.decode(codec.encode(one, *limits)) - one for one in np.linspace(*limits, 999)]
+    assert max(np.abs(errors)) <= scenario.sensors.resolution_v < 1e-6 * volts
+
+
 def test_a_request_never_splits_a_value_or_spans_a_gap():
     addresses = [*range(0, 140, 2), 142]
     wide = [Register(bus="a", signal="voltage", address=at, type="float32") for at in addresses]

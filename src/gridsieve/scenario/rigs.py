@@ -8,6 +8,7 @@ from gridsieve.scenario.place import Place
 
 _OPTIONAL = ("at_floor", "at_ceiling")
 _FLOAT_STEP = 2.0**-14  # of a float32 up to 1,024
+_FLOAT_PRECISION = 2.0**-23  # its step at most, as a part of any value
 
 
 class Signal(NamedTuple):
@@ -49,13 +50,12 @@ def check(scenario: Scenario, place: Place) -> None:
     for number, event in enumerate(scenario.events):
         check_event(event, place / "event" / number)
     _check_signals(rig, scenario.islands[0], here / "registers")
-    _check_registers(
-        rig, scenario.islands[0].volts * scenario.setpoint_limits[1], here / "registers"
-    )
+    highest = scenario.islands[0].volts * scenario.setpoint_limits[1]
+    _check_registers(rig, highest, here / "registers")
 
     sensors = scenario.sensors
     # A setpoint is rounded too, at a limit by up to a whole step, and that shows in the voltage.
-    volts = _step(rig, "voltage") + 2 * _step(rig, "setpoint")
+    volts = _step(rig, "voltage", highest) + 2 * _step(rig, "setpoint", highest)
     sensors.resolution_v = max(sensors.resolution_v, volts)
     sensors.resolution_a = max(sensors.resolution_a, _step(rig, "current"), _step(rig, "line"))
 
@@ -104,9 +104,11 @@ def _check_registers(rig: Rig, highest_volts: float, place: Place) -> None:
             raise (here / "scale").error(cause)
 
 
-def _step(rig: Rig, name: str) -> float:
+def _step(rig: Rig, name: str, highest: float = 0.0) -> float:
     steps = [
-        abs(register.scale) * (_FLOAT_STEP if register.type == "float32" else 1.0)
+        max(abs(register.scale) * _FLOAT_STEP, highest * _FLOAT_PRECISION)
+        if register.type == "float32"
+        else abs(register.scale)
         for register in rig.registers
         if register.signal == name
     ]
