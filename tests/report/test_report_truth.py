@@ -151,3 +151,10 @@ def test_a_stopped_run_of_format_1_is_not_called_damaged(tmp_path):
     assert verdict.damage == []
     (folder / "verdicts.parquet").unlink()
     assert api.open_run(folder).verdict.damage == ["verdicts.parquet is missing"]
+
+
+def test_a_false_isolation_is_no_altered_evidence(tmp_path):
+    plan = api.load("cascade", overrides={"control.policy": "threshold", "rounds": 500})
+    result = api.run(plan, tmp_path / "run", engine="virtual", report=False)
+    assert result.verdict.false_isolations
+    assert "Evidence was altered" not in words_of(result)

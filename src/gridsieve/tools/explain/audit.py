@@ -62,7 +62,7 @@ class Charges(Struct, kw_only=True):
 
     isolations: list[AuditedIsolation] = []
     reinstatements: list[Reinstatement] = []
-    problems: list[str] = []  # each is a sign that evidence was altered or is missing
+    problems: list[str] = []  # false isolations, and signs that evidence was altered or is missing
     unseen: list[str] = []  # evidence that this folder lacks, and a host's disk may still hold
 
     def orders(self, subject: str) -> Iterator[str]:
@@ -386,6 +386,11 @@ class Audit:
         return shelf._replace(problems=problems)
 
 
+def as_false(one: AuditedIsolation) -> str:
+    """The one problem that is the policy's, and not that of the evidence."""
+    return f"{one.observer} isolated {one.subject} in round {one.round}, which told no lie."
+
+
 def _flaws(isolation: AuditedIsolation, rows: list[Change]) -> Iterator[str]:
     name, outcome = isolation.observer, isolation.evidence and isolation.evidence.outcome
     if outcome == "refuted" and not isolation.hijacked_observer:
@@ -393,7 +398,7 @@ def _flaws(isolation: AuditedIsolation, rows: list[Change]) -> Iterator[str]:
     if outcome in ("proven", "observers_word") and isolation.false:
         yield f"The evidence that {name} signed is invented: {isolation.subject} told no lie."
     elif isolation.false:
-        yield f"{name} isolated {isolation.subject} in round {isolation.round}, which told no lie."
+        yield as_false(isolation)
     for row in rows:
         signed = 0 if isolation.hijacked_observer else isolation.found_round or 0
         if row.synced_round is None or not signed <= row.synced_round <= row.round:

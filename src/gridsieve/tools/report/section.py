@@ -9,7 +9,7 @@ from gridsieve.judge.island import judge_island
 from gridsieve.judge.verdict import Violation
 from gridsieve.runfolder.archive import Change, Dossier
 from gridsieve.tools.charts import Figure, pages
-from gridsieve.tools.explain.audit import Audit, AuditedIsolation
+from gridsieve.tools.explain.audit import Audit, AuditedIsolation, as_false
 from gridsieve.tools.report import ring
 from gridsieve.tools.report.history import Timelines
 from gridsieve.tools.report.traces import FIGURES, UNITS, Domains, Rows, Traces, lanes
@@ -106,7 +106,8 @@ def _evidence(dossier: Dossier) -> tuple[list[Accused], list[str]]:
     for subject, name in enumerate(dossier.island.nodes):
         if name in rows:
             charges = audit.charges(subject, rows[name])
-            problems += charges.problems
+            false = set(map(as_false, charges.isolations))  # the verdict tells of those
+            problems += [one for one in charges.problems if one not in false]
             if charges.isolations:
                 accused.append(Accused(name, charges.isolations, list(charges.orders(name))))
     accused.sort(key=lambda each: (each.slandered, each.isolations[0].round or 0))
