@@ -219,6 +219,13 @@ def test_a_disk_is_old_if_it_missed_the_end_of_the_life_before(start, dates, dis
     assert [one.detail for one in found.faults if one.until == 600] == [f"disk={disk}"] * 2
 
 
+def test_a_disk_that_last_ran_in_a_start_with_no_log_is_not_known_to_be_kept():
+    seen = Observation("disk", 0, detail="keep"), Observation("resumed", 400, detail="8 9")
+    earlier = life(1, rounds=250, written=struct.pack("<2Q", 7, 9))
+    found = derive(earlier, life(1, *seen, first=600))
+    assert [one.detail for one in found.faults if one.until == 600] == ["disk=old"] * 2
+
+
 @pytest.mark.parametrize(("first_row", "back"), [(610, 610), (604, 604), (700, 610)])
 def test_a_restart_ends_no_later_than_the_nodes_first_row(first_row, back):
     """A crash event that ends between the host's start and the node's turn starts it at once."""

@@ -1,11 +1,15 @@
 """Rows that a host ran and that no log has are named, and no promise that needs them is held."""
 
 import pytest
-from log_rigs import gathered, image, life, pair, rows
+from log_rigs import gathered, image, life, pair, put_store, rows, save
 
 from gridsieve import api
+from gridsieve.engine.node import store
+from gridsieve.runfolder import log
+from gridsieve.runfolder.gather import gather
 from gridsieve.runfolder.info import Gone
-from gridsieve.runfolder.segment import Injected, Observation, Segment, SegmentKey
+from gridsieve.runfolder.mark import Mark
+from gridsieve.runfolder.segment import AFTER_THE_END, Injected, Observation, Segment, SegmentKey
 
 SCENARIO = pair(rounds=1000)
 WORDS = "host 1 (h1) ran from round {} until {}, and no log here has all of those rows"
@@ -104,3 +108,27 @@ def test_a_cut_is_not_in_force_while_a_host_without_the_order_is_heard(tmp_path,
     witness[-1].observations = [Observation("missed", 140, 1000, peer=1)]
     gathered(tmp_path, witness + other)
     assert [row[1] for row in rows(tmp_path, "events")] == [in_force]
+
+
+@pytest.mark.parametrize("witness", ["its disk", "its offered stores", "its later segments"])
+def test_a_restart_that_no_log_has_and_no_host_heard_is_named_until_its_log_comes(
+    tmp_path, witness
+):
+    own, part, run = tmp_path / "own", tmp_path / "part", log.run_id("a run").hex()
+    first, restart = life(SCENARIO, 0, range(1000), hosts=2), second(range(700, 750))
+    first[0].start.mark = Mark(run=run)
+    first[-1].observations = [Observation("missed", 300, 1000, peer=1)]
+    first[-1].stores = [(number, 0, image(999)) for number in (0, 1)]
+    data = image(740, label=store.label(run, "isle/b"))
+    save(part, second(range(300)) + restart[1:] * (witness == "its later segments"))
+    if witness == "its disk":
+        put_store(part, "isle/b", data)
+        (part / "records/part.json").write_text('{"nodes": {"isle/b": [0, 1]}, "incarnation": 700}')
+    elif witness == "its offered stores":
+        save(part, [Segment(SegmentKey(1, AFTER_THE_END + 700, 0), 0, stores=[(0, 1, data)])])
+    named = Gone(1, 700, 701, last_moments=False, restart=True)
+    assert named in gathered(own, first, part).gone
+    assert lost(api.open_run(own, workers=1).verdict) == [WORDS.format(700, 701)]
+    assert named in gather(own).gone
+    assert named in gather(tmp_path / "another", [own]).gone
+    assert gather(own, [save(tmp_path / "backup", restart)]).gone == []

@@ -39,7 +39,7 @@ from gridsieve.runfolder.segment import (
     from_spans,
     to_spans,
 )
-from gridsieve.runfolder.sources import Sources, find, last_starts, saved_keys
+from gridsieve.runfolder.sources import Sources, find, last_starts, lost_restarts, saved_keys
 from gridsieve.scenario.model import Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
@@ -154,6 +154,7 @@ def _make(
     if before is not None and before.complete and not whole:
         return None
     info.gone = list(losses.gone(history, scenario.round_ms))
+    info.gone += [span for span in lost_restarts(found) if not info.hosts[span.host]["final"]]
     if as_run is not scenario:
         folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
     disks = [_disk(one, found) for one in found.folders if info.engine != "virtual"]

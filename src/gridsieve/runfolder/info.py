@@ -21,13 +21,14 @@ class Pace(msgspec.Struct, frozen=True, order=True):
     slowdown: float  # until the next change
 
 
-class Gone(msgspec.Struct, frozen=True):
+class Gone(msgspec.Struct, frozen=True, omit_defaults=True):
     """Rounds that a host is known to have run, and whose rows no log has."""
 
     host: int
     round: int
     until: int
     last_moments: bool  # before it failed, so that its nodes only seem to have failed that sooner
+    restart: bool = False  # it started again in this round, and nothing says on which disk
 
 
 class Lossy(msgspec.Struct, frozen=True):

@@ -211,7 +211,8 @@ class _Host:
             if life.first_round > 0:
                 start = self._after_last_row(node, logged, life.first_round)
                 own = [seen for seen in life.observations if seen.node in (None, node)]
-                found = _disk(before, own) + [seen.detail for seen in own if seen.what == "found"]
+                found = self._disk(before, own)
+                found += [seen.detail for seen in own if seen.what == "found"]
                 until = self._within(self._back(node, life.first_round, own))
                 if hole is not None:
                     yield Fault(hole, until, node, None, "lost", "records")
@@ -224,9 +225,17 @@ class _Host:
             yield Fault(self._after_last_row(node, logged, None), None, node, None, "lost", "host")
         # A start after the stop adds no row, but the folder may have the stores of its disk.
         last = max(self._lives, key=lambda life: life.rounds, default=None)
-        disks = {disk for life in self._late for disk in _disk(last, life.observations)}
+        disks = {disk for life in self._late for disk in self._disk(last, life.observations)}
         for disk in () if last and last.end else sorted(disks - {"disk=keep"}):
             yield Fault(self._after_last_row(node, logged, None), None, node, None, "restart", disk)
+
+    def _disk(self, before: Incarnation | None, seen: list[Observation]) -> list[str]:
+        """What it came back on, if its log says. A start with no log may have had any disk."""
+        logged = self.firsts | {life.first_round for life in self._late}
+        unlogged = any(one.what == "resumed" and one.round not in logged for one in seen)
+        if before is not None and (unlogged or _missed_some_of(before, seen)):
+            return ["disk=old"]
+        return [f"disk={one.detail}" for one in seen if one.what == "disk"]
 
     def _back(self, node: str, first: int, seen: list[Observation]) -> int:
         """A node starts at its turn after its host; or before it, if a crash event ends then."""
@@ -383,13 +392,6 @@ class _Silence:
         near = ((at - _LOSS_WINDOW, at + _LOSS_WINDOW) for at in rounds[lost].tolist())
         self.unsure = _spans(_mask(near, len(judged)))
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
-
-
-def _disk(before: Incarnation | None, seen: list[Observation]) -> list[str]:
-    """What a host came back on, if its log says."""
-    if before is not None and _missed_some_of(before, seen):
-        return ["disk=old"]
-    return [f"disk={one.detail}" for one in seen if one.what == "disk"]
 
 
 def _accounts_for(seen: float, missing: int) -> bool:

@@ -13,10 +13,10 @@ import msgspec
 from gridsieve.errors import InputError
 from gridsieve.runfolder import copies, draft, folders, log, manifest, names
 from gridsieve.runfolder.history import History
-from gridsieve.runfolder.info import PublicKeys, saved_info
+from gridsieve.runfolder.info import Gone, PublicKeys, saved_info
 from gridsieve.runfolder.mark import Mark, difference
 from gridsieve.runfolder.raw import FOLDER
-from gridsieve.runfolder.segment import SegmentKey
+from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
 
 PART_FILE = Path(FOLDER, names.PART)
 
@@ -64,6 +64,24 @@ def last_starts(folder: Path) -> dict[str, int]:
         part = msgspec.json.decode((folder / PART_FILE).read_bytes(), type=_Part)
         return dict.fromkeys(part.nodes, part.incarnation)
     return {}
+
+
+def lost_restarts(found: Sources) -> list[Gone]:
+    """Those that a disk, the stores that it offered or an earlier gathering tell of, and no log."""
+    start = found.history.start
+    if start is None or start.mark is None:  # older releases did not note a disk's last start
+        return []
+    homes = {node: number for number, host in enumerate(start.hosts) for node in host.nodes}
+    told = {(key.host, key.incarnation % AFTER_THE_END) for key in found.entries}
+    for folder in found.folders:
+        told |= {(homes[node], at) for node, at in last_starts(folder).items() if node in homes}
+        if info := saved_info(folder):
+            told |= {(span.host, span.round) for span in info.gone if span.restart}
+    return [
+        Gone(host, first, first + 1, last_moments=False, restart=True)
+        for host, first in sorted(told)
+        if first and host < len(start.hosts) and SegmentKey(host, first, 0) not in found.entries
+    ]
 
 
 def find(folder: Path, parts: Sequence[Path]) -> Sources:
