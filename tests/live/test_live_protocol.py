@@ -106,6 +106,18 @@ def test_a_new_backup_gets_the_newest_segments_first_and_then_all(hosts, tmp_pat
     assert sum(order[:100]) > sum(order[-100:])
 
 
+def test_a_host_at_anothers_old_address_is_not_taken_for_it(hosts):
+    (caller, _), (_, wrong), (_, right) = hosts
+    caller.addresses = [NAMES[0], NAMES[1], NAMES[1]]
+    with Client(caller, 2) as client:
+        with pytest.raises(ConnectionError, match="host 1 answers") as caught:
+            client.ask(Put(frames([0])), Done)
+        assert not isinstance(caught.value, Refusal)  # host 2 may run on elsewhere
+        caller.addresses[2] = NAMES[2]
+        client.ask(Put(frames([0])), Done)
+    assert (wrong.count, right.count) == (0, 1)
+
+
 def test_a_host_that_has_lost_its_disk_gets_its_log_back(hosts, tmp_path):
     (caller, own), (_, far), _ = hosts
     far.add(frames(range(200)))

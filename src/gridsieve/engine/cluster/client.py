@@ -73,6 +73,8 @@ class Client:
                 raise Refusal(answer.text, answer.usage, answer.started)
             if not isinstance(answer, expected):
                 raise ConnectionError("an answer did not fit its request")
+            if isinstance(answer, Welcome) and answer.host != self.host:
+                raise ConnectionError(f"host {answer.host} answers at its address")
         except OSError:
             self.close()
             raise

@@ -44,6 +44,7 @@ class Welcome(_Tagged):
     position: float | None = None  # the round that it is, if it knows; infinite after the end
     orders: Orders = Orders()
     gathering: bool = False  # it wants the logs of the host that asked
+    host: Count = 0  # that answers; the server fills it in
 
 
 class Meet(_Tagged):

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from threading import BoundedSemaphore, Thread
 
+from msgspec.structs import replace
+
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.client import Caller
 from gridsieve.engine.cluster.messages import (
@@ -24,6 +26,7 @@ from gridsieve.engine.cluster.messages import (
     Release,
     Request,
     Tail,
+    Welcome,
 )
 from gridsieve.engine.cluster.saved import OPTIONS, of_rounds
 from gridsieve.engine.live.hostlog import HostLog
@@ -162,7 +165,9 @@ class Server:
             return Frames(held.frames(request.keys))
         if isinstance(request, List):
             return Listing.of(held.keys if request.host is None else held.of_host(request.host))
-        return self._answer_other(host, request)
+        answer = self._answer_other(host, request)
+        here = self._caller.hosts.here
+        return replace(answer, host=here) if isinstance(answer, Welcome) else answer
 
     def _tail(self, request: Tail) -> list[bytes]:
         held = self._held
