@@ -19,7 +19,7 @@ Each allowance had been added for one failed run, and none had an invariant.
 A gap of over 10 rounds is `skipped` as a whole if one stall accounts for most of it, and for all but 10 rounds. Otherwise none of it is.
 
 - **One stall, not a sum.** A controller needs a fraction of a millisecond, so it would have run between two stalls. And slow code under a CPU quota
-  makes many short stalls of its own.
+  makes many short stalls of its own. Only [long stalls add up](bugs/two-stops-in-one-gap-were-no-fault.md).
 - **A stall counts for what was measured:** the monitor's absence less its wait for a core, or the rounds stolen from one of the run's own cores.
 - **If the controller's own code was running, only steal on that very core counts.** If it was asleep until its next round, any core's does.
 - **A missing plant excuses no gap.** A controller runs on without samples, and `no_plant` had hidden its gaps.

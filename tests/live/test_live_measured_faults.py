@@ -45,6 +45,10 @@ def out(start, until, waited=0):
     return Observation("monitor_gap", start, until, detail=str(waited))
 
 
+def stopped(start, until):
+    return Observation("stopped", start, node=B), Observation("continued", until, node=B)
+
+
 def missed(sender, *rounds):
     return [Observation("missed", start, until, peer=sender) for start, until in rounds]
 
@@ -80,6 +84,12 @@ def waited(start, until, rounds=0, core=""):
         ([steal(at, at + 10, 5) for at in range(95, 160, 5)] + [waited(100, 160)], False),
         ([Observation("stopped", 100, node=B), Observation("continued", 159, node=B)], True),
         ([Observation("stopped", 100, node="isle-0/3")], False),
+        ([*stopped(100, 120), *stopped(120, 141), *stopped(140, 160)], True),
+        ([out(102, 130), out(132, 160)], True),
+        ([out(50, 125), out(136, 200)], False),
+        ([*stopped(100, 140), out(130, 160)], True),
+        ([*stopped(100, 140), out(105, 145)], False),  # no round counts twice
+        ([out(100, 130, waited=6), out(131, 160, waited=6)], False),
     ],
 )
 def test_a_gap_is_skipped_only_if_one_stall_covers_all_but_ten_rounds(seen, excused):

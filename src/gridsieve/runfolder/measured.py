@@ -169,12 +169,13 @@ class _Host:
         for a core count with the stall, but for no more rounds than that had.
         """
         thawing: dict[_Stall, int] = {}  # the end of the last gap that each accounted for
+        stalls = [*self._stops[node], *self._stalls]
         for start, until in self._gaps.rows[node]:
             missing = int(due[start:until].sum())
             if missing <= TIMELY_ROUNDS:
                 continue
             waited, core = self._waited(node, start, until)
-            for stall in (*self._stops[node], *self._stalls):
+            for stall in dict.fromkeys([*stalls, *thawing, *_added_up(stalls, start, until)]):
                 if stall.start >= until or start > thawing.get(stall, stall.until) + TIMELY_ROUNDS:
                     continue
                 if stall.core is not None and core not in ("", stall.core):
@@ -392,6 +393,16 @@ class _Silence:
         near = ((at - _LOSS_WINDOW, at + _LOSS_WINDOW) for at in rounds[lost].tolist())
         self.unsure = _spans(_mask(near, len(judged)))
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
+
+
+def _added_up(stalls: list[_Stall], start: int, until: int) -> list[_Stall]:
+    """The long stalls in a gap as one, if there are any. Slow code can make short ones."""
+    rounds, reached = 0, start
+    for stall in sorted(one for one in stalls if one.core is None and one.rounds > TIMELY_ROUNDS):
+        first, last = max(stall.start, reached), min(stall.until, until)
+        if (new := stall.rounds - (first - stall.start) - (stall.until - last)) > 0:
+            rounds, reached = rounds + new, last
+    return [_Stall(start, reached, rounds)] if rounds else []
 
 
 def _accounts_for(seen: float, missing: int) -> bool:

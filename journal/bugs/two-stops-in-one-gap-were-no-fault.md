@@ -1,0 +1,10 @@
+# Two stops or freezes in one gap were no measured fault
+
+A model that tested the core found it. A controller that was continued and stopped again at once ran no round in between, and a sound run exited with 3: "no fault accounts for that".
+
+One stall had to account for a gap, as a controller "would have run between two stalls". That is not so if they touch. Now stops and freezes of over 10 rounds each add up. The whole gap must still be covered but for 10 rounds.
+
+A sum of all stalls was rejected: slow code under a CPU quota makes many short ones of its own. A first try joined only those with at most a round between them, and failed on a frozen machine, as the monitor sees a freeze up to two rounds too short.
+Those rounds count among the 10, so six freezes with no round run between them can still be inconclusive. Counting them as frozen would excuse slow code under a small quota.
+
+The test is `test_a_gap_is_skipped_only_if_one_stall_covers_all_but_ten_rounds`, with six more cases. It cost nothing.
