@@ -106,6 +106,43 @@ def test_a_paused_node_stays_so_when_the_shell_wakes_the_whole_run(start, write)
     assert not run.rounds_of(A) & set(range(45, 140))
 
 
+LINGERS = """
+import os, time
+from gridsieve.attacks import Attack
+class Lingers(Attack):
+    def tamper(self, slot, packet):
+        while self.round >= 70 and os.path.exists("frozen"):
+            open("inside", "w").close()
+            time.sleep(0.001)
+        return [b"nonsense"]
+"""
+
+
+def test_a_late_pause_begins_after_the_round_that_its_node_has_skipped_to(start, write, tmp_path):
+    """After a freeze, the node wakes first, and is inside a round when its parent stops it."""
+    (tmp_path / "mine.py").write_text(LINGERS)
+    lingers = {"at": 0, "do": "hijack", "nodes": [A], "attack": "mine.py:Lingers"}
+    write(scenario(200, CRASH | {"do": "pause", "at": 70, "until": 160}, lingers))
+    run = start("out", *FIXED)
+    run.reach(20)
+    node = run.controllers()[A]
+    run.signal_all(signal.SIGSTOP)
+    (tmp_path / "frozen").touch()
+    run.reach(90)
+    for process in set(run.family()) - {node, node.parent()}:
+        process.resume()
+    run.wait(3)
+    node.resume()
+    wait_for((tmp_path / "inside").exists, 10)
+    run.signal_all(signal.SIGCONT)
+    wait_for(lambda: node.status() == "stopped")
+    (tmp_path / "frozen").unlink()
+    run.ends(0)
+    (pause,) = run.rows("events", event=0)
+    (ran,) = run.rounds_of(A) & set(range(70, 160))
+    assert ran < pause["round"] < pause["until"]
+
+
 def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write):
     write(scenario(120, CRASH | {"at": 60, "until": 61, "disk": "old"}))
     run = start("out", *FIXED)
@@ -181,13 +218,35 @@ def test_nor_does_code_that_yields_its_core_pass_for_one_that_is_kept_from_it(
     assert f"rows of the controller {A} are missing" in run.text
 
 
+def program(answers_if):
+    script = f"read _; echo ready; while read r _ u _; do {answers_if} && echo $r $u; done"
+    return f'[[program]]\nnodes = ["{A}"]\ncommand = ["sh", "-c", "{script}"]\ntimeout_s = 1\n'
+
+
 def test_a_program_that_hangs_in_the_last_rounds_is_waited_for(start, write):
-    script = "read _; echo ready; while read r _ u _; do [ $r -lt 52 ] && echo $r $u; done"
-    program = f'[[program]]\nnodes = ["{A}"]\ncommand = ["sh", "-c", "{script}"]\ntimeout_s = 1\n'
-    write(scenario(60) + program)
+    write(scenario(60) + program("[ $r -lt 52 ]"))
     run = start("out", "--slowdown", 2)
     run.ends(3)
     assert "gave no answer in 1 s" in run.text
+
+
+@pytest.mark.parametrize("event", [{"do": "crash"}, {"do": "pause"}, {"do": "crash", "until": 50}])
+def test_so_is_one_that_hangs_just_before_a_crash_or_a_pause(start, write, event):
+    hangs = program("[ $r -lt 32 -o $r -ge 50 ]")
+    write(scenario(80, {"at": 40, "nodes": [A]} | event) + hangs)
+    run = start("out", "--slowdown", 2)
+    run.ends(3)
+    assert "gave no answer in 1 s" in run.text
+
+
+def test_a_slow_answer_only_delays_a_crash(start, write):
+    slow = "{ [ $r -lt 39 -o $r -ge 60 ] || sleep 0.15; }"
+    write(scenario(100, CRASH, CRASH | {"at": 85, "until": 90, "do": "pause"}) + program(slow))
+    run = start("out", "--slowdown", 2)
+    run.ends(0)
+    for hit in run.rows("events"):
+        assert hit["round"] < hit["until"]
+        assert not run.rounds_of(A) & set(range(hit["round"] + 1, hit["until"]))
 
 
 def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):

@@ -28,7 +28,16 @@ from gridsieve.engine.live.affinity import Affinity
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.observer import CoreWaits, Observer, SyncTimer
 from gridsieve.engine.live.spool import Ring
-from gridsieve.engine.live.status import BEHIND, DONE, FRAMES, PAGE, PAUSED, USED, StatusPages
+from gridsieve.engine.live.status import (
+    BEHIND,
+    DONE,
+    FRAMES,
+    PAGE,
+    PAUSED,
+    SKIPPING,
+    USED,
+    StatusPages,
+)
 from gridsieve.engine.live.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
@@ -130,6 +139,8 @@ class ControllerLoop:
             clock.alone = unthreaded and node.is_idle()
             clock.wait(float(round) + phase)
             skipped = max(0, i64(clock.reached - phase) - round)
+            if skipped:  # first, so that it sees a pause or the fork server sees this
+                self._page.set(0, SKIPPING, float(round + 1))
             if skipped and round + skipped < clock.end and self._page.get(0, PAUSED):
                 clock.wait(clock.reached + _PAUSED_LOOK)  # somebody else has woken it
                 continue

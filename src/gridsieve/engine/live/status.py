@@ -22,6 +22,7 @@ BACKUP_INCARNATION: Final = 7
 USED: Final = 8  # of a controller: the seconds that its code has taken so far, in all of its lives
 LEAST_SLOWDOWN: Final = MEAN_COST  # after the warm-up, the launcher's word to the monitor
 WRITTEN: Final = CALM_COST  # after the warm-up, when a controller's disk last changed
+SKIPPING: Final = MEAN_COST  # and the last round that it was too late for, plus one
 # A controller's fork server writes these.
 PAUSED: Final = BACKUP  # 1 while an event has it paused
 EXPECTED: Final = BACKUP_INCARNATION  # the round from which it is to run; infinity while it cannot
