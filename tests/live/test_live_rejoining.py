@@ -387,6 +387,28 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")
 
 
+def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(start, write, tmp_path):
+    write(OPEN_ENDED)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
+    options, env = ("--hosts", "alder,birch", "--port", free_port()), {"PYTHONPATH": str(tmp_path)}
+
+    def part(name, index, birch):
+        (tmp_path / "draft.json").write_text(json.dumps({"alder": NAMES[0], "birch": birch}))
+        (tmp_path / "draft.json").replace(tmp_path / "names.json")
+        return start(name, *options, *SPREAD, "--host-index", index, env=env)
+
+    clock, old = part("host0", 0, NAMES[1]), part("host1", 1, NAMES[1])
+    clock.reach(50)
+    old.signal_all(signal.SIGSTOP)
+    spare = part("spare", 1, NAMES[2])
+    spare.says("started")
+    clock.wait(50)
+    old.signal_all(signal.SIGCONT)
+    old.says("another host 1 has taken over")
+    old.ends(3)
+    run_on_and_stop(clock, spare, clock)
+
+
 NO_WAY = """
 import os, socket
 connect = socket.create_connection

@@ -8,8 +8,10 @@ from __future__ import annotations
 
 import math
 import struct
+from collections.abc import Callable
 from hashlib import blake2s
 from hmac import compare_digest
+from socket import inet_aton, inet_ntoa
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -21,8 +23,9 @@ from gridsieve.runfolder.segment import Observation
 TIMELY_ROUNDS: Final = 5
 SILENT_ROUNDS: Final = 30  # after which a host is passed over as the backup
 LINK: Final = -2  # where a plant link has its number
-# LINK, the sender, its incarnation and round; the same of the receiver, as last heard; the time.
-_BODY: Final = struct.Struct("<7qd")
+# LINK, the sender, its incarnation and round; the same of the receiver, as last heard; the time;
+# the sender's address.
+_BODY: Final = struct.Struct("<7qd4s")
 _TAG: Final = 12
 
 
@@ -36,16 +39,30 @@ class _Peer:
         self.echo: i64 = first  # this host's latest round that was heard there
         self.timely: set[int] = set()
         self.missed_since: i64 = -1
+        self.has_a_double = False  # a start that it replaced has been heard since the last beat
 
 
 @final
 class Heartbeats:
-    """``slots`` has the index of each peer's address in the monitor's port, by host."""
+    """``slots`` has the index of each peer's address in the monitor's port, by host.
+
+    As many spare addresses follow those. ``move`` aims one at a machine that runs on though it has
+    been replaced, since the next heartbeat is what tells it so.
+    """
 
     def __init__(
-        self, host: int, first: i64, slots: dict[int, int], key: bytes, observer: Observer
+        self,
+        host: int,
+        address: str,
+        first: i64,
+        slots: dict[int, int],
+        key: bytes,
+        observer: Observer,
+        move: Callable[[int, str], None],
     ) -> None:
         self._host = host
+        self._address = inet_aton(address)
+        self._move = move
         self._first = first
         self._peers = {other: _Peer(other, slot, first) for other, slot in slots.items()}
         self._keyed = blake2s(key=key, digest_size=_TAG)
@@ -56,8 +73,13 @@ class Heartbeats:
         outgoing = []
         for peer in self._peers.values():
             theirs = peer.host, peer.incarnation, peer.newest
-            body = _BODY.pack(LINK, self._host, self._first, round, *theirs, position)
-            outgoing.append((peer.slot, body + self._tag(body)))
+            ours = self._host, self._first, round
+            body = _BODY.pack(LINK, *ours, *theirs, position, self._address)
+            datagram = body + self._tag(body)
+            outgoing.append((peer.slot, datagram))
+            if peer.has_a_double:
+                peer.has_a_double = False
+                outgoing.append((peer.slot + len(self._peers), datagram))
         return outgoing
 
     def hear(self, datagram: bytes) -> float:
@@ -65,9 +87,13 @@ class Heartbeats:
         body = datagram[:-_TAG]
         if len(body) != _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
             return -math.inf
-        _, sender, incarnation, round, receiver, known_as, echo, position = _BODY.unpack(body)
+        _, sender, incarnation, round, receiver, known_as, echo, position, ip = _BODY.unpack(body)
         peer = self._peers.get(sender)
-        if peer is None or receiver != self._host or incarnation < peer.incarnation:
+        if peer is None or receiver != self._host:
+            return -math.inf
+        if incarnation < peer.incarnation:
+            self._move(peer.slot + len(self._peers), inet_ntoa(ip))
+            peer.has_a_double = True
             return -math.inf
         if known_as > self._first:
             raise Superseded(f"another host {self._host} has taken over, in round {known_as}")

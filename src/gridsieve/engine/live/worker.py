@@ -329,6 +329,7 @@ class LinkEndConfig(NamedTuple):
 
 class MonitorConfig(NamedTuple):
     host: int
+    address: str  # at which the other hosts reach it
     ends: list[LinkEndConfig]
     peers: dict[int, Address]  # their monitors, by host
     backups: list[int]
@@ -342,7 +343,7 @@ class MonitorConfig(NamedTuple):
         _go_first()
         clock = SharedClock(shared.clock, writable=True)
         pages = StatusPages(shared.pages, 0, birth.worker + 1)
-        addresses = [*(end.link.far for end in self.ends), *self.peers.values()]
+        addresses = [*(end.link.far for end in self.ends), *list(self.peers.values()) * 2]
         port, reader = _connect(birth, shared, addresses)
         observer = shared.observer(birth.worker)
 
@@ -361,7 +362,7 @@ class MonitorConfig(NamedTuple):
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
             real.heartbeats = Heartbeats(
-                self.host, clock.first, slots, self.heartbeat_key, observer
+                self.host, self.address, clock.first, slots, self.heartbeat_key, observer, port.move
             )
             real.backups, real.orders = self.backups, reader
         if self.round_s is not None:
