@@ -53,6 +53,21 @@ def test_an_order_lifts_it(run, full_disk):
     fails(run, "durable", "rounds until a reinstatement", also=["caught"])
 
 
+@pytest.mark.parametrize("late", [0, 1])
+def test_a_false_isolation_is_due_to_end_only_from_the_next_order(tmp_path, late):
+    lie = event(20, "hijack", "i/0", until=21, attack="offset", share=0.001)
+    orders = [event(at, "reinstate", "i/0") for at in (30, 300)]
+    run = calm(tmp_path / "run", lie, *orders, rounds=400)
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 30")
+    run.mark(30, "i/1", "i/0", "trusted")
+    run.mark(200, "i/1", "i/0", "hijacked")
+    run.mark(350 + late, "i/1", "i/0", "trusted")
+    verdict = run.judge()
+    found = verdict.findings["durable"].violations
+    assert [one.round for one in found if "reinstatement" in one.clause] == [350] * late
+    assert verdict.false_isolations == 1
+
+
 def test_a_pause_is_no_reason_for_an_isolation_without_a_sync(run):
     run.measure("skipped", 430, 445, "isle/6")
     run.set("verdicts", ISOLATION, synced_round=float("nan"))

@@ -126,9 +126,9 @@ class Isolations:
         able = chunk.honest & chunk.active
         overdue = (chunk.held == HIJACKED) & clean & able[:, graph.observer]
         for edge in np.flatnonzero(overdue.any(axis=0)).tolist():
-            for start, until in self._spells[edge]:
-                if not self._orders(edge, start, until):  # a false isolation, which is promise 4's
-                    overdue[(chunk.rounds >= start) & (chunk.rounds < until), edge] = False
+            for start, until in self._spells[edge]:  # before an order, it is promise 4's
+                due = min(until, self._next_order(edge, start))
+                overdue[(chunk.rounds >= start) & (chunk.rounds < due), edge] = False
 
         def describe(_: int, edge: int) -> tuple[str, str]:
             observer, subject = graph.ends(edge)
@@ -269,6 +269,10 @@ class Isolations:
 
     def _orders(self, edge: int, after: int, last: int) -> bool:
         """Whether either end was reinstated in these rounds. That voids what it held, too."""
+        return self._next_order(edge, after) <= min(last, NEVER - 1)
+
+    def _next_order(self, edge: int, after: int) -> int:
         reinstated = self._setting.faults.reinstated
         ends = reinstated[self._graph.subject[edge]], reinstated[self._graph.observer[edge]]
-        return any(bisect_right(rounds, last) > bisect_right(rounds, after) for rounds in ends)
+        later = ((rounds, bisect_right(rounds, after)) for rounds in ends)
+        return min((rounds[at] for rounds, at in later if at < len(rounds)), default=NEVER)
