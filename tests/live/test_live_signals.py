@@ -2,11 +2,12 @@
 
 import os
 import signal
+import socket
 import time
 from functools import partial
 
 import pytest
-from live_rigs import NAMES, scenario, wait_for
+from live_rigs import NAMES, hijack, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve import scenario as scenarios
@@ -141,6 +142,25 @@ def test_a_late_pause_begins_after_the_round_that_its_node_has_skipped_to(start,
     (pause,) = run.rows("events", event=0)
     (ran,) = run.rounds_of(A) & set(range(70, 160))
     assert ran < pause["round"] < pause["until"]
+
+
+def test_a_lie_that_comes_in_a_brief_stall_is_read_however_much_comes_after_it(start, write):
+    """No record tells of such a stall. The others' datagrams stand for those of many links."""
+    lie = hijack(40, "isle-0/0") | {"until": 41}
+    write(scenario(70, lie))
+    run = start("out", "--slowdown", 5)
+    run.reach(20)
+    node = run.controllers()[A]
+    (own,) = node.net_connections("udp")
+    run.reach(38)
+    node.suspend()
+    run.reach(43)
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        for _ in range(130):
+            other.sendto(b"?", own.laddr)
+    node.resume()
+    run.ends(0)
+    assert 41 not in run.rounds_of(A) and (A, "isle-0/0") in run.isolations()
 
 
 def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write):

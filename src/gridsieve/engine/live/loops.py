@@ -46,7 +46,7 @@ from gridsieve.runfolder.raw import plant_row
 from gridsieve.runfolder.segment import Observation
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
-_BACKLOG: Final = 128  # the most datagrams worth reading after a pause
+_BACKLOG: Final = 128  # the most datagrams worth reading after a gap that is a fault
 _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _OLDEST_COMMAND: Final = 10  # rounds; by then its controller may have begun to hold
 _CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7 is still timely
@@ -171,7 +171,7 @@ class ControllerLoop:
                 continue
             asked_at = clock.now() if node.has_users_code() else 0.0
             if inbox is not None:
-                node.step(round, sample, inbox[-_BACKLOG:] if skipped else inbox)
+                node.step(round, sample, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
             else:
                 self._step_in_place(node, round, sample)
             try:
