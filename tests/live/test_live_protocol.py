@@ -13,21 +13,24 @@ import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from live_rigs import NAMES, wait_for
+from live_rigs import NAMES, scenario, wait_for
 from machine_share import free_port
 
+from gridsieve import scenario as scenarios
 from gridsieve._native.udp import Port
 from gridsieve.engine.cluster import backup as backups
 from gridsieve.engine.cluster.backup import Backup, fetch, send
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.client import Caller, Client, Refusal
 from gridsieve.engine.cluster.hosts import Hosts
-from gridsieve.engine.cluster.messages import Abandon, Done, List, Listing, Put, Welcome
+from gridsieve.engine.cluster.messages import Abandon, Done, List, Listing, Obey, Put, Welcome
+from gridsieve.engine.cluster.relay import Relay
 from gridsieve.engine.cluster.server import Server
+from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.heartbeats import SILENT_ROUNDS, Heartbeats
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.observer import Observer
-from gridsieve.engine.live.orders import Move, OrderReader
+from gridsieve.engine.live.orders import Move, OrderReader, Orders
 from gridsieve.errors import Superseded
 from gridsieve.runfolder import log
 from gridsieve.runfolder.mark import Mark
@@ -116,6 +119,33 @@ def test_a_host_at_anothers_old_address_is_not_taken_for_it(hosts):
         caller.addresses[2] = NAMES[2]
         client.ask(Put(frames([0])), Done)
     assert (wrong.count, right.count) == (0, 1)
+
+
+def test_a_host_that_has_hung_up_is_not_taken_for_out_of_reach(tmp_path):
+    port, taken = free_port(), []
+    near, far = (
+        Caller(Hosts(NAMES[:2], index=index, port=port), NAMES, b"secret", "digest", MARK)
+        for index in range(2)
+    )
+
+    def answer(_, request):
+        taken.append(request)
+        return request if isinstance(request, Obey) else Welcome()
+
+    model = scenarios.loads(scenario(100))
+    event, dispatcher = (
+        scenarios.read_event('{do = "load", island = "isle-0", scale = 1.1}', model, 50),
+        Dispatcher(model),
+    )
+    with (
+        closing(HostLog(tmp_path, 1)) as held,
+        closing(Relay(near, dispatcher, [1], Orders())) as relay,
+    ):
+        for count in 1, 2:
+            with closing(Server(far, held, answer)):  # the second finds the first's connection
+                dispatcher.merge(orders := Orders([event] * count), own=True)
+                assert relay.has_passed_on(orders, 30, OSError)
+                assert taken[-1] == Obey(orders)
 
 
 def test_a_host_that_has_lost_its_disk_gets_its_log_back(hosts, tmp_path):

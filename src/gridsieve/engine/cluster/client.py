@@ -61,6 +61,10 @@ class Client:
     def __exit__(self, *error: object) -> None:
         self.close()
 
+    @property
+    def is_connected(self) -> bool:
+        return self._channel is not None
+
     def ask(self, request: Request, expected: type[Expected]) -> Expected:
         try:
             if self._channel is None:

@@ -78,10 +78,12 @@ class Relay:
             self._changed.wait_for(lambda: self._closed or self._told[host] != dispatcher.orders)
             if self._closed:
                 return
-        orders = dispatcher.orders
+        orders, was_connected = dispatcher.orders, client.is_connected
         try:
             dispatcher.merge(client.ask(Obey(orders), Obey).orders)
         except OSError as error:
+            if was_connected:  # it may have hung up long ago, so only a new connection can tell
+                return
             self._learn(host, self._told[host], error)
             raise
         self._learn(host, orders, None)
