@@ -3,7 +3,7 @@
 import pytest
 from log_rigs import gathered, image, life, pair, put_store, rows, save
 
-from gridsieve import api
+from gridsieve import api, keying
 from gridsieve.engine.node import store
 from gridsieve.runfolder import log
 from gridsieve.runfolder.gather import gather
@@ -132,3 +132,26 @@ def test_a_restart_that_no_log_has_and_no_host_heard_is_named_until_its_log_come
     assert named in gather(own).gone
     assert named in gather(tmp_path / "another", [own]).gone
     assert gather(own, [save(tmp_path / "backup", restart)]).gone == []
+
+
+@pytest.mark.parametrize(
+    ("round", "secret", "unlisted"),
+    [
+        (160, b"the run's", 160),
+        (60, b"the run's", None),
+        (1000, b"the run's", None),
+        (160, b"another", None),
+    ],
+    ids=["lost", "listed", "after the end", "forged"],
+)
+def test_a_reinstatement_that_only_the_stores_have_is_named(tmp_path, round, secret, unlisted):
+    scenario = pair({"at": 60, "do": "reinstate", "nodes": ["isle/a"]}, rounds=1000)
+    island, secret = scenario.islands[0], secret.ljust(32)
+    operator = keying.keys(b"the run's".ljust(32), island)[0].operator
+    first = life(scenario, 0, range(100), hosts=2, end=None)
+    first[0].start.keys.operators = {"isle": operator.hex()}
+    other = life(scenario, 1, range(1000), hosts=2)
+    other[-1].stores = [(0, 1, image(999, [keying.reinstatement(secret, island, 0, round, 1)]))]
+    info = gathered(tmp_path, first + other)
+    assert (info.unlisted_round, info.failed_round) == (unlisted, unlisted)
+    assert info.failures == ["no log has the reinstatement of isle/a in round 160"] * bool(unlisted)

@@ -25,6 +25,7 @@ from gridsieve.runfolder import (
     names,
     series,
     tables,
+    unlisted,
 )
 from gridsieve.runfolder import draft as drafts
 from gridsieve.runfolder.copies import Copy, Disk
@@ -161,6 +162,8 @@ def _make(
     lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
     if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
+    if len(info.hosts) > 1 and not info.complete:
+        unlisted.note_orders(info, draft, as_run, history.keys)
     history.keys.save(draft, sync=False)
     info.save(draft, sync=False)
     return info, lost
@@ -260,10 +263,7 @@ def _write_tables(
         )
         faults += measured_faults
         for round, text in failures:
-            info.failures.append(text)
-            info.failed_round = min(
-                round, round if info.failed_round is None else info.failed_round
-            )
+            info.fail(round, text)
     tables.write(out, scenario, whole.verdicts, whole.left_out, whole.lies, hits, faults)
     return whole.lost_stores
 

@@ -64,6 +64,10 @@ class RunInfo(msgspec.Struct, kw_only=True):
     unlisted_round: int | None = None  # from this on, some hosts ran other events than are listed
     hosts: list[dict[str, Any]] = []
 
+    def fail(self, round: int, text: str) -> None:
+        self.failures.append(text)
+        self.failed_round = round if self.failed_round is None else min(round, self.failed_round)
+
     def encode(self) -> bytes:
         return as_json(self)
 
