@@ -2,17 +2,19 @@
 
 import ast
 import hashlib
+import json
 import os
 import re
 import sys
-from collections.abc import Container, Iterable, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Container, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import Distribution
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
-from types import ModuleType
+from tempfile import TemporaryFile
+from types import ModuleType, SimpleNamespace
 
 from gridsieve.errors import InputError
 
@@ -155,6 +157,28 @@ def digest(name: str) -> str | None:
     if (spec := _find(name)) is None or not os.path.isfile(spec.origin or ""):
         return None
     return hashlib.sha256(Path(str(spec.origin)).read_bytes()).hexdigest()
+
+
+@contextmanager
+def witnessed(scratch: Path) -> Iterator[dict[str, str]]:
+    """Fills in, by file, the digest of each local module that this process or a fork imports."""
+    found: dict[str, str] = {}
+    with TemporaryFile("a+b", buffering=0, dir=scratch) as log:
+
+        def look(name: str, path: Sequence[str] | None, target: object = None) -> None:
+            with suppress(OSError, ValueError):  # the import's own affair, or the log is closed
+                if (spec := PathFinder.find_spec(name, path)) and is_local(name, spec.origin):
+                    file = Path(str(spec.origin)).resolve()
+                    entry = str(file), hashlib.sha256(file.read_bytes()).hexdigest()
+                    log.write(f"{json.dumps(entry)}\n".encode())
+
+        sys.meta_path.insert(0, witness := SimpleNamespace(find_spec=look))
+        try:
+            yield found
+        finally:
+            sys.meta_path.remove(witness)
+        log.seek(0)
+        found.update(map(json.loads, log.read().splitlines()[::-1]))  # the first counts
 
 
 def parsed(file: Path) -> ast.Module:

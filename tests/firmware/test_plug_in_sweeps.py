@@ -105,6 +105,41 @@ def test_a_sweep_watches_what_lies_beside_its_plug_in(script, tmp_path, changed)
     assert "holds another sweep" in script(*parts)
 
 
+FAR = """
+    def __init__(self, site, options):
+        super().__init__(site, options)
+        import importlib, os, sys
+        sys.path.insert(0, os.environ["MODELS"])
+        IMPORT
+"""
+
+
+@pytest.fixture
+def far(tmp_path, monkeypatch):
+    """A module in a folder that no source names."""
+    (folder := tmp_path / "a/b/c").mkdir(parents=True)
+    monkeypatch.setenv("MODELS", str(folder))
+    (folder / "model.py").write_text("1")
+    return folder / "model.py"
+
+
+@pytest.mark.parametrize("policy", ["'detector.py:Mine'", "__import__('detector').Mine"])
+@pytest.mark.parametrize("how", ["import model", "importlib.import_module('model')"])
+def test_a_sweep_does_not_resume_after_a_change_in_a_far_module(script, tmp_path, far, how, policy):
+    (tmp_path / "detector.py").write_text(DETECTOR + FAR.replace("IMPORT", how))
+    parts = SWEEP, f"print(swept({policy}, 1))"
+    assert [script(*parts), script(*parts)] == ["0", "1"]
+    far.write_text("2")
+    assert f"holds another sweep; {far} has changed" in script(*parts)
+
+
+def test_a_run_during_which_a_far_module_was_edited_is_not_kept(script, tmp_path, far):
+    editing = "import model; print(file=open(model.__file__, 'a'))"
+    (tmp_path / "detector.py").write_text(DETECTOR + FAR.replace("IMPORT", editing))
+    assert f"{far} changed during the sweep" in script(SWEEP, "print(swept('detector.py:Mine', 2))")
+    assert not (tmp_path / "out/finished.jsonl").exists()
+
+
 @pytest.mark.parametrize("change", ["", "tuning.LIMIT = 3.0"])
 def test_a_sweep_resumes_only_with_what_the_callers_module_held(script, tmp_path, change):
     (tmp_path / "tuning.py").write_text("import time; STARTED = time.time(); LIMIT = 2.0")

@@ -79,6 +79,10 @@ def run(
         plan = SweepPlan(scenario, seeds, vary or {}, overrides or {}, notify, scheduler is None)
         cells, ledger = plan.cells(), files.enter_context(open_ledger(folder, plan.identity))
         outcomes = {cell: ledger.finished[cell] for cell in cells if cell in ledger.finished}
+        if file := plan.changed_import(ledger.finished.values()):
+            raise InputError(
+                f"{folder}: this folder holds another sweep; {file} has changed. Name a new folder."
+            )
         reused = len(outcomes)
         if reused:
             notify(f"{reused:,} of {len(cells):,} runs were finished earlier")
@@ -139,4 +143,6 @@ def _work(
             if future.cancelled():
                 raise SimulatorError("the cluster dropped a run; was its scheduler stopped?")
             plan.check_unchanged()
+            if file := plan.changed_import([future.result()]):
+                raise SimulatorError(f"{file} changed during the sweep, so the runs would differ")
             yield running.pop(future), future.result()

@@ -23,8 +23,10 @@ from gridsieve.scenario import Scenario
 from gridsieve.scenario.model import Settings
 from gridsieve.scenario.place import read_bytes, read_text
 from gridsieve.tools.sweep.trial import (
+    RunFigures,
     SweepJob,
     data_digests,
+    digests,
     plug_in_files,
     program_digests,
     words_in,
@@ -89,6 +91,7 @@ class SweepPlan:
         self._plug_ins: dict[str, bytes] = {}
         self._programs: dict[str, str] = {}
         self._data: dict[str, str] = {}
+        self._imported: dict[str, str] = {}  # digests, by file, as the runs have told them
         notes: list[str] = []
         callers, states = imports.local_modules(), {}
         for variant in self.variants:
@@ -165,6 +168,18 @@ class SweepPlan:
     def check_unchanged(self) -> None:
         """A run counts only if this passes after its end, as it may read a file at any time."""
         self._inputs.check()
+
+    def changed_import(self, outcomes: Iterable[RunFigures]) -> str | None:
+        """A module that these runs imported, and that other runs did or would find changed.
+
+        Only a run can tell which file its code means, once that has edited the path.
+        """
+        told = {entry for outcome in outcomes for entry in outcome.imported.items()}
+        here = digests({file for file, _ in told})
+        for file, digest in sorted(told):
+            if {self._imported.setdefault(file, digest), here.get(file, digest)} != {digest}:
+                return file
+        return None
 
     def replay(self, cell: Cell) -> str | None:
         """The command that makes this run again, and keeps its folder."""
@@ -245,7 +260,8 @@ class _Inputs:
             if _version(path) != version:
                 raise SimulatorError(
                     f"{path} changed during the sweep, so the runs would differ. If they write it "
-                    "themselves, name it inside a longer word, as in --log=FILE"
+                    "themselves, delete it before each start, or name it inside a longer word, "
+                    "as in --log=FILE"
                 )
 
 

@@ -64,6 +64,7 @@ class RunFigures(Struct, kw_only=True):
     islands_outside_assumptions: int | None = None
     error: str | None = None
     detection: Detection | None = None
+    imported: dict[str, str] = {}  # by file, the digests of the local modules that the run imported
 
     @classmethod
     def of(cls, verdict: "Verdict", scenario: Scenario, detection: Detection) -> "RunFigures":
@@ -122,7 +123,7 @@ def plug_in_files(scenario: Scenario) -> list[str]:
 def program_digests(scenario: Scenario) -> dict[str, str]:
     """Of each file that a program's command names. These do not travel with a job."""
     words = {word for program in scenario.programs for word in program.command}
-    return _digests(filter(os.path.isabs, words))
+    return digests(filter(os.path.isabs, words))
 
 
 def data_digests(scenario: Scenario) -> dict[str, str]:
@@ -130,7 +131,7 @@ def data_digests(scenario: Scenario) -> dict[str, str]:
     options = [scenario.control_of(island).options for island in scenario.islands]
     words = list(words_in([options, [event.options for event in scenario.events]]))
     places = ["", *map(os.path.dirname, plug_in_files(scenario))]
-    return _digests(os.path.join(folder, word) for folder in places for word in words)
+    return digests(os.path.join(folder, word) for folder in places for word in words)
 
 
 def words_in(value: object) -> Iterator[str]:
@@ -141,7 +142,7 @@ def words_in(value: object) -> Iterator[str]:
             yield from words_in(item)
 
 
-def _digests(words: Iterable[str]) -> dict[str, str]:
+def digests(words: Iterable[str]) -> dict[str, str]:
     files = filter(os.path.isfile, sorted(words))
     return {file: hashlib.sha256(Path(file).read_bytes()).hexdigest() for file in files}
 
@@ -153,6 +154,13 @@ def _loaded(job: SweepJob) -> AbstractContextManager[None]:
 
 def attempt(job: SweepJob, scratch: Path) -> RunFigures:
     """Run and judge the job in a folder under `scratch`, which is gone again afterwards."""
+    with imports.witnessed(scratch) as imported:
+        figures = _figures(job, scratch)
+    figures.imported = imported
+    return figures
+
+
+def _figures(job: SweepJob, scratch: Path) -> RunFigures:
     from gridsieve.tools.scratch import scratch_run
     from gridsieve.tools.sweep.labelling import measure
 
@@ -179,7 +187,7 @@ def attempt_elsewhere(job: SweepJob, scratch: Path) -> RunFigures:
     for file, _ in job.programs.items() - program_digests(job.scenario).items():
         raise InputError(f"a worker lacks the program {file}, or has another build of it")
     for file, digest in job.data.items():
-        if _digests([file]).get(file, digest) != digest:
+        if digests([file]).get(file, digest) != digest:
             raise InputError(f"a worker has another version of {file}, which an option names")
     copies = {file: _copy(job, Path(file), scratch) for file in job.plug_ins}
 
