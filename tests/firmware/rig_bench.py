@@ -6,6 +6,7 @@ import struct
 import subprocess
 import threading
 import time
+from collections import deque
 from contextlib import suppress
 
 from firmware_rigs import EXAMPLE, eventually
@@ -127,6 +128,33 @@ def refusing(counts):
         return request[:8] + b"\xff\x00" + request[10:] if refused else request
 
     return alter
+
+
+def lose_one_reading(gateway, due):
+    """The first that is asked for once it is ``due`` is never answered."""
+    once = threading.Lock()
+
+    def hold(request):
+        if request[7] == READ_INPUTS and due() and once.acquire(blocking=False):
+            once.acquire(timeout=60)
+            raise ConnectionAbortedError
+
+    gateway.hold = hold
+
+
+def acting_late(gateway, seconds):
+    """From now on, its readings are those of so long ago."""
+    answer, past = gateway._answer, deque()
+
+    def late(request):
+        answered, now = answer(request), time.monotonic()
+        if request[7] == WRITE or not past:
+            past.append((now, answer(struct.pack(">HHHBBHH", 0, 0, 6, 1, READ_INPUTS, 0, 15))))
+        while len(past) > 1 and past[1][0] <= now - seconds:
+            past.popleft()
+        return answered[:9] + past[0][1][9:] if request[7] == READ_INPUTS else answered
+
+    gateway._answer = late
 
 
 def slowly(seconds):

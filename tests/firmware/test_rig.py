@@ -1,17 +1,23 @@
 """A rig as an island's plant. The server is libmodbus, which each test starts on loopback."""
 
 import json
+import re
 import signal
+import time
 import tomllib
+from functools import partial
 
 import numpy as np
 import pytest
 from firmware_rigs import EXAMPLE, eventually, working_in
-from rig_bench import FOUND, storing
+from rig_bench import FOUND, command, lose_one_reading, storing
 
 import gridsieve
+from gridsieve.control.params import TIMELY_ROUNDS
 from gridsieve.errors import InputError
 from gridsieve.firmware.modbus import Codec, blocks
+from gridsieve.firmware.rig import RigPlant
+from gridsieve.plant.grid import Plant
 from gridsieve.scenario.model import Register
 
 
@@ -60,20 +66,30 @@ def test_an_interrupted_run_puts_the_setpoints_back(shell, bench, number):
 
 
 @pytest.mark.serial
-def test_a_lost_connection_is_a_no_plant_fault(shell, bench):
-    """The silence lasts 50 rounds, as in real time, but a busy machine's delays are no fault."""
-    pace = "--slowdown=5", "--set=rig.timeout_s=2.5"
-    with shell.start(*bench.drive, "--set", "event.0.at=500", *pace) as process:
-        eventually(lambda: len(bench.writes()) > 10)
-        bench.process.send_signal(signal.SIGSTOP)
-        assert any("lost the rig" in line for line in process.stderr)
-        bench.process.send_signal(signal.SIGCONT)
-        summary = finish(process, 0)
+def test_a_lost_connection_is_a_no_plant_fault(shell, bench, gateway):
+    lose_one_reading(gateway, lambda: len(bench.writes()) > 10)
+    done = shell(*command(gateway.port), "--drive-rig", "--json", "--set", "event.0.at=500")
+    summary = json.loads(done.stdout)
+    (lost,) = map(int, re.findall(r"round (\d+): lost the rig", done.stderr))
     faults = gridsieve.open_run(shell.folder / "out").frame("faults").query("kind == 'no_plant'")
+    faults = faults[(faults["round"] <= lost + TIMELY_ROUNDS) & (faults.until > lost)]
     assert faults.node.nunique() == 5
     assert faults.until.max() < 500
     assert (summary["false_alarms"], summary["uncaught"]) == (0, 0)
     assert bench.writes()[-1] == FOUND
+
+
+def test_only_the_round_of_a_lost_answer_is_without_the_rig(gateway):
+    """The clock stands still in each round, so that no delay of this machine can be a fault."""
+    scenario, seen, fresh = load(**{"rig.port": gateway.port}), [], []
+    lose_one_reading(gateway, lambda: len(fresh) == 20)
+    rig = RigPlant(scenario, scenario.rig, Plant(scenario, scenario.islands[0]), seen.append)
+    for round in range(200):
+        time.sleep(0.1 * (round == 21))  # for which it leaves a lost rig alone
+        fresh.append(rig(round, partial(float, round)))
+    rig._device.close()
+    assert fresh == [round != 20 for round in range(200)]
+    assert [(one.round, one.until) for one in seen if one.what == "no_rig"] == [(20, 21)]
 
 
 @pytest.mark.serial
@@ -125,9 +141,9 @@ def test_a_rig_that_ignores_its_setpoints_is_named(shell, gateway):
     assert "does not keep its setpoints" in shell(*gateway.drive, expect=3).stderr
 
 
-@pytest.mark.parametrize("command", ["sweep --seeds 1", "attack --trials 1"])
-def test_a_command_that_simulates_refuses_a_rig(shell, command):
-    said = shell(*command.split(), EXAMPLE / "rig.toml", "--out", "out", expect=2).stderr
+@pytest.mark.parametrize("words", ["sweep --seeds 1", "attack --trials 1"])
+def test_a_command_that_simulates_refuses_a_rig(shell, words):
+    said = shell(*words.split(), EXAMPLE / "rig.toml", "--out", "out", expect=2).stderr
     assert "--set rig=unset" in said
 
 

@@ -17,7 +17,7 @@ import psutil
 import pytest
 from firmware_rigs import eventually, working_in
 from msgspec.structs import replace
-from rig_bench import FOUND, READ_INPUTS, WRITE, refusing, slowly, storing, units
+from rig_bench import FOUND, READ_INPUTS, WRITE, acting_late, refusing, slowly, storing, units
 
 import gridsieve
 from gridsieve.firmware.modbus import Device, Lost
@@ -168,6 +168,19 @@ def test_the_launcher_stands_in_for_a_keeper_that_was_killed(shell, bench):
     assert bench.writes()[-1] == FOUND
 
 
+@pytest.mark.serial
+def test_a_plants_process_that_is_stopped_holds_no_restore_up(shell, bench):
+    with shell.start(*bench.drive, "--open-ended") as process:
+        steered(bench)
+        (plant,) = (one for one in working_in(shell.folder) if one.net_connections("tcp"))
+        plant.suspend()
+        assert bench.writes()[-1] != FOUND
+        shell("stop", "out")
+        eventually(lambda: bench.writes()[-1] == FOUND, 15)
+        said = process.communicate()[1]
+    assert process.returncode == 3 and "the plant of bench stopped" in said
+
+
 def test_a_run_is_refused_a_rig_of_which_another_has_one_converter(shell, bench):
     from gridsieve.firmware import loan
 
@@ -254,6 +267,28 @@ def test_an_answer_that_makes_no_sense_is_told_without_a_traceback(shell, gatewa
 def test_a_rig_that_acts_late_sets_the_pace(shell, bench):
     late = "--set=converters.lag_ms=100", "--set=event=unset", "--set=expect=unset", "--rounds=40"
     assert json.loads(shell(*bench.drive, *late).stdout)["slowdown"] >= 5
+
+
+def late_run(shell, gateway, round_ms, lag_ms):
+    acting_late(gateway, lag_ms / 1000)
+    keys = f"round_ms={round_ms}", f"converters.lag_ms={lag_ms}", "event=unset"
+    options = "--slowdown=1", "--rounds=450", *(f"--set={key}" for key in keys)
+    shell.start(*gateway.drive, *options).communicate()
+    return gridsieve.open_run(shell.folder / "out")
+
+
+@pytest.mark.serial
+def test_a_rig_that_acts_late_comes_to_rest_at_a_fixed_pace(shell, gateway):
+    plant = late_run(shell, gateway, 40, 600).frame("plant").query("round > 350")
+    shares = plant.groupby("node").share
+    assert (shares.max() - shares.min()).max() < 0.05  # the ammeters' step is up to 0.013
+    assert plant.voltage.mean() == pytest.approx(1, abs=0.005)
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few moves fit into 200 rounds")
+def test_a_rig_that_acts_very_late_agrees_in_time_at_a_fixed_pace(shell, gateway):
+    assert late_run(shell, gateway, 20, 1200).verdict.promises["agreement"] == "held"
 
 
 @pytest.mark.serial

@@ -73,14 +73,18 @@ def read_registers(scenario: Scenario, rig: Rig) -> Words:
 
 def exchange_s(rig: Rig) -> float:
     """How long a round's requests take, if each write is answered as fast as a read."""
-    requests = [*blocks(rig.registers), *blocks(_setpoints(rig))]
     times = []
     with closing(Device(rig)) as device, suppress(Lost):  # the run will tell of that
         for _ in range(_TIMINGS):
             began = time.monotonic()
-            device.read(requests)
+            device.read(_requests(rig))
             times.append(time.monotonic() - began)
     return min(times, default=0.0)
+
+
+def longest_exchange_s(rig: Rig) -> float:
+    """If the connection and each request take all their time."""
+    return (1 + len(_requests(rig))) * rig.timeout_s
 
 
 @contextmanager
@@ -149,6 +153,10 @@ class Borrower:
 
 def _setpoints(rig: Rig) -> list[Register]:
     return [one for one in rig.registers if one.signal == "setpoint"]
+
+
+def _requests(rig: Rig) -> list[list[WordAddress]]:
+    return [*blocks(rig.registers), *blocks(_setpoints(rig))]
 
 
 def _addresses(rig: Rig, holder: str = "rig") -> list[str]:

@@ -17,6 +17,7 @@ from gridsieve.scenario.rigs import Signal
 
 _RETRY_S = 0.1
 _SLOW_ROUNDS = TIMELY_ROUNDS / 2  # an answer that takes longer counts as a lost connection
+_LAG_AWAITED = 0.4  # of `lag_ms`, between two moves; the run's own slowdown always leaves that
 
 
 class RigPlant:
@@ -47,6 +48,8 @@ class RigPlant:
         self._resolution_v, self._timeout_s = scenario.sensors.resolution_v, rig.timeout_s
         # By converter: when it was given which setpoint, as far back as it may still show one.
         self._given = [deque[tuple[float, float]]() for _ in self._setpoints]
+        self._settled_at = [0.0] * len(self._setpoints)  # when it may be given its next move
+        self._settling_s = _LAG_AWAITED * scenario.converters.lag_ms / 1000
         self._apart_since: dict[int, float] = {}  # if it has been answering with another
         self._written: Words = {}  # that the rig has accepted
         self._round_s = scenario.round_ms / 1000
@@ -88,7 +91,7 @@ class RigPlant:
                 self._sense(words, followed)
             else:
                 self._written = {}
-            self._drive(words)
+            self._drive(words, followed)
         except Lost as error:
             if self._trouble is None:
                 self._tell(Observation("note", round, detail=f"round {round}: lost {error}"))
@@ -113,6 +116,8 @@ class RigPlant:
                 flags = (bool(values.get(Signal(bus, name))) for name in ("at_floor", "at_ceiling"))
                 plant.report_limits(index, *flags)
                 followed = setpoints[index]
+                if time.monotonic() < self._settled_at[index]:  # so its controller waits
+                    followed = values[Signal(bus, "setpoint")] / volts
             else:  # a meter, whose setpoint goes nowhere
                 followed = 1.0 if math.isnan(plant.setpoints[index]) else plant.setpoints[index]
             plant.followed[index] = plant.reference[index] = followed
@@ -143,7 +148,7 @@ class RigPlant:
             )
         return math.nan
 
-    def _drive(self, words: Words) -> None:
+    def _drive(self, words: Words, followed: list[float]) -> None:
         """Write each setpoint that is new, or that the rig does not show."""
         (low, high), volts = self._limits, self._island.volts
         wanted, due = dict(words), set[WordAddress]()
@@ -152,10 +157,11 @@ class RigPlant:
                 encoded = codec.encode(setpoint * volts, low * volts, high * volts)
                 if not self._given[index]:  # it may go on showing its own for a while
                     self._given[index].append((time.monotonic(), codec.decode(words) / volts))
-                self._given[index].append((time.monotonic(), asked := clip(setpoint, low, high)))
+                if (asked := clip(setpoint, low, high)) != self._given[index][-1][1]:
+                    self._settled_at[index] = time.monotonic() + self._settling_s
+                self._given[index].append((time.monotonic(), asked))
                 wanted |= encoded
-                shown = self._plant.followed[index] == asked
-                if not shown or not encoded.items() <= self._written.items():
+                if followed[index] != asked or not encoded.items() <= self._written.items():
                     due.update(encoded)
         if changed := [run for run in self._writes if not due.isdisjoint(run)]:
             self._written = {}

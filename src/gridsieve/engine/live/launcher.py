@@ -38,6 +38,7 @@ _BUSY_PROGRAM_CORES = 0.75  # one takes a whole core, but idle time is counted c
 _LEAD_S = 0.1  # from opening a gate until the first round
 _NETWORK_LEAD_S = 0.8  # more, for word of an agreed time to reach every host through some loss
 _ENDING_S = 1.0  # for the last round of a run that is cut short
+_STARVED_S = 3.0  # for which a crowded machine may keep a sound process waiting
 
 
 class Joined(NamedTuple):
@@ -114,6 +115,7 @@ def run(
 
             exits.enter_context(loan.borrowed(scenario, scenario.rig))
             part.rig_s = max(loan.exchange_s(scenario.rig), scenario.converters.lag_ms / 1000)
+            part.overdue_s = loan.longest_exchange_s(scenario.rig) + _STARVED_S
         exits.enter_context(gathering(out, workers))
         Launcher(part, Peers(), progress).run()
 
@@ -415,7 +417,7 @@ class Launcher:
                 raise self._held.error
             if failure := group.failure():
                 raise SimulatorError(failure)
-            if overdue_s > part.wait_s:
+            if overdue_s > min(part.wait_s, part.overdue_s):
                 raise SimulatorError(f"{name} stopped after {done} rounds")
             if self._interrupts.interrupted:
                 if part.alone or part.host != 0:

@@ -1,5 +1,6 @@
 """One host's part of a run: what it knows at the outset, and what the hosts agree on."""
 
+import math
 import os
 import socket
 from collections.abc import Sequence
@@ -56,6 +57,7 @@ class Part:
     secret: bytes = field(default_factory=lambda: os.urandom(32), repr=False)
     modules: Sequence[plugins.Held] = ()  # the caller's, as far as plug-ins import them
     rig_s: float = 0.0  # how long a rig takes for a round's requests, or to act on them
+    overdue_s: float = math.inf  # past the end, for a rig's plant, as the rig waits to be put back
 
     def __post_init__(self) -> None:
         self.folder = self.folder.absolute()
