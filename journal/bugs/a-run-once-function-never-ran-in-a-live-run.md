@@ -4,9 +4,9 @@ Found by a model that tested the fixes. The caller had tried its helper once. Th
 
 **Cause.** [Sending a cache](a-cached-functions-results-missed-a-live-run.md) told them that the function had run, but its effect in a C library could not travel. The release had no such fault.
 
-**Fix.** A cached function that returns only `None` or `True`, or that sets what cannot be sent, is a loader like any other. Its cache, and what it and the functions that it names assign, stay as the import made them, and a warning names them.
-Sending no `None` alone lost on paper: a function that appends to a list would do so twice.
+**Fix.** A cached function that returns only `None` or `True`, or that names something that cannot be pickled, is a loader like any other. Its cache, and what it and the functions that it names assign, stay as the import made them, and a warning names them.
+My first mend asked whether it *sets* such a thing, and the tester showed a cached C pointer that killed the controllers. Sending no `None` alone lost on paper: a function that appends to a list would do so twice.
 
-**Cost.** If the caller changes what such a function has set, the run gets the function's value, under that warning. One that returns a value and also changes a library is still not run again.
+**Cost.** If the caller changes what such a function has set, the run gets the function's value, under that warning. One that returns a value and also changes an installed package is still not run again.
 
 **Test.** `tests/firmware/test_plug_in_globals.py::test_a_cached_function_that_works_by_its_effect_runs_once_there`.

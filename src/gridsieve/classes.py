@@ -12,6 +12,7 @@ import sys
 import warnings
 from collections.abc import Container, Hashable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from math import inf
 from pathlib import Path
 from types import CellType, FunctionType, ModuleType, SimpleNamespace
@@ -128,8 +129,10 @@ def take(pickled: bytes) -> Any:
     # Only its own function can fill a closure, so that is its loader.
     closures = {parts.closure_of(names) for names in lacking} - {None}
     shared = [names for names in lacking if parts.closure_of(names) is None]
-    cached = [names[-2] for names, entries in changes.items() if parts.is_cache(names) and entries]
-    left = _left_to_loaders(shared, cached, modules, words) if shared or cached else set()
+    left = _left_to_loaders(shared, modules, words) if shared else set()
+    if cached := [n[-2] for n, entries in changes.items() if parts.is_cache(n) and entries]:
+        unsent = {group.places[0][1] for group in groups if group.pickled is None}
+        left.update(*map(partial(Reach(modules, words).run_once, unsent=unsent), cached))
     anew = [n for n in (*lacking, *changes) if left & {*n[1:]} or parts.closure_of(n) in closures]
     spare = [names for names in lacking if names not in anew]
     for cause, places in (
@@ -182,12 +185,9 @@ def _state_for(modules: dict[str, ModuleType], files: Iterable[Path]) -> _State:
     return _state(modules, set(modules), set[str]().union(*map(words_in, files)))
 
 
-def _left_to_loaders(
-    lacking: list[Names], cached: list[str], modules: list[str], words: set[str]
-) -> set[Hashable]:
+def _left_to_loaders(lacking: list[Names], modules: list[str], words: set[str]) -> set[Hashable]:
     """What cannot come here must be made here, by a function that the run can call. All else
-    that such a function sets, as a flag `loaded`, must then stay as the import made it. So must
-    its cache, if it is among those `cached` functions that the caller has called."""
+    that such a function sets, as a flag `loaded`, must then stay as the import made it."""
     reach = Reach(modules, words)
     setters, left = reach.setters(), set[Hashable]()
     for names in (names for names in lacking if reach.seems_used(names[1])):
@@ -197,8 +197,7 @@ def _left_to_loaders(
                 "controllers. Set it in that module's file, or in the class's __init__"
             )
         left.update(*loaders)
-    lacked = {name for names in lacking for name in names[1:]}
-    return left.union(*(reach.run_once(name, lacked) for name in cached))
+    return left
 
 
 def _usable(groups: Iterable[_Group], reach: Reach) -> list[_Group]:

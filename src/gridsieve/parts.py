@@ -15,7 +15,7 @@ from gridsieve import caches, imports, pickling
 Names = tuple[Any, ...]  # of a module, and the attributes and keys that lead from it to a value
 
 ABSENT = object()
-_WRAPPERS = staticmethod, caches.CACHED
+_WRAPPERS = staticmethod, classmethod, caches.CACHED
 _CACHE = "<cache>"
 
 

@@ -67,8 +67,8 @@ class _Call(NamedTuple):
 
 def whole(function: Any) -> object:
     """What loads as a copy of this function, which would otherwise go by its name."""
-    if isinstance(function, staticmethod):
-        return _Call(staticmethod, (whole(function.__wrapped__),))
+    if isinstance(function, staticmethod | classmethod):
+        return _Call(type(function), (whole(function.__wrapped__),))
     if isinstance(function, CACHED):
         return _Call(_make_cached, (function.__wrapped__, function.cache_parameters()))
     code, defaults, closure = function.__code__, function.__defaults__, function.__closure__

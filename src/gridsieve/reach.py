@@ -61,16 +61,16 @@ class Reach:
         """What each function that it can call assigns beyond its own variables."""
         return [set(_assigned(function)) - {None} for function in self._functions]
 
-    def run_once(self, cached: str, lacking: set[Hashable]) -> set[Hashable]:
-        """A cached function that gives nothing, or sets what is `lacking`, works by its effect.
+    def run_once(self, cached: str, unsent: set[Hashable]) -> set[Hashable]:
+        """A cached function that gives nothing, or names what is `unsent`, works by its effect.
         Gives its name then, and what it and the functions that it names assign."""
         called = [one for one in self._functions if one.name == cached]
-        idle = not any(map(_gives_something, called))
+        idle, names = not any(map(_gives_something, called)), set[Hashable]()
         for function in called:  # which grows meanwhile
-            names = set(_names_in(function)) - {one.name for one in called}
-            called += [one for one in self._functions if one.name in names]
+            names.update(_names_in(function))
+            called += [one for one in self._functions if one.name in names and one not in called]
         assigned = {name for function in called for name in _assigned(function)} - {None}
-        return {cached, *assigned} if called and (idle or assigned & lacking) else set()
+        return {cached, *assigned} if called and (idle or names & unsent) else set()
 
 
 def words_in(file: Path) -> set[str]:

@@ -483,6 +483,14 @@ def remembering(first):
 
 table = remembering(1)
 
+class Single:
+    limit = 1
+
+    @classmethod
+    @functools.cache
+    def get(cls):
+        return cls()
+
 @functools.cache
 def library():
     return ctypes.CDLL(None)
@@ -497,6 +505,7 @@ def library():
         "settings('a').limit",
         "settings('a', more=2).limit",
         "table(1, b=2.0)[0]",
+        "Single.get().limit",
     ],
 )
 def test_what_a_cached_function_remembers_arrives(script, tmp_path, home, place):
@@ -542,6 +551,11 @@ def load():
     global LIBRARY
     LIBRARY = ctypes.CDLL(None)
     return "loaded"
+
+@functools.cache
+def pointer():
+    MATH.strdup.restype = ctypes.c_void_p
+    return MATH.strdup(b"a model")
 """
 
 
@@ -551,6 +565,7 @@ def load():
         ("declare", "int(MATH.fabs(ctypes.c_double(-7)))"),
         ("set_up", "sum(PARTS)"),
         ("load", "LIBRARY.abs(-7)"),
+        ("pointer", "MATH.strlen(ctypes.c_void_p(pointer()))"),
     ],
 )
 def test_a_cached_function_that_works_by_its_effect_runs_once_there(script, tmp_path, call, value):
