@@ -271,3 +271,12 @@ def test_a_shortened_scenario_means_the_same_when_it_is_read_again(site):
     short = scenario.from_dict(scenario.to_dict(whole), rounds=390)
     again = scenario.from_dict(scenario.to_dict(short))
     assert again == short and drawn(again, "mill") == [-4] * 4
+
+
+def test_a_shortened_scenario_keeps_a_constant_current_beside_a_generation(site):
+    buses = "name,rating_kw,load_a,generation_kw\nbat,90,,\nshop,,50,\nmill,,-20,4"
+    files = {"buses.csv": buses, "p.csv": "time,mill\n00:00,2"}
+    whole = site.build(files, KW | {"drives": "load", "at": 399})
+    short = scenario.from_dict(scenario.to_dict(whole), rounds=390)
+    assert [drawn(short, "mill"), drawn(whole, "mill")] == [[-11.6] * 4] * 2
+    assert scenario.from_dict(scenario.to_dict(short)) == short

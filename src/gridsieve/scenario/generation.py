@@ -71,21 +71,24 @@ def _apart(buses: dict[str, Bus], all_series: list[Series], drawing: set[str]) -
     return apart
 
 
-def reminders(islands: list[Island], all_series: list[Series]) -> list[Series]:
+def reminders(islands: list[Island], all_series: list[Series], rounds: int) -> list[Series]:
     """A series for each settled bus whose load comes only after the run's end.
 
-    It changes nothing, but keeps the generation apart when the scenario is read again.
+    It keeps the generation apart when the scenario is read again. A series can only give a
+    constant power, so it takes the place of a constant current only in the last round.
     """
     buses = _buses(islands)
-    apart = _apart(buses, all_series, _driven(all_series, "load_kw"))
+    late = _concerned(buses, all_series) - _apart(buses, all_series, _driven(all_series, "load_kw"))
     return [
         Series(
             drives="load_kw",
             nodes=[node],
-            rounds=array("i", [0]).tobytes(),
-            values=array("d", [buses[node].load_kw]).tobytes(),
+            rounds=array("i", [rounds - 1 if bus.load_a else 0]).tobytes(),
+            values=array("d", [bus.load_kw + bus.load_a * island.volts / 1000]).tobytes(),
         )
-        for node in sorted(_concerned(buses, all_series) - apart)
+        for island in islands
+        for node, bus in _buses([island]).items()
+        if node in late
     ]
 
 

@@ -127,7 +127,7 @@ def resolve(
         if document.expect:
             document.expect.dropped_events += shortened
     driven = series.read(driven, built, document.rounds, base, place / "profile")
-    driven += generation.reminders(settled, driven)
+    driven += generation.reminders(settled, driven, document.rounds)
     generation.spare(settled, driven, fitting)  # as a second reading of what is left would
     scenario = Scenario(**settings, islands=settled, events=fitting, series=driven)
     # A run's own file names the policy that it was run with, beside the options that it came with.
