@@ -67,6 +67,12 @@ def test_the_command_takes_a_scenario_a_run_or_two_runs(shell):
     assert "never overwritten" in shell("compare", "small.toml", "--out", "c", expect=2).stderr
 
 
+def test_a_broken_promise_is_the_result_and_no_failure(shell):
+    said = shell("compare", "small.toml", "--policy", "average", "--out", "c", "--json").stdout
+    assert sorted(run["status"] for run in json.loads(said)["runs"]) == ["broken", "held"]
+    shell("verify", "c/attacked", expect=1)
+
+
 def test_other_grids_and_damaged_runs_are_refused(attacked, tmp_path):
     with pytest.raises(gridsieve.InputError, match="same islands"):
         gridsieve.compare(attacked, run(tmp_path / "run", rounds=5))

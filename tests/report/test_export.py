@@ -198,6 +198,19 @@ def test_the_readings_are_those_that_a_neighbor_received(tmp_path, event):
     np.testing.assert_allclose(sent.sent_sensed_voltage, heard.voltage, atol=1e-6)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the reported ones are recorded")
+def test_the_estimates_are_those_that_a_neighbor_received(tmp_path):
+    (tmp_path / "tap.py").write_text(TAP.replace('"voltage"', '"est_voltage"'))
+    step = {"at": 120, "do": "load", "nodes": [LIAR], "scale": 3}
+    result = run(tmp_path / "run", step, control={"policy": f"{tmp_path}/tap.py:Tap"})
+    export(result.folder, tmp_path / "out")
+    rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("node == @LIAR")
+    scores = result.frame("scores").query("observer == 'isle/b' and subject == @LIAR")
+    heard = scores.pivot(index="round", columns="name", values="value").query("index > 20")
+    sent = rows.set_index("round").loc[heard["round"].astype(int)]
+    np.testing.assert_allclose(sent.sent_est_voltage, heard.est_voltage, atol=1e-6)
+
+
 def test_a_driven_converter_does_not_lie(tmp_path):
     drive = {"at": 60, "do": "hijack", "nodes": [LIAR], "attack": "drive"}
     events = drive | {"options": {"setpoint": 1.03}}, HIJACK | {"at": 90}

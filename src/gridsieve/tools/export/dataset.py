@@ -1,7 +1,8 @@
 """The labelled data set: a row for each round and controller.
 
-Features are what went out on the wire, lies included. Labels come from the simulator's
-schedule and the faults that it measured, never from a controller's verdict.
+Features are what went out on the wire, lies included, but an honest node's estimates are those
+that it reported. Labels come from the simulator's schedule and the faults that it measured, never
+from a controller's verdict.
 """
 
 from collections.abc import Iterator
