@@ -6,9 +6,9 @@ from contextlib import closing
 import msgspec
 import pytest
 from gather_rigs import everything, flip, host
-from log_rigs import gathered, image, put_store, rows, save
+from log_rigs import gathered, image, life, pair, put_store, rows, save
 
-from gridsieve.engine.cluster.saved import Saved, log_stores
+from gridsieve.engine.cluster.saved import PartFile, Saved, log_stores
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.part import Terms
 from gridsieve.engine.node import store
@@ -259,3 +259,32 @@ def test_the_stores_of_a_host_that_left_before_the_end_are_not_final(tmp_path):
     info = gathered(tmp_path, host(0) + host(1, range(50), end="interrupted"))
     assert [(one["final"], one["lost"]) for one in info.hosts] == [(True, False), (False, False)]
     assert [one.get("left") for one in info.hosts] == [None, 50]
+
+
+@pytest.mark.parametrize(
+    ("disk", "until", "named"),
+    [("empty", 80, False), ("old", 80, False), ("keep", 80, True), ("empty", 20, True)],
+)
+def test_a_sealed_store_that_a_crash_event_has_set_back_since_is_not_lost(
+    tmp_path, disk, until, named
+):
+    crash = {"at": until - 5, "until": until, "do": "crash", "nodes": ["isle/a"], "disk": disk}
+    scenario = pair(crash)
+    put_store(tmp_path, "isle/a", image(40))
+    gathered(tmp_path, life(scenario, 0, range(50), hosts=2, end=None))
+    put_store(tmp_path, "isle/a", image(10) if disk == "old" else b"")
+    gathered(tmp_path, life(scenario, 0, range(60, 90), hosts=2, end=None))
+    assert ("state/isle/a/store" in str(manifest.problems(tmp_path))) == named
+
+
+def test_no_flipped_bit_in_a_part_file_passes_for_other_terms(tmp_path):
+    file = PartFile(tmp_path)
+    file.saved = Saved("", Terms("a run", [[7401]], 2, 9), "boot", 1234.5, {"isle/b": (0, 1)})
+    file.change(incarnation=70)
+    assert PartFile(tmp_path).saved == file.saved
+    path = tmp_path / "records/part.json"
+    for at in range(path.stat().st_size):
+        flip(path, at)
+        found = PartFile(tmp_path)
+        assert found.damaged or found.saved == file.saved, path.read_text()
+        flip(path, at)

@@ -42,6 +42,7 @@ class Disk:
     rounds: int  # that the run had got to by then
     ran_on: set[str]  # the nodes whose hosts have logged more since
     replaced: dict[str, int]  # by node, the round in which another start took over from this disk's
+    wiped: set[str]  # the nodes whose stores a crash event may have set back since
 
     def has_lost(self, node: str, data: bytes | None) -> bool:
         """Whether a sealed store is gone, or has changed though its controller has not written it.
@@ -52,7 +53,7 @@ class Disk:
             return False
         if data is None or node not in self.ran_on or _is_foreign(data, self.mark, node):
             return True
-        return store.last_write(data)[0] < self.rounds
+        return node not in self.wiped and store.last_write(data)[0] < self.rounds
 
 
 def require_own(folder: Path, mark: Mark, sealed: Container[str] = ()) -> None:

@@ -15,6 +15,7 @@ from gridsieve import scenario as scenarios
 from gridsieve import workers as pools
 from gridsieve.engine.node import outfit, weather
 from gridsieve.errors import InputError
+from gridsieve.judge.stores import LOSSY_DISKS
 from gridsieve.runfolder import (
     copies,
     folders,
@@ -41,7 +42,7 @@ from gridsieve.runfolder.segment import (
     to_spans,
 )
 from gridsieve.runfolder.sources import Sources, find, last_starts, lost_restarts, saved_keys
-from gridsieve.scenario.model import Island, Scenario
+from gridsieve.scenario.model import Event, Island, Scenario
 
 _MOST_ISLANDS = 16  # in one task: each holds about 10 MB and five files open
 _BYTES_PER_WORKER = 4 << 20  # of log; below this, a worker costs more than it saves
@@ -158,7 +159,7 @@ def _make(
     info.gone += [span for span in lost_restarts(found) if not info.hosts[span.host]["final"]]
     if as_run is not scenario:
         folders.replace(draft / "scenario.toml", scenarios.dumps(as_run).encode(), sync=False)
-    disks = [_disk(one, found) for one in found.folders if info.engine != "virtual"]
+    disks = [_disk(one, found, as_run.events) for one in found.folders if info.engine != "virtual"]
     lost = _write_tables(draft, disks, as_run, found.entries, history, info, workers)
     if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
@@ -186,7 +187,7 @@ def _read_scenario(draft: Path) -> Scenario:
         raise InputError(str(error).replace(str(draft), str(draft.parent))) from None
 
 
-def _disk(folder: Path, found: Sources) -> Disk:
+def _disk(folder: Path, found: Sources, events: Sequence[Event] = ()) -> Disk:
     info, start = saved_info(folder) or RunInfo(engine="unknown"), found.history.start
     active = {key.host for key in found.entries.keys() - set(from_spans(info.segments))}
     if not info.segments:  # it is complete, or 0.2.0 gathered it
@@ -201,7 +202,11 @@ def _disk(folder: Path, found: Sources) -> Disk:
         for node, first in last_starts(folder).items()
         if (life := (homes.get(node, -1), first)) in successors
     }
-    return Disk(folder, found.mark, manifest.listed(folder), info.rounds_run, ran_on, replaced)
+    since = range(info.rounds_run, found.history.rounds + 1)
+    lossy = (one for one in events if one.do == "crash" and one.disk in LOSSY_DISKS)
+    wiped = {node for one in lossy if one.until and one.until in since for node in one.nodes}
+    digests = manifest.listed(folder)
+    return Disk(folder, found.mark, digests, info.rounds_run, ran_on, replaced, wiped)
 
 
 def _adopt(folder: Path, entries: dict[SegmentKey, log.LogEntry], sync: bool) -> None:

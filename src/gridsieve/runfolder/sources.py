@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from zlib import crc32
 
 import msgspec
 
@@ -19,6 +20,7 @@ from gridsieve.runfolder.raw import FOLDER
 from gridsieve.runfolder.segment import AFTER_THE_END, SegmentKey
 
 PART_FILE = Path(FOLDER, names.PART)
+_CHECKSUM = b',"part_crc32":'
 
 
 @dataclass
@@ -58,10 +60,24 @@ class _Part(msgspec.Struct):
     incarnation: int
 
 
+def with_checksum(part: bytes) -> bytes:
+    """The content of a ``part.json``, from a JSON object."""
+    return part[:-1] + _CHECKSUM + b"%d}" % crc32(part)
+
+
+def read_part(folder: Path) -> bytes:
+    """Raises ``ValueError`` if it fails its checksum. Those of older releases have none."""
+    content = (folder / PART_FILE).read_bytes()
+    part, checked, _ = content.rpartition(_CHECKSUM)
+    if checked and with_checksum(part + b"}") != content:
+        raise ValueError("it fails its checksum")
+    return content
+
+
 def last_starts(folder: Path) -> dict[str, int]:
     """For each node that ran in this folder, the first round of the start that it last ran in."""
     with suppress(OSError, ValueError):
-        part = msgspec.json.decode((folder / PART_FILE).read_bytes(), type=_Part)
+        part = msgspec.json.decode(read_part(folder), type=_Part)
         return dict.fromkeys(part.nodes, part.incarnation)
     return {}
 

@@ -67,7 +67,7 @@ class PartFile:
         self._path = folder / sources.PART_FILE
         self._synced: Saved | None = None
         try:
-            self.saved = msgspec.json.decode(self._path.read_bytes(), type=Saved)
+            self.saved = msgspec.json.decode(sources.read_part(folder), type=Saved)
         except (FileNotFoundError, NotADirectoryError):
             pass
         except ValueError:  # its logs name the run too, and the other hosts know the rest
@@ -85,7 +85,7 @@ class PartFile:
             self.saved = msgspec.structs.replace(self.saved, **changes)
         if self.saved != self._synced:
             folders.make(self._path.parent)
-            folders.replace(self._path, msgspec.json.encode(self.saved))
+            folders.replace(self._path, sources.with_checksum(msgspec.json.encode(self.saved)))
             self._synced = self.saved
 
 
