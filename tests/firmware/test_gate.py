@@ -57,6 +57,18 @@ def test_a_gate_fails_a_run_but_only_its_own_command_passes_a_break(shell, text,
     assert cases(shell, "failure") == failures
 
 
+def test_a_list_that_keeps_only_its_first_few_meets_no_upper_bound(shell):
+    expecting(
+        shell,
+        'broken = ["safe"]\nat_least.findings.safe.violations = 5\n'
+        "at_most.findings = {safe.violations = 5, stale.violations = 0}",
+    )
+    said = shell(*VIRTUAL, "--set", "limits.share=0.1", "--json", expect=1).stdout
+    assert len({incident["node"] for incident in json.loads(said)["incidents"]}) > 5
+    shell("gate", "out", expect=4)
+    assert cases(shell, "failure") == ["findings.safe.violations is at most 5"]
+
+
 def test_without_expectations_the_promises_decide(shell):
     assert "gate" not in json.loads(shell(*VIRTUAL, "--rounds", 205, "--json").stdout)
     assert "caught" in cases(shell, "skipped")

@@ -7,11 +7,13 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
+from gridsieve.judge.ledger import KEPT
 from gridsieve.judge.verdict import PROMISES, Expectation, GateResult, Verdict
 from gridsieve.scenario.model import Expect, Scenario
 from gridsieve.scenario.place import Place
 
 _FIGURES = inspect.IntType | inspect.FloatType | inspect.BoolType | inspect.ListType
+_FIRST_FEW = (".violations", ".excused")  # lists that are cut short
 
 
 def check(expect: Expect) -> None:
@@ -90,6 +92,8 @@ def _bounds(expect: Expect, verdict: Verdict) -> Iterator[Expectation]:
             value = _figure(summary, name)
             found = "no value" if value is None else f"{value:.9g}"
             met = value is not None and sign * value >= sign * bound
+            if name.endswith(_FIRST_FEW) and (value or 0) >= KEPT:
+                found, met = f"{found} or more", met and sign > 0
             yield Expectation(f"{name} is {words} {bound:.9g}", found, met)
 
 
