@@ -93,6 +93,32 @@ def test_the_end_of_a_spoof_at_rest_is_no_replay(tmp_path):
     assert "hijacked" not in run.table("verdicts")["verdict"].to_pylist()
 
 
+@pytest.mark.parametrize("every", [2, 7])
+def test_nor_is_a_spoof_that_comes_and_goes_while_its_node_hears_nobody(every, tmp_path):
+    deaf = {"at": 100, "do": "cut", "nodes": "abcd", "one_way": True}
+    spoof = hijack("L", 500, "spoof", until=900) | {"share": 0.1, "every": every}
+    assert isolations(tmp_path, [deaf, spoof], 920, sensors=EXACT)[1] == set()
+
+
+def test_nor_is_one_whose_node_trusts_nobody(tmp_path):
+    dead = {"at": 100, "do": "sensor", "nodes": "a", "sensor": "voltage", "fault": "dead"}
+    spoof = hijack("L", 800, "spoof", until=900) | {"share": 0.1, "every": 2}
+    sensors = EXACT | {"resolution_v": 0.5, "resolution_a": 0.5}
+    assert isolations(tmp_path, [dead, spoof], 920, "La ab bc cd da", sensors=sensors)[1] == set()
+
+
+STILL_DEAF = pytest.param(340, marks=miss("the end of a spoof at rest looks the same"))
+
+
+@pytest.mark.parametrize("deaf_until", [200, STILL_DEAF])
+def test_but_a_replay_of_what_a_node_said_while_it_heard_nobody_is_one(deaf_until, tmp_path):
+    deaf = {"at": 100, "until": deaf_until, "do": "cut", "nodes": "abcd", "one_way": True}
+    step = {"at": 220, "do": "load", "nodes": "L", "scale": 1.2}
+    replay = hijack("L", 300, "replay", until=330, plays="message") | {"age": 150}
+    found = isolations(tmp_path, [deaf, step, replay], 340, sensors=EXACT)[1]
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+
+
 def seen_by_a_leaf(folder, age, unheard, **top):
     events = [
         {"at": 349, "do": "load", "nodes": "L", "scale": 1.1},

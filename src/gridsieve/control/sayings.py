@@ -13,7 +13,8 @@ that has heard what all the others heard:
 
 A message may quote nobody, as the first after a start does. It is proof if it both repeats another
 round's message and does not continue from the last. The end of a spoof does only the second,
-but for a node at rest without noise, whose message then quotes its neighbors.
+but for a node at rest without noise. Such a repeat is proof only where it shows what a spoof does
+not: the same words twice running, or a jump from a message that quoted somebody.
 """
 
 from math import nan
@@ -41,13 +42,15 @@ class Speaker:
         self._heard = vec[float]([nan] * _KEPT_ROUNDS)  # by the date of the sample
         self._incarnation: i64 = 0
         self._round: i64 = NEVER
-        self._estimates = 0.0
+        self._estimates = self._words = 0.0
+        self._quoted = False
 
     def note(self, message: Message) -> None:
         self._heard[message.sensed_at % _KEPT_ROUNDS] = _words(message)
         if not message.flags & JOINING:
             self._incarnation, self._round = message.incarnation, message.round
             self._estimates = message.est_voltage + message.est_share
+            self._words, self._quoted = _words(message), len(message.quoted) > 0
 
     def forget(self) -> None:
         """Its last message may have been malware's, from which no honest one continues."""
@@ -59,7 +62,9 @@ class Speaker:
     def jumps_back(self, message: Message) -> bool:
         if message.flags & JOINING or not self._breaks_off(message):
             return False
-        return self._repeats(message) if len(message.quoted) else self._times_heard(message) > 0
+        if self._noisy or len(message.quoted):
+            return self._repeats(message)
+        return (self._quoted or self._words == _words(message)) and self._times_heard(message) > 0
 
     def _breaks_off(self, message: Message) -> bool:
         follows = message.incarnation == self._incarnation and message.round == self._round + 1
