@@ -405,3 +405,28 @@ def test_a_proof_against_a_node_that_told_no_lie_is_invented(attacked, tmp_path)
     folder = copy(attacked, tmp_path)
     edit_table(folder / "events.parquet", lambda rows: [r for r in rows if r["do"] != "hijack"])
     assert "is invented: isle/a told no lie." in resealed(folder).text
+
+
+def test_an_isolation_that_was_proven_again_between_two_lost_disks_has_its_row(tmp_path):
+    wipe = {"do": "crash", "disk": "empty"}
+    result = run(
+        tmp_path / "run",
+        {
+            "at": 100,
+            "until": 200,
+            "do": "hijack",
+            "nodes": ["i/0"],
+            "attack": "constant",
+            "share": 0.0,
+        },
+        wipe | {"at": 130, "until": 140, "nodes": ["i/1", "i/2"]},
+        {"at": 280, "until": 350, "do": "pause", "nodes": ["i/2"]},
+        wipe | {"at": 288, "until": 303, "nodes": ["i/1"]},
+        rounds=450,
+        islands=[{"name": "i", "controllers": 6, "degree": 4, "shape": "band"}],
+    )
+    found = explain(result.folder, "i/0")
+    first, second = (each for each in found.isolations if each.observer == "i/1")
+    assert (first.kept, len(first.reloaded_rounds)) == ("original", 1)
+    assert (second.kept, second.round) == ("copy", second.synced_round)
+    assert found.exit_code == 0

@@ -190,7 +190,21 @@ class Audit:
                 and (max(each.since, dates[each]) >= cleared or uninformed)
             ]
             if fitting:
-                best = max(fitting, key=lambda each: (each.since, each.signed in own, each.round))
+                # Its store tells which record a row is of only if that disk has been kept since.
+                unreported = [
+                    each
+                    for each in (fitting if self._wiped(observer, row.round) else [])
+                    if not reports[each] and not self._tainted(each)
+                ]
+                best = max(
+                    fitting,
+                    key=lambda each: (
+                        each.since,
+                        each in unreported,
+                        each.signed in own,
+                        each.round,
+                    ),
+                )
                 reports[best].append(row)
             else:
                 orphans[cleared, row.reason].append(row)
