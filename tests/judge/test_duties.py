@@ -307,7 +307,17 @@ def test_a_neighbor_that_restarts_again_and_again_is_due_too(tmp_path):
     run = calm(tmp_path / "run", lie(50), *flapping("crash", "i/1", 10, 30), rounds=600)
     holds(run)
     run.set("verdicts", f"{pair('i/1', 'i/0')} and verdict == 'hijacked'", verdict="suspect")
-    assert ISOLATED in broken(run.judge())
+    verdict = run.judge()
+    assert ISOLATED in broken(verdict)
+    assert first_break(verdict) == 158
+
+
+def test_and_so_is_one_that_never_sees_50_rounds_of_a_forgery_in_one_life(tmp_path):
+    forge = event(50, "hijack", "i/0", attack="forge", share=0.9)
+    run = calm(tmp_path / "run", forge, *flapping("crash", "i/1", 10, 30), rounds=600)
+    holds(run)
+    run.drop("verdicts", f"{pair('i/1', 'i/0')} and round >= 50")
+    assert first_break(run.judge()) == 281
 
 
 @pytest.mark.parametrize("until", [{}, {"until": 103}], ids=["for good", "briefly"])

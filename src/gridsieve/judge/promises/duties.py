@@ -47,7 +47,7 @@ class _Evidence(NamedTuple):
 
     told: Array | bool  # it has been told a lie since it last started afresh
     read: Array  # and has surely read one
-    limit: Array | int
+    limit: int
 
 
 class Duty(NamedTuple):
@@ -98,23 +98,20 @@ class Duties:
         for start, following in pairwise([*starts, NEVER]):
             if start < hijack.hit.until:
                 wait = Wait(edge, start, hijack.cleaned, HIJACKED, forgotten=following)
-                later = partial(self._later_lies, hijack, edge, start, following)
+                later = partial(self._later_lies, hijack, edge, start)
                 self._expect_sync(wait, f"of its lies from round {start} on", later)
 
-    def _later_lies(
-        self, hijack: Hijack, edge: int, start: int, following: int, chunk: Chunk
-    ) -> _Evidence:
+    def _later_lies(self, hijack: Hijack, edge: int, start: int, chunk: Chunk) -> _Evidence:
         """No record says which of these got through, so it takes enough for one to be sure.
 
-        A neighbor that starts afresh again and again has twice the time in all.
+        The lives of a neighbor that starts afresh again and again add up.
         """
         setting, key = self._setting, f"{hijack.hit.number} {edge} {start}"
         life = (chunk.rounds >= start) & ~chunk.fresh[:, setting.graph.observer[edge]]
         sent = chunk.accrued(f"lies sent {key}", self._lied(hijack, edge, chunk), life)
         passed = chunk.accrued(f"lies passed {key}", self._passed(hijack, edge, chunk), life)
         loss = self._worst(self._timeline.loss[:, edge] * self._bound[:, edge], start, chunk)
-        limit = hijack.limit * np.where(chunk.rounds < following, 1, 2)
-        return _Evidence(sent > 0, passed >= tries(loss), limit)
+        return _Evidence(sent > 0, passed >= tries(loss), hijack.limit)
 
     def _expect_sync(
         self, wait: Wait, counted: str, evidence: Callable[[Chunk], _Evidence]
@@ -203,7 +200,7 @@ class Duties:
             result: Array = (self._passed(hijack, told.edge, chunk) & lasting) * every
             return result
 
-        start, limit = told.isolated.start, 2 * PHYSICS * every
+        start, limit = told.isolated.start, PHYSICS * every
         until = min(hijack.cleaned, hijack.hit.until + PHYSICS)
         wait = Wait(told.edge, start, until, LEFT_OUT, _within(ticks, limit))
         self._add(_FORGER, f"of its forgeries from round {start} on", wait)
