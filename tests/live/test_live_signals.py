@@ -163,6 +163,39 @@ def test_a_lie_that_comes_in_a_brief_stall_is_read_however_much_comes_after_it(s
     assert 41 not in run.rounds_of(A) and (A, "isle-0/0") in run.isolations()
 
 
+def test_a_crash_lasts_through_the_round_whose_messages_the_restart_drops(start, write):
+    """Rounds are so long that it is ready in the round in which it was started."""
+    write(scenario(24, CRASH | {"at": 4, "until": 12}, hijack(12, "isle-0/0") | {"until": 13}))
+    run = start("out", "--slowdown", 15)
+    run.ends(0)
+    (crash,) = run.rows("events", event=0)
+    assert 12 < crash["until"] <= min(round for round in run.rounds_of(A) if round > 4)
+
+
+LATE = """
+import sys
+from gridsieve.engine.live import worker
+def late(gate, wait=worker._wait):
+    wait(gate)
+    caller = sys._getframe(1).f_locals
+    if "node" in caller and caller["kit"].place == 1:
+        caller["clock"].read()
+        caller["clock"].wait(5.0)
+worker._wait = late
+"""
+
+
+def test_a_node_that_is_late_for_round_0_reads_what_was_sent_since(start, write, tmp_path):
+    lie = {"at": 1, "until": 2, "do": "hijack", "nodes": ["isle-0/0"], "attack": "garbage"}
+    write(scenario(30, lie))
+    options = policy(tmp_path)
+    with (tmp_path / "mine.py").open("a") as file:
+        file.write(LATE)
+    run = start("out", "--slowdown", 4, *options)
+    run.ends(0)
+    assert min(run.rounds_of(A)) >= 4 and (A, "isle-0/0") in run.isolations()
+
+
 def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write):
     write(scenario(120, CRASH | {"at": 60, "until": 61, "disk": "old"}))
     run = start("out", *FIXED)

@@ -137,12 +137,12 @@ class ControllerConfig(NamedTuple):
         drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
         drive.on_sync = lambda date: page.set(0, WRITTEN, float(date))
 
-        def tell_restart(stage: str) -> int:
+        def tell_restart(stage: str, earliest: int = 0) -> int:
             """Returns the round."""
             if birth.restart is None:
                 return 0
             planned = birth.restart.round
-            round = max(planned, math.floor(clock.position() - self.phase))
+            round = max(planned, earliest, math.floor(clock.position() - self.phase))
             observer.tell(Observation(stage, round, node=kit.name, detail=str(planned)))
             return round
 
@@ -180,11 +180,14 @@ class ControllerConfig(NamedTuple):
         first = clock.first + self.delay_rounds if birth.restart is None else birth.restart.round
         if birth.restart is None:
             clock.wait(float(first - 1) - _LINE_UP_ROUNDS * (birth.worker * _GOLDEN % 1))
-        port.receive()  # what was sent while it was down is lost
+        if first > 0 or clock.position() < 0.0:
+            port.receive()  # what was sent while it was down is lost
         obey = partial(self._obey, node, reader, birth.worker, observer)
         if birth.restart is not None:  # it is down until its store, program and orders are read
-            obey(clock.orders, max(first, math.floor(clock.position() - self.phase)))
-            page.set(0, EXPECTED, float(tell_restart("ready")))
+            whole = math.floor(clock.position() - self.phase) + 1  # of which it has lost nothing
+            obey(clock.orders, max(first, whole))
+            first = tell_restart("ready", whole)
+            page.set(0, EXPECTED, float(first))
         loop.run(node, writer, obey, first, kit.scenario.rounds)
         page.set(0, EXPECTED, math.inf)
         time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
