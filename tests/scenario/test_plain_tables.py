@@ -155,6 +155,22 @@ def test_multiply_does_not_hide_the_unit_of_a_heading(site, unit, keys):
 
 
 @pytest.mark.parametrize(
+    "heading, whole", [("PV (p.u.)", 1), ("pv_pu", 1), ("PV [per unit]", 1), ("PV (%)", 100)]
+)
+def test_a_fraction_is_not_taken_for_kilowatts(site, heading, whole):
+    def limit_kw(**keys):
+        keys |= {"drives": "max_kw", "columns": {"bat": heading}}
+        (series,) = site.build({"p.csv": f"time,{heading}\n00:00,{whole / 2}"}, keys).series
+        return memoryview(series.values).cast("d")[0]
+
+    fraction = {"multiply": 0.01} if whole == 100 else {}
+    with pytest.raises(InputError, match="give the profile a unit"):
+        limit_kw(**fraction)
+    assert limit_kw(**fraction, unit="scale") == limit_kw(multiply=90 / whole) == 45
+    assert not site.notes
+
+
+@pytest.mark.parametrize(
     "unit, keys, factor",
     [
         ("W", KW | {"multiply": 0.001}, 0.001),

@@ -14,6 +14,7 @@ from gridsieve.scenario.table import Table
 
 _SYMBOLS = {
     r"\b(per ?cent(age)?|pct)\b": "%",
+    r"(?:^|[(\[ ])(p\.? ?u\.?|per[ -]unit)(?:[)\]]|$)": "(pu)",
     r"\bkilo ?watts?\b": "kw",
     r"\bmega ?watts?\b": "mw",
     r"\bwatts?\b": "w",
@@ -24,8 +25,10 @@ _SYMBOLS = {
 }
 # A lone letter may be part of a name.
 _STATED_UNIT = re.compile(
-    r"%|\b([km]?(wh?|va)|(?<=[(\[])a)(?=[)\]]|$)|(?<=[(\[])w\b|\b[km](wh?|va)\b"
+    r"%|\b([km]?(wh?|va)|(?<=[(\[])(a|pu))(?=[)\]]|$)|(?<=[(\[])w\b|\b[km](wh?|va)\b"
 )
+_WHOLE = {"%": 100, "pu": 1}
+_LEAST_WHOLE_KW = 2  # a `multiply` that makes less of it seems meant to leave a fraction
 # What loggers write for a reading that they missed.
 _GAP_MARKS = (-99, -99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -999999, -32768)
 _GAP_MARKS_ABOVE = (999, 999.9, 9999, 9999.9, 99999, 999999, 32767, 65535)
@@ -75,6 +78,8 @@ class Quantities:
         *_, stated = None, *(alone or found)
         if not stated or stated[0] == self._unit or self._converts(stated[0]):
             return
+        if (stated[0], self._unit) == ("pu", "scale"):
+            return
         cause = f"the column {shown(heading)} is in {stated[0]}"
         if stated[0] == "%" and self._unit == "scale":
             if not any("%" in cell for cell in table.texts(column)):
@@ -91,7 +96,9 @@ class Quantities:
         to 1 than to the step between them, as 1.2 for W, is meant for something else."""
         if (multiply := self._profile.multiply) is None:
             return False
-        if stated in ("%", "a"):
+        if stated in _WHOLE and self._unit != "scale" and self._profile.unit is None:
+            return abs(multiply) * _WHOLE[stated] >= _LEAST_WHOLE_KW
+        if stated in (*_WHOLE, "a"):
             return True
         if self._unit == "scale":
             return self._profile.unit is not None
