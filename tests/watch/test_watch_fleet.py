@@ -88,6 +88,12 @@ def test_a_cut_node_alone_is_silent(monkeypatch):
     assert (tile.words, tile.dots) == ("1 silent", ["", "", "stale", "", "", ""])
 
 
+def test_a_hijacked_node_that_nobody_hears_is_silent(monkeypatch):
+    cut = {"at": 100, "do": "cut", "nodes": ["i/1"]}
+    (tile,) = news_of(monkeypatch, cut, HIJACK | {"at": 150})["tiles"]
+    assert (tile.words, tile.dots[1]) == ("1 silent", "stale")
+
+
 def test_a_liar_that_was_left_out_is_not_called_unnoticed(monkeypatch):
     spoof = HIJACK | {"at": 210, "until": 260, "attack": "spoof"}
     news = news_of(monkeypatch, spoof, rounds=900)

@@ -135,8 +135,8 @@ class IslandView:
         }
         dots = [""] * self._size
         for node in held.keys() | self._down | self._hijacked:
-            known = "down" if node in self._down else "hijack" if node in self._hijacked else ""
-            dots[node] = held[node] if held.get(node, "stale") != "stale" else known or "stale"
+            is_down = node in self._down and held.get(node, "stale") == "stale"
+            dots[node] = "down" if is_down else held.get(node, "hijack")
         isolated = dots.count("hijacked")
         left_out = dots.count("suspect") + dots.count("faulty")
         trusted = [node for node, dot in enumerate(dots) if dot == "hijack"]
