@@ -77,14 +77,14 @@ def as_source(plug_in: type) -> Source:
         cause = f"it cannot be sent to the controllers: {error}"
         raise InputError(f"plug-in {plug_in.__name__}: {cause}") from None
     _originals[own] = plug_in
-    homes = _homes(plug_in)
-    state, frames, reach, words = _state(
-        imports.own_modules() | homes, {*copy.modules, *homes}, copy.words
-    )
+    homes, local = _homes(plug_in), imports.own_modules()
+    state, frames, reach, words = _state(local | homes, {*copy.modules, *homes}, copy.words)
     groups = list(_grouped([(_CLASS, plug_in, copy), *state]))
     modules = copy.modules.union(names[0] for names, *_ in state)
     named = sorted(name for name in modules if all(map(_is_name, name.split("."))))
     folders = [str(Path(path).resolve()) for path in sys.path]
+    # The working folder may have changed since an import.
+    folders += sorted({imports.root(local[name]) for name in local.keys() & modules} - {*folders})
     lines = [
         "import sys",
         f"sys.path += [path for path in {folders!r} if path not in sys.path]",

@@ -1,6 +1,9 @@
 """What a notebook needs: folders that nobody has to name, and plug-ins that have no file."""
 
+import atexit
+import os
 import re
+import shutil
 import tempfile
 from collections.abc import Mapping
 from functools import cache
@@ -13,15 +16,22 @@ _FILE = re.compile(r"""[^\s"']*/gridsieve-[^/]*/(cell-[0-9a-f]{16})-[0-9a-f]{16}
 
 
 @cache
-def _session() -> tempfile.TemporaryDirectory[str]:
-    return tempfile.TemporaryDirectory(prefix="gridsieve-", ignore_cleanup_errors=True)
+def _session() -> str:
+    path = tempfile.mkdtemp(prefix="gridsieve-")
+    atexit.register(_remove, path, os.getpid())
+    return path
+
+
+def _remove(path: str, maker: int) -> None:
+    if os.getpid() == maker:  # and no fork of it
+        shutil.rmtree(path, ignore_errors=True)
 
 
 def folder(given: str | Path | None) -> Path:
     """The folder that was asked for, or else a new one that lasts until Python exits."""
     if given is not None:
         return Path(given).expanduser()
-    return Path(tempfile.mkdtemp(prefix="run-", dir=_session().name))
+    return Path(tempfile.mkdtemp(prefix="run-", dir=_session()))
 
 
 def plain(value: Any) -> Any:
@@ -62,6 +72,6 @@ def _as_file(plug_in: type) -> str:
     from gridsieve import classes
 
     source = classes.as_source(plug_in)
-    path = Path(_session().name, f"cell-{source.bearing[:16]}-{source.fingerprint[:16]}.py")
+    path = Path(_session(), f"cell-{source.bearing[:16]}-{source.fingerprint[:16]}.py")
     folders.publish(path, source.text, sync=False)
     return f"{path}:{plug_in.__name__}"

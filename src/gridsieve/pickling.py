@@ -149,6 +149,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is NotImplemented:
             named = value.__name__ if isinstance(value, ModuleType) else None
             self.modules.add(str(named or getattr(value, "__module__", "")))
+        elif is_scripts(value):
+            _, _, (_, slots), *_ = reduced
+            slots["__globals__"] |= _named_in_strings(value, slots["__globals__"])
         elif isinstance(value, FunctionType) and (home := _home(value)):
             make, (code, _, *arguments), (state, slots), *rest = reduced
             slots |= {"__globals__": {}, "_cloudpickle_submodules": []}
@@ -232,6 +235,22 @@ def _home(function: FunctionType) -> ModuleType | None:
     name = function.__globals__.get("__name__", "__main__")
     module = None if name == "__main__" else sys.modules.get(name)
     return module if module and module.__spec__ and vars(module) is function.__globals__ else None
+
+
+def _named_in_strings(function: Any, used: dict[str, object]) -> dict[str, object]:
+    """The globals that it may look up, as in ``globals()["LIMIT"]`` or pandas' ``"x > @LIMIT"``."""
+    codes = [function.__code__]
+    for code in codes:  # which grows meanwhile
+        codes += [one for one in code.co_consts if isinstance(one, CodeType)]
+    steps = [step for code in codes for step in dis.get_instructions(code)]
+    values = [*used.values(), *(step.argval for step in steps if step.opname == "LOAD_CONST")]
+    values += [item for one in values if isinstance(one, tuple | list) for item in one]
+    builtins = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
+    pattern = r"@(\w+)" if builtins.isdisjoint(("globals", "eval", "exec")) else r"\w+"
+    words = {word for one in values if type(one) is str for word in re.findall(pattern, one)}
+    return {
+        name: function.__globals__[name] for name in sorted(words & function.__globals__.keys())
+    }
 
 
 def words_of(code: CodeType) -> set[str]:

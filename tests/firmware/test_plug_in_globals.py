@@ -2,6 +2,7 @@
 
 import shutil
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 from plug_in_scripts import DETECTOR, SWEEP
@@ -572,3 +573,55 @@ def test_a_cached_function_that_works_by_its_effect_runs_once_there(script, tmp_
     text = DETECTOR.replace("own.record", f"{call}(); own.record").replace("LIMIT)", f"{value})")
     (tmp_path / "detector.py").write_text(RUN_ONCE + text)
     assert script(ELSEWHERE, f"from detector import *; {call}(); print(elsewhere(Mine))") == "7"
+
+
+@pytest.mark.parametrize(
+    "lookup",
+    [
+        "globals().get('LIMIT', 1)",
+        "eval('1 * LIMIT')",
+        "len(TABLE.query('x < @LIMIT'))",
+        "len(TABLE.query(RULE))",
+    ],
+)
+def test_a_global_that_a_cell_names_in_a_string_arrives_and_is_watched(script, lookup):
+    table = "import pandas; TABLE, RULE = pandas.DataFrame({'x': range(9)}), 'x < @LIMIT'"
+    body = "LIMIT = 7; print(elsewhere(Mine), swept(Mine, 1)); LIMIT = 8; print(swept(Mine, 1))"
+    said = script(ELSEWHERE, SWEEP, table, DETECTOR.replace("* LIMIT", f"* {lookup}"), body)
+    assert said.split()[:2] == ["7", "0"] and "holds another sweep" in said
+
+
+def test_a_module_is_found_after_a_change_of_the_working_folder(script, tmp_path):
+    (tmp_path / "results").mkdir()
+    body = """
+        import os
+        sys.path[0] = ""  # as in a notebook
+        import detector
+        detector.LIMIT = 7
+        os.chdir("results")
+        print(elsewhere(detector.Mine))
+    """
+    assert script(ELSEWHERE, body) == "7"
+
+
+def test_a_fork_that_exits_leaves_the_callers_runs(script):
+    body = """
+        import os
+        run = gridsieve.run(TABLES, engine="virtual")
+        if os.fork() == 0:
+            sys.exit()
+        os.wait()
+        assert run.folder.exists()
+        print(run.folder)
+    """
+    assert not Path(script(body)).exists()
+
+
+def test_options_whose_keys_a_run_folder_would_change_are_refused(script):
+    body = """
+        try:
+            used("detector.py:Mine", control={"options": {"limits": [{1: 0.1}]}})
+        except gridsieve.InputError as error:
+            print(error)
+    """
+    assert "the key 1 is no string" in script(body)

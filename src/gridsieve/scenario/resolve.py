@@ -167,8 +167,19 @@ def _check_writable(scenario: Scenario, place: Place) -> None:
         try:
             if value:
                 msgspec.toml.encode({"value": value})
+                _check_keys(value)
         except (TypeError, ValueError, RecursionError) as error:
             raise Place(place.file, key).error(f"cannot be written as TOML: {error}") from None
+
+
+def _check_keys(value: object) -> None:
+    """The encoder would write others as strings, and so record another scenario."""
+    if isinstance(value, dict):
+        for key in (key for key in value if not isinstance(key, str)):
+            raise TypeError(f"the key {key!r} is no string")
+        value = list(value.values())
+    for item in value if isinstance(value, list) else ():
+        _check_keys(item)
 
 
 def check_resolved(data: Mapping[str, Any], base: Path, place: Place) -> Scenario:
