@@ -189,6 +189,23 @@ def test_rounds_that_one_run_lost_are_left_out(tmp_path):
     assert found.notes == ["Left out: 150 rounds of isle that a run lacks."]
 
 
+def test_a_promise_that_broke_while_the_other_run_was_away_still_counts(tmp_path):
+    heavy = {"at": 300, "do": "load", "island": "isle", "scale": 2.6}
+    tables = {"rounds": 700, "island": [island()], "event": [heavy]}
+    whole = gridsieve.run(tables, tmp_path / "whole", engine="virtual", report=False)
+    away = copy(whole, tmp_path)
+    for table in ("plant", "rounds"):
+        (file,) = manifest.table_files(away / f"{table}.parquet")
+        edit_table(file, lambda rows: [r for r in rows if not 250 <= r["round"] < 550])
+    span = {"round": 250, "until": 550, "kind": "lost"}
+    gone = [span | {"node": one} for one in whole.scenario.islands[0].nodes]
+    edit_table(away / "faults.parquet", lambda rows: gone)
+    manifest.write(away)
+    found = gridsieve.compare(away, whole, out=tmp_path / "out")
+    assert [run.promises["safe"] for run in found.runs] == ["broken"] * 2
+    assert found.broken == []
+
+
 def test_time_outside_the_limits_says_that_it_is_a_sum(compared):
     assert any(line.endswith("s, summed over the islands.") for line in compared.words)
 

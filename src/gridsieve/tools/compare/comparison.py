@@ -163,16 +163,16 @@ def _gaps(ran: dict[str, Array]) -> list[str]:
 
 
 def _broken(verdict: Verdict, ran: dict[str, Array]) -> set[str]:
-    """In the rounds that both ran."""
-    return {
-        promise
-        for promise, finding in verdict.findings.items()
-        if any(
-            ran[one.island][one.round :][:1].any()
-            for one in finding.violations
-            if one.island in ran
-        )
-    }
+    """By the last round that both ran. The verdict has only when the earliest violations began."""
+    found = set()
+    for promise, finding in verdict.findings.items():
+        latest = max((one.round for one in finding.violations), default=0)
+        for island in verdict.islands:
+            if island.name in ran and island.promises.get(promise) == "broken":
+                own = (one.round for one in finding.violations if one.island == island.name)
+                if ran[island.name][min(own, default=latest) :].any():
+                    found.add(promise)
+    return found
 
 
 def _unsafe_rounds(verdict: Verdict, ran: dict[str, Array]) -> int:
