@@ -31,6 +31,13 @@ def test_a_replay_is_isolated_by_a_neighbor_that_did_not_see_it_begin(age, tmp_p
     assert explain(tmp_path, "i/L").exit_code == 0
 
 
+def test_a_replay_of_one_round_is_isolated_just_after_skipped_rounds(tmp_path):
+    skip = {"at": 228, "until": 230, "do": "pause", "nodes": "La"}
+    replay = hijack("L", 230, "replay", until=231, plays="message") | {"age": 20}
+    found = isolations(tmp_path, [skip, replay], 260)[1]
+    assert found == {(observer, "L", "replayed an old message") for observer in "ab"}
+
+
 @pytest.mark.parametrize("to_round", [0, 106, 1100, 1 << 31])
 def test_a_wild_round_number_is_proof_by_itself(to_round, tmp_path):
     wild = hijack("L", 100, "", until=101, round=to_round) | {"attack": f"{PLUG_INS}:WildRound"}

@@ -41,20 +41,20 @@ class Speaker:
         self._noisy = noisy
         self._heard = vec[float]([nan] * _KEPT_ROUNDS)  # by the date of the sample
         self._incarnation: i64 = 0
-        self._round: i64 = NEVER
+        self._serial: i64 = NEVER
         self._estimates = self._words = 0.0
         self._quoted = False
 
     def note(self, message: Message) -> None:
         self._heard[message.sensed_at % _KEPT_ROUNDS] = _words(message)
         if not message.flags & JOINING:
-            self._incarnation, self._round = message.incarnation, message.round
+            self._incarnation, self._serial = message.incarnation, message.serial
             self._estimates = message.est_voltage + message.est_share
             self._words, self._quoted = _words(message), len(message.quoted) > 0
 
     def forget(self) -> None:
         """Its last message may have been malware's, from which no honest one continues."""
-        self._round = NEVER
+        self._serial = NEVER
 
     def contradicts_itself(self, message: Message) -> bool:
         return self._breaks_off(message) or (not message.flags and self._repeats(message))
@@ -67,7 +67,7 @@ class Speaker:
         return (self._quoted or self._words == _words(message)) and self._times_heard(message) > 0
 
     def _breaks_off(self, message: Message) -> bool:
-        follows = message.incarnation == self._incarnation and message.round == self._round + 1
+        follows = message.incarnation == self._incarnation and message.serial == self._serial + 1
         return follows and message.last_voltage + message.last_share != self._estimates
 
     def _times_heard(self, message: Message) -> i64:
