@@ -230,6 +230,12 @@ def test_the_readings_of_liars_that_are_down_make_no_majority(lie):
     assert attempt(island("wcdLabe", "wc cd dL La Lb Le", events, 300)).promises["range"] == "held"
 
 
+@miss("nor does a node that is left alone drop that reading in time")
+def test_the_reading_of_a_spoofer_that_is_down_does_not_count_on_an_island_of_two():
+    events = [hijack("L", 100, "spoof") | {"share": -0.3}, {"at": 300, "do": "crash", "nodes": "L"}]
+    assert attempt(island("La", "La", events, 400)).promises["range"] == "held"
+
+
 def test_a_dawdler_keeps_no_bus_outside_its_limits_for_longer(
     with_the_dawdler, without_the_dawdler
 ):

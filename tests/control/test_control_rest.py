@@ -355,6 +355,39 @@ def test_a_shared_sag_ends_although_a_large_converter_rejoins_slowly():
     assert attempt(gridsieve.build(tables)).failures == []
 
 
+@pytest.mark.xfail(strict=True, reason="the filter lets a setpoint rise by 0.001 a round")
+def test_a_sag_ends_soon_after_its_overload_at_a_small_droop():
+    lines = [*chain("abcdef", 0.01), ("a", "far", 0.005)]
+    trip = event(230, "trip", "c", until=256)
+    tables = written(dict.fromkeys("abcdef", 0), lines, trip, plain=[("far", 258)], droop=0.01)
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="a converter that asks for too much does not rise")
+def test_a_collapse_ends_where_the_converters_limits_just_suffice():
+    lines = [(name, "hub", 0.03) for name in "abcd"]
+    tables = written(dict.fromkeys("abcd", 0), lines, plain=[("hub", 117)], rounds=300)
+    for bus in tables["island"][0]["buses"][:4]:
+        bus["max_kw"] = 30
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
+@pytest.mark.xfail(strict=True, reason="the meters' asked shares trail a drifting voltage")
+def test_a_small_piece_agrees_in_time_after_a_large_step_at_a_small_droop():
+    names = "abcdefg"
+    tables = written(
+        dict.fromkeys(names, 44),
+        [*chain("xabcdef", 0.03), ("f", "g", 0.3)],
+        event(230, "cut", "gmn"),
+        event(240, "load", names, scale=0.13),
+        links=[*combinations(names, 2), "gm", "mn", "na"],
+        plain=[("x", 1)],
+        meters=[{"name": name, "bus": "x"} for name in "mn"],
+        droop=0.01,
+    )
+    assert attempt(gridsieve.build(tables)).failures == []
+
+
 @pytest.mark.parametrize(("droop", "lag_ms"), [(0.08, 1.5), (0.12, 20)])
 def test_one_step_of_fixed_power_to_nearly_full_load(droop, lag_ms):
     step = event(230, "load", "abcdef", scale=3.76)
