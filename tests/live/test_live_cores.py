@@ -180,6 +180,6 @@ def test_a_restarted_controller_skips_a_round_whose_sample_is_overwritten_before
         terminals = [Terminal(plant, 0, 0)]
         shared.set(time.monotonic() - 21.5 * period, period)
         shared.set_orders(1)  # they are obeyed between its look at the clock and at the sample
-        loop = ControllerLoop(shared, pages, port, observer, kit.name, None, 0.0, lines)
+        loop = ControllerLoop(shared, pages, port, observer, kit.name, None, 0.0, lines, lambda: 0)
         assert loop.run(node, writer, lose_the_core, 20, 24) == 1
     assert node.setpoint == plant.setpoints[0]

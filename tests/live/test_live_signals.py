@@ -161,6 +161,29 @@ def test_a_lie_that_comes_in_a_brief_stall_is_read_however_much_comes_after_it(s
     node.resume()
     run.ends(0)
     assert 41 not in run.rounds_of(A) and (A, "isle-0/0") in run.isolations()
+    assert not run.faults("silence")
+
+
+@pytest.mark.parametrize("scheduled", [False, True])
+def test_what_a_full_socket_drops_is_a_measured_fault(start, write, scheduled):
+    """The lie comes in a brief stall, or just as a pause ends."""
+    pause = CRASH | {"do": "pause", "at": 30, "until": 41}
+    write(scenario(70, hijack(41, "isle-0/0") | {"until": 42}, *[pause] * scheduled))
+    run = start("out", "--slowdown", 5)
+    run.reach(20)
+    node = run.controllers()[A]
+    (own,) = node.net_connections("udp")
+    run.reach(36)
+    node.suspend()
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        for size in [60_000] * 50 + [1] * 100:
+            other.sendto(bytes(size), own.laddr)
+    run.reach(43)
+    node.resume()
+    run.ends(0)
+    assert {row["detail"] for row in run.faults("silence")} == {"full socket"}
+    assert [row["node"] for row in run.faults("silence")] == [A] * 3
+    assert 41 in run.covered("silence") and max(run.covered("silence")) < 50
 
 
 def test_a_crash_lasts_through_the_round_whose_messages_the_restart_drops(start, write):

@@ -50,7 +50,7 @@ def measure(scenario: Scenario, history: History, gaps: Gaps, scheduled: list[Hi
         if scenario.events[hit.event].kind.target == "process":
             ordered[hit.node].append((hit.round, hit.until))
     faults = [fault for host in run.hosts for fault in host.faults(ordered)]
-    faults += [*run.silences(), *run.deliveries.faults(), *run.missing_plants()]
+    faults += [*run.silences(), *run.overflows(), *run.deliveries.faults(), *run.missing_plants()]
     faults += run.signals.faults()
     return Measured(hits, faults, sorted(run.failures.values()), run.lossy())
 
@@ -287,6 +287,18 @@ class _Run:
                     if self._host_of[node] != self._host_of[peer]:
                         spans = self._silence(self._host_of[node], self._host_of[peer]).spans
                         yield from _from_spans(spans, self._rounds, node, peer, "silence", "")
+
+    def overflows(self) -> Iterator[Fault]:
+        """When a controller's socket filled while it did not run, and the kernel dropped more."""
+        spans = defaultdict(list)
+        for seen in (seen for host in self.hosts for seen in host.seen["overflowed"]):
+            spans[seen.node].append(_span(seen))
+        for island in self._scenario.islands if spans else []:
+            for link in island.links:
+                for node, peer in permutations(f"{island.name}/{end}" for end in link):
+                    if node in spans:
+                        full = _mask(spans[node], self._rounds)
+                        yield from _faults(full, node, peer, "silence", "full socket")
 
     def lossy(self) -> list[Lossy]:
         pairs = permutations(range(len(self.hosts)), 2)

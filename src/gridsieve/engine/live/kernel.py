@@ -1,9 +1,12 @@
-"""What the kernel says of a child, and a child's first steps."""
+"""What the kernel says of a child or a socket, and a child's first steps."""
 
 import os
+import socket
+import struct
 import time
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
+_SO_MEMINFO, _DROPS = 55, struct.Struct("32xI")  # the ninth of its counts
 
 
 def cpu_seconds(pid: int) -> float:
@@ -20,6 +23,15 @@ def main_thread(pid: int) -> tuple[bool, int]:
         columns = file.read().rpartition(b")")[2].split()
     status = int(columns[_EXIT_CODE]) * (columns[0] == b"Z")
     return columns[0] == b"T", os.WTERMSIG(status)
+
+
+def dropped(descriptor: int) -> int:
+    """How many datagrams a socket has had no room for."""
+    own = socket.socket(socket.AF_INET, socket.SOCK_DGRAM, 0, descriptor)
+    try:
+        return int(*_DROPS.unpack(own.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _DROPS.size)))
+    finally:
+        own.detach()
 
 
 def close_all_but(kept: list[int]) -> None:

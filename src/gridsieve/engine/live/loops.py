@@ -80,7 +80,10 @@ class Lag:
 
 @final
 class ControllerLoop:
-    """``obey`` gets the size of the file of orders whenever that has grown, and the round."""
+    """``obey`` gets the size of the file of orders whenever that has grown, and the round.
+
+    ``dropped`` counts the datagrams that its socket has had no room for.
+    """
 
     def __init__(
         self,
@@ -92,8 +95,10 @@ class ControllerLoop:
         core: int | None,
         phase: float,
         lines: int,
+        dropped: Callable[[], int],
     ) -> None:
         self._clock = clock
+        self._dropped = dropped
         self._affinity = Affinity(core)
         self._page = page
         self._lag = Lag(page, 0)
@@ -135,6 +140,7 @@ class ControllerLoop:
         used_s = self._page.get(0, USED)
         unmarked_s = 0.0  # at most, of its waits since the last mark
         unthreaded = threading.active_count() <= 2  # but for the writer
+        drops = self._dropped()
         while round < end:
             clock.alone = unthreaded and node.is_idle()
             clock.wait(float(round) + phase)
@@ -156,6 +162,9 @@ class ControllerLoop:
             if skipped > TIMELY_ROUNDS:
                 waited = self._waits.rounds(clock.period) if spent_s < clock.period else 0.0
                 self._observer.gap(self._name, round, round + skipped, waited, late > clock.period)
+            if skipped and self._dropped() != drops:
+                drops, until = self._dropped(), round + skipped + 1
+                self._observer.tell(Observation("overflowed", round, until, self._name))
             round += skipped
             if round >= end or round >= clock.end:
                 break

@@ -24,7 +24,7 @@ from gridsieve import cgroups
 from gridsieve._native.udp import Port
 from gridsieve.control.keys import Keys
 from gridsieve.control.seal import SIGNATURE_BYTES, verify_signature
-from gridsieve.engine.live import footprint
+from gridsieve.engine.live import footprint, kernel
 from gridsieve.engine.live.affinity import Overload
 from gridsieve.engine.live.clock import SharedClock
 from gridsieve.engine.live.drill import drill
@@ -153,8 +153,9 @@ class ControllerConfig(NamedTuple):
             drive.crash(disk, seed)
         writer = ThreadWriter(kit, drive, lambda: clock.period)  # first, to let it use any core
         tell_restart("opened")
+        dropped = partial(kernel.dropped, birth.socket)
         loop = ControllerLoop(
-            clock, page, port, observer, kit.name, self.core, self.phase, self.lines
+            clock, page, port, observer, kit.name, self.core, self.phase, self.lines, dropped
         )
         if warm_up:
             _warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), _no_orders))
