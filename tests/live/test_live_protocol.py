@@ -22,6 +22,7 @@ from gridsieve.engine.cluster import backup as backups
 from gridsieve.engine.cluster.backup import Backup, fetch, send
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
 from gridsieve.engine.cluster.client import Caller, Client, Refusal
+from gridsieve.engine.cluster.collector import Collector
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.cluster.messages import Abandon, Done, List, Listing, Obey, Put, Welcome
 from gridsieve.engine.cluster.relay import Relay
@@ -29,6 +30,7 @@ from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.dispatcher import Dispatcher
 from gridsieve.engine.live.heartbeats import SILENT_ROUNDS, Heartbeats
 from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.interrupts import Interrupts
 from gridsieve.engine.live.observer import Observer
 from gridsieve.engine.live.orders import Move, OrderReader, Orders
 from gridsieve.errors import Superseded
@@ -169,6 +171,27 @@ def test_a_segment_that_rots_on_the_disk_holds_up_no_other(hosts, tmp_path, way)
     with Client(near, 1) if way == "sent" else Client(far, 0) as client:
         list(send(client, own, keys, True) if way == "sent" else fetch(client, copy, keys))
     assert copy.keys == keys[:4] + keys[5:]
+
+
+def test_a_collector_fetches_again_what_has_rotted_on_its_own_disk(tmp_path):
+    port = free_port()
+    near, far = (
+        Caller(Hosts(NAMES[:2], index=index, port=port), NAMES, b"secret", "digest", MARK)
+        for index in range(2)
+    )
+    with ExitStack() as exits:
+        own, copy = (exits.enter_context(closing(HostLog(tmp_path / f"{n}", n))) for n in (0, 1))
+        exits.enter_context(closing(Server(far, copy, lambda *_: Welcome(position=math.inf))))
+        keys = own.add(frames(range(9)))
+        copy.add(frames(range(9)))
+        own.sync()
+        rotten = log.index([tmp_path / "0"])[keys[4]]
+        with rotten.path.open("r+b") as file:
+            file.seek(rotten.offset + rotten.size - 4)
+            file.write(b"rot!")
+        Collector(near, own, Orders(), ended=True).run(Interrupts())
+        assert (own.keys, own.frames(keys)) == (keys, frames(range(9)))
+    assert sorted(log.index([tmp_path / "0"])) == keys
 
 
 def test_an_hours_segments_take_about_a_megabyte_of_memory(tmp_path):

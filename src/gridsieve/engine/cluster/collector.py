@@ -40,6 +40,7 @@ class Collector:
         for host in self.trouble:
             Thread(target=self._keep, args=(host,), daemon=True).start()
         try:
+            self._held.forget_damaged()
             self._collect(interrupts)
         finally:
             self._done.set()

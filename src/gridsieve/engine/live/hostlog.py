@@ -7,6 +7,7 @@ holds up neither the backup nor anybody who follows the run.
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from threading import Condition, Thread
 
@@ -21,6 +22,7 @@ class _Index:
     """Where each segment lies. It lasts as long as the run, so it holds numbers and no objects."""
 
     def __init__(self) -> None:
+        self.damaged: set[SegmentKey] = set()  # each keeps its row, for a sound copy
         self._paths: list[Path] = []
         self._rows = array("q")  # by arrival: host, incarnation, number, file, offset and size
         # By host and incarnation, and then by number: where its row begins, or -1.
@@ -30,9 +32,11 @@ class _Index:
         return len(self._rows) // 6
 
     def __contains__(self, key: SegmentKey) -> bool:
-        return self._place(key) >= 0
+        return self._place(key) >= 0 and key not in self.damaged
 
     def add(self, key: SegmentKey) -> None:
+        if key in self.damaged:
+            return self.damaged.remove(key)
         places = self._places[key.host, key.incarnation]
         places.extend([-1] * (key.number + 1 - len(places)))
         places[key.number] = len(self._rows)
@@ -146,6 +150,16 @@ class HostLog:
             if size > BATCH_BYTES:
                 break
         return frames
+
+    def forget_damaged(self) -> None:
+        """Read every segment back. One that has gone bad then counts as not being here."""
+        for key in self.keys:
+            frame = None
+            with suppress(OSError):
+                frame = self._frame(key)
+            if frame is None:
+                with self.changed:
+                    self._index.damaged.add(key)
 
     def close(self) -> None:
         with self.changed:
