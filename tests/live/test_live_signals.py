@@ -315,6 +315,26 @@ def test_so_is_one_that_hangs_just_before_a_crash_or_a_pause(start, write, event
     assert "gave no answer in 1 s" in run.text
 
 
+def test_a_program_that_got_ready_during_a_pause_is_woken_all_the_same(start, write, tmp_path):
+    """As after ``fg``, it runs until its parent has seen that and stopped it again."""
+    greets = program("true").replace("read _;", "while [ -e slow ]; do sleep 0.01; done; read _;")
+    events = CRASH | {"at": 20, "until": 25}, CRASH | {"do": "pause", "at": 30, "until": 100}
+    write(scenario(120, *events) + greets.replace("timeout_s = 1", "timeout_s = 30"))
+    run = start("out", "--slowdown", 2)
+    run.reach(1)
+    server = run.controllers()[A].parent()
+    (tmp_path / "slow").touch()
+    run.reach(40)
+    (node,) = wait_for(lambda: [one for one in server.children() if one.status() == "stopped"])
+    server.suspend()
+    (tmp_path / "slow").unlink()
+    node.resume()
+    run.wait(20)
+    server.resume()
+    run.ends(0)
+    assert max(run.rounds_of(A)) > 100 and not run.rounds_of(A) & set(range(30, 100))
+
+
 def test_a_slow_answer_only_delays_a_crash(start, write):
     slow = "{ [ $r -lt 39 -o $r -ge 60 ] || sleep 0.15; }"
     write(scenario(100, CRASH, CRASH | {"at": 85, "until": 90, "do": "pause"}) + program(slow))

@@ -247,7 +247,8 @@ class ForkServer:
         """Whether a running program has rounds left before a step. That would hide a hang."""
         present = max(self._pages.get(worker, DONE), self._pages.get(worker, EXPECTED))
         behind = present < step.round and self._clock.first < step.round
-        return behind and self._holds[worker].has_program
+        halted = worker in self._paused or worker in self._stopped or worker in self._killed
+        return behind and self._holds[worker].has_program and not halted
 
     def _signal(self, worker: int, step: Step) -> None:
         pid = self._pids[worker]

@@ -147,7 +147,8 @@ class ControllerLoop:
             skipped = max(0, i64(clock.reached - phase) - round)
             if skipped:  # first, so that it sees a pause or the fork server sees this
                 self._page.set(0, SKIPPING, float(round + 1))
-            if skipped and round + skipped < clock.end and self._page.get(0, PAUSED):
+            woken = skipped > 0 or count == 0
+            if woken and round + skipped < clock.end and self._page.get(0, PAUSED):
                 clock.wait(clock.reached + _PAUSED_LOOK)  # somebody else has woken it
                 continue
             inbox: list[bytes] | None = None
