@@ -355,6 +355,24 @@ def test_a_shared_sag_ends_although_a_large_converter_rejoins_slowly():
     assert attempt(gridsieve.build(tables)).failures == []
 
 
+@pytest.mark.parametrize(("skipped", "delay_ms"), [(10, 0), (9, 20), (7, 50), (10, 50)])
+def test_a_short_stall_of_all_nodes_makes_none_stale(skipped, delay_ms, tmp_path):
+    slow = event(0, "link", "abcd", delay_ms=delay_ms)
+    stall = event(100, "pause", "abcd", until=100 + skipped)
+    tables = written(dict.fromkeys("abcd", 20), chain("abcd", 0.03), slow, stall, rounds=140)
+    run = simulate(tmp_path, tables)
+    assert run.frame("verdicts").query("round >= 100").empty
+    assert set(run.frame("rounds").query("round >= 100").status) == {"ok"}
+
+
+@pytest.mark.parametrize("skipped", [3, 10, 12, 16])
+def test_a_stall_puts_off_no_hold(skipped):
+    events = event(100, "cut", "a"), event(101, "pause", "a", until=101 + skipped)
+    tables = written(dict.fromkeys("abcd", 20), chain("abcd", 0.03), *events, rounds=160)
+    trial = attempt(gridsieve.build(tables))
+    assert (trial.failures, trial.promises["hold"]) == ([], "held")
+
+
 @pytest.mark.xfail(strict=True, reason="the filter lets a setpoint rise by 0.001 a round")
 def test_a_sag_ends_soon_after_its_overload_at_a_small_droop():
     lines = [*chain("abcdef", 0.01), ("a", "far", 0.005)]
