@@ -8,4 +8,6 @@ The judge finds `overload` with that converter on its droop line. It does not wi
 
 I let them rise whatever is missing. The finder's run then had no failure, though the test's form of it still had one. And on a chain of five with two crashed controllers and a step to 0.86 of the rating, a converter carried 1.10 where it had carried 1.04, and the bus was still unsafe. So it is not kept.
 
+It is also the commonest of the fuzzer's unsafe runs that have no cause. There the missing converters were down, cut off, isolated or driven, and the rest sat at or just over their limit for hundreds of rounds.
+
 The expected failure is `test_a_shared_sag_ends_although_a_large_converter_rejoins_slowly`.

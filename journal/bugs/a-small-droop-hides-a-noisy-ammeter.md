@@ -10,6 +10,10 @@ I tried two tests on 45 simulated samples, outside the controller, each at 6 dev
 | the variance of the miss | 81% | 0.2% |
 | its slope against the ammeter's reading | 99.9% | 28% |
 
-The second would only move the limit to a noisier voltmeter, and was not built.
+A second model built the second test into the controller. At a `voltage_noise` of 0.001, none of 10 faults was then marked late, against 9. At 0.002, 5 were, against 10.
+So it mends only a part. It raised no false alarm in 20 runs with healthy sensors, which is far too few for a new test of every sample, and there was no time for more. It is not in.
 
-The xfail is `test_a_noisy_ammeter_is_marked_in_time_at_the_smallest_droop`.
+Until it is marked, the node steers by that noise. If its converter is large, it shakes the others' true shares apart. The second test mended the fuzzer's case of that too.
+In one other wide run, at a droop of 0.02, a converter with a biased sensor moved by 0.3 at once, with the same result.
+
+The xfails are `test_a_noisy_ammeter_is_marked_in_time_at_the_smallest_droop` and the kept case `a-noisy-ammeter-shakes-the-others`.

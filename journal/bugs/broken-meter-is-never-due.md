@@ -22,7 +22,7 @@ A bus's only line cannot be open, so it now counts without current as well. In 4
 
 | what is left | why | xfail |
 |---|---|---|
-| The meter has no line to a node, or several lines and no current in any. | The fault looks like a load that has moved. | `test_a_meter_with_no_line_to_a_node_is_faulty` |
+| The meter has no line to a node, or several lines and no current in any. | Behind two plain buses, the fault looks like a load that has moved: `test_a_load_that_moves_between_plain_buses_shows_just_what_a_meters_bias_does` runs both. Behind one, other nodes' lines to that bus could tell, but a reading has no place for their drops. That was not built. | `test_a_meter_with_no_line_to_a_node_is_faulty` |
 | The meter has restarted. | It no longer knows which end moved. I let it take the blame if its first comparison failed. That passed the case, but a healthy meter that restarted beside a `spoof` was then `faulty` for good. | `test_a_broken_meter_is_faulty_again_after_a_restart` |
 
 A far end that is no neighbor may also be heard too late, as it signs only once in 80 rounds at rest.

@@ -12,6 +12,8 @@ A controller could also calibrate its voltmeter at the edge of an ammeter's step
 | steps of 4 A | 23 |
 | a `voltage_error` of 0.02 | 2 |
 
+What counts is the step over the smallest converter's rating. Three wide runs broke with steps of 0.27 to 0.53 A, which were about 0.033 of it.
+
 By arithmetic, the droop line alone is not enough at the default data sheet: a `voltage_error` of 0.001 is 0.02 of a share either way.
 A second model tried the calibration as a plug-in: a node learned its droop line's offset from 20 flips of its ammeter, and then steered by that line. Of 24 other runs, 8 broke where 18 had at 2 A, and 22 where 23 had at 4 A.
 It is not kept. A node that never flips learns nothing, and the aim is still a median of stepped readings, as `range` lets a node sign no share that it has not read.

@@ -314,6 +314,28 @@ def test_a_broken_line_sensor_shows_just_what_a_far_load_does(tmp_path):
     )
 
 
+def test_a_load_that_moves_between_plain_buses_shows_just_what_a_meters_bias_does(tmp_path):
+    """So no rule marks that meter `faulty` in the one world, and not in the other."""
+
+    def sensed(name, *events):
+        lines = [*chain("abcd", 0.03), *chain("apqx", 0.2)]
+        tables = written(dict.fromkeys("abcd", 10), lines, *events, links=combinations("abcdm", 2))
+        loads = [{"name": bus, "load_a": 40} for bus in "pq"] + [{"name": "x", "load_a": 5}]
+        tables["island"][0]["buses"] += loads
+        tables["island"][0]["meters"] = [{"name": "m", "bus": "x"}]
+        exact = dict.fromkeys(("voltage_error", "current_error", "line_error"), 0)
+        run = simulate(tmp_path / name, tables | {"sensors": exact})
+        readings = [by_round(run, "plant", f"sensed_{what}") for what in ("voltage", "share")]
+        return np.hstack(readings), run.verdict.promises["caught"]
+
+    moved = sensed("moved", event(250, "load", "p", scale=2), event(250, "load", "q", scale=0))
+    biased = sensed(
+        "biased", event(250, "sensor", "m", sensor="voltage", fault="bias", size=8 / 380)
+    )
+    assert np.allclose(moved[0], biased[0], atol=1e-6)
+    assert (moved[1], biased[1]) == ("not_exercised", "broken")
+
+
 @pytest.mark.xfail(strict=True, reason="it looks like a far load, and `safe` comes first")
 def test_a_broken_line_sensor_moves_no_mean_that_the_others_cannot_restore():
     bias = event(0, "sensor", "a", sensor="line", fault="bias", size=54 * 0.38 / 50)
