@@ -1,11 +1,14 @@
-# A crash or a pause hid a live program's hang
+# A crash or a pause hides a live program's hang
 
-A model that tested the fixes saw it. A program that hung up to 10 rounds before its node crashed, or paused for good, gave status 0. The virtual engine gives 3.
-The signal came before `timeout_s` was over, and so short a gap is no fault.
+**Open.** A model that tested the fixes saw it. A program that hangs up to 10 rounds before its node crashes, or pauses for good, gives status 0. The virtual engine gives 3.
+The signal comes before `timeout_s` is over, and so short a gap is no fault. A longer gap gives 3.
 
-Now a running node with a program gets its signal only once it has finished the round before the event. A program that hangs thus runs into its timeout. A node that is starting, paused or stopped is not waited for.
-The test is `test_so_is_one_that_hangs_just_before_a_crash_or_a_pause`.
+The attempt: a node with a program got its signal only once it had finished the round before the event. That noticed each such hang, but a tester found three new faults within the hour:
 
-The cost: a slow answer delays the crash, and `events` has the later round. A program that hangs in its greeting, within 10 rounds of the next crash or the end, is still not noticed, since a hung disk looks the same to its parent.
-The first attempt ended a run whose first kill had to wait. `test_a_slow_answer_only_delays_a_crash` showed that.
-The second never woke a node that got ready during its pause, as after `fg`. A model that tested the fix found that, and the test is `test_a_program_that_got_ready_during_a_pause_is_woken_all_the_same`.
+- A node that got ready during its pause was never woken.
+- After a slow answer, the kill came just as the node sent its next messages. About 1 such crash in 100 was dated too early, and broke `stale`.
+- A slow answer could shrink a short pause to nothing.
+
+The first two can be mended. But any wait moves an event for a program that is only slow, which is far more common than such a hang, so the attempt was undone.
+
+The test is `test_so_is_one_that_hangs_just_before_a_crash_or_a_pause`, which is expected to fail.

@@ -119,11 +119,14 @@ class Lingers(Attack):
 """
 
 
-def test_a_late_pause_begins_after_the_round_that_its_node_has_skipped_to(start, write, tmp_path):
+@pytest.mark.parametrize("do", ["pause", "crash"])
+def test_a_late_signal_counts_from_after_the_round_that_its_node_has_skipped_to(
+    start, write, tmp_path, do
+):
     """After a freeze, the node wakes first, and is inside a round when its parent stops it."""
     (tmp_path / "mine.py").write_text(LINGERS)
     lingers = {"at": 0, "do": "hijack", "nodes": [A], "attack": "mine.py:Lingers"}
-    write(scenario(200, CRASH | {"do": "pause", "at": 70, "until": 160}, lingers))
+    write(scenario(200, CRASH | {"do": do, "at": 70, "until": 160}, lingers))
     run = start("out", *FIXED)
     run.reach(20)
     node = run.controllers()[A]
@@ -136,12 +139,11 @@ def test_a_late_pause_begins_after_the_round_that_its_node_has_skipped_to(start,
     node.resume()
     wait_for((tmp_path / "inside").exists, 10)
     run.signal_all(signal.SIGCONT)
-    wait_for(lambda: node.status() == "stopped")
+    wait_for(lambda: node.status() == "stopped" if do == "pause" else not node.is_running())
     (tmp_path / "frozen").unlink()
     run.ends(0)
-    (pause,) = run.rows("events", event=0)
-    (ran,) = run.rounds_of(A) & set(range(70, 160))
-    assert ran < pause["round"] < pause["until"]
+    (hit,) = run.rows("events", event=0)
+    assert max(90, *run.rounds_of(A) & set(range(160))) < hit["round"] < hit["until"]
 
 
 def test_a_lie_that_comes_in_a_brief_stall_is_read_however_much_comes_after_it(start, write):
@@ -306,16 +308,17 @@ def test_a_program_that_hangs_in_the_last_rounds_is_waited_for(start, write):
     assert "gave no answer in 1 s" in run.text
 
 
-@pytest.mark.parametrize("event", [{"do": "crash"}, {"do": "pause"}, {"do": "crash", "until": 50}])
-def test_so_is_one_that_hangs_just_before_a_crash_or_a_pause(start, write, event):
-    hangs = program("[ $r -lt 32 -o $r -ge 50 ]")
-    write(scenario(80, {"at": 40, "nodes": [A]} | event) + hangs)
+@pytest.mark.xfail(strict=True, reason="the signal comes before the program's time is over")
+@pytest.mark.parametrize("do", ["crash", "pause"])
+def test_so_is_one_that_hangs_just_before_a_crash_or_a_pause(start, write, do):
+    hangs = program("[ $r -lt 35 ]").replace("timeout_s = 1", "timeout_s = 30")
+    write(scenario(60, {"at": 40, "do": do, "nodes": [A]}) + hangs)
     run = start("out", "--slowdown", 2)
     run.ends(3)
-    assert "gave no answer in 1 s" in run.text
+    assert "gave no answer in 30 s" in run.text
 
 
-def test_a_program_that_got_ready_during_a_pause_is_woken_all_the_same(start, write, tmp_path):
+def test_a_node_that_gets_ready_during_a_pause_runs_only_after_it(start, write, tmp_path):
     """As after ``fg``, it runs until its parent has seen that and stopped it again."""
     greets = program("true").replace("read _;", "while [ -e slow ]; do sleep 0.01; done; read _;")
     events = CRASH | {"at": 20, "until": 25}, CRASH | {"do": "pause", "at": 30, "until": 100}
@@ -333,16 +336,6 @@ def test_a_program_that_got_ready_during_a_pause_is_woken_all_the_same(start, wr
     server.resume()
     run.ends(0)
     assert max(run.rounds_of(A)) > 100 and not run.rounds_of(A) & set(range(30, 100))
-
-
-def test_a_slow_answer_only_delays_a_crash(start, write):
-    slow = "{ [ $r -lt 39 -o $r -ge 60 ] || sleep 0.15; }"
-    write(scenario(100, CRASH, CRASH | {"at": 85, "until": 90, "do": "pause"}) + program(slow))
-    run = start("out", "--slowdown", 2)
-    run.ends(0)
-    for hit in run.rows("events"):
-        assert hit["round"] < hit["until"]
-        assert not run.rounds_of(A) & set(range(hit["round"] + 1, hit["until"]))
 
 
 def test_a_caller_that_ignores_sigchld_is_shown_no_error(tmp_path, capfd):

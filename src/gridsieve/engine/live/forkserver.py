@@ -57,7 +57,6 @@ class Holds(NamedTuple):
     island: int
     place: int
     events: list[Event]
-    has_program: bool
 
 
 class Spare(NamedTuple):
@@ -98,7 +97,7 @@ class ForkServer:
         self._down: dict[int, int] = {}  # by worker: the first round that its last signal stopped
         self._agenda: deque[tuple[int, Step]] = deque()
         self._unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
-        self._starts: deque[tuple[int, Step]] = deque()  # due, but waiting for a fork or a node
+        self._starts: deque[tuple[int, Step]] = deque()  # due, but waiting for a fork or a death
         self._pids: dict[int, int] = {}  # by worker, until it is reaped
         self._spares: dict[int, Spare] = {}  # by worker
         self._killed: set[int] = set()  # workers
@@ -238,17 +237,10 @@ class ForkServer:
             return
         self._taken[worker] = step.round
         waiting = any(worker == other for other, _ in self._starts)
-        if waiting or step.action == "start" or self._owes_an_answer(worker, step):
+        if waiting or step.action == "start":
             self._starts.append((worker, step))
         else:
             self._signal(worker, step)
-
-    def _owes_an_answer(self, worker: int, step: Step) -> bool:
-        """Whether a running program has rounds left before a step. That would hide a hang."""
-        present = max(self._pages.get(worker, DONE), self._pages.get(worker, EXPECTED))
-        behind = present < step.round and self._clock.first < step.round
-        halted = worker in self._paused or worker in self._stopped or worker in self._killed
-        return behind and self._holds[worker].has_program and not halted
 
     def _signal(self, worker: int, step: Step) -> None:
         pid = self._pids[worker]
@@ -266,8 +258,8 @@ class ForkServer:
                     self._aside[worker] = time.monotonic() + LOOK_S
             os.kill(pid, signal.SIGKILL if step.action == "kill" else signal.SIGSTOP)
             first = max(int(self._pages.get(worker, DONE)), self._clock.first)  # it ran until now
-            if step.action == "pause" and self._pages.get(worker, SKIPPING) > first:
-                first = self._round(worker) + 1  # on waking, it ends the round that it skipped to
+            if self._pages.get(worker, SKIPPING) > first:
+                first = self._round(worker) + 1  # it may be inside the round that it skipped to
             self._down[worker] = max(first, step.round)
         self._tell_step(worker, step, first)
 
@@ -288,19 +280,17 @@ class ForkServer:
         self.tell(Observation("step", max(step.round, first), node=name, detail=planned))
 
     def _start_next(self) -> bool:
-        """Carry out the first step in the queue whose node is neither dying nor answering.
+        """Carry out the first step in the queue whose node's last process is no longer dying.
 
         However late a kill was, the node stays down for a round, so no round has two processes.
         """
-        nexts = dict(reversed(self._starts)).items()
-        busy = self._killed | {item[0] for item in nexts if self._owes_an_answer(*item)}
-        if not (free := [item for item in self._starts if item[0] not in busy]):
+        if not (free := [item for item in self._starts if item[0] not in self._killed]):
             return False
         worker, step = free[0]
         spare = self._spares.get(worker)
         if spare is not None and spare.round < 0:
             return False
-        if step.action == "start" and self._round(worker) <= self._down[worker]:
+        if self._round(worker) <= self._down[worker] and step.action == "start":
             return False
         self._starts.remove(free[0])
         if step.action != "start":

@@ -84,8 +84,7 @@ class ProcessGroup:
                 children.append(Child(name, own.fileno(), extent, config.phase))
                 if isinstance(config, ControllerConfig):
                     events = [one for one in config.kit.events() if one.kind.target == "process"]
-                    has_program = any(name in one.nodes for one in part.scenario.programs)
-                    holds.append(Holds(config.island, config.kit.place, events, has_program))
+                    holds.append(Holds(config.island, config.kit.place, events))
             self._names = [child.name for child in children]
             self._patience_s = {
                 self._names.index(node): program.timeout_s + _TELLING_S
