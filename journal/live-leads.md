@@ -11,3 +11,5 @@ All runs were on two shared cores.
 | The page's server grows with each injection. | 1,400 events through the page, on 16 controllers. | It went from 117 to 125 MB. |
 | A hijack and its reinstatement can be injected in one round. | Six such pairs. | Each order came 12 rounds after its hijack, each liar was isolated, and the run held. |
 | A load flow leaves incidents without a cause. | Fuzz seeds 88400233, 88400066 and 88100388, and 600 from 24600000. | Every incident has a cause. |
+| On overloaded cores a kill from outside is dated late, which gives 3. | 48 kills in 8 runs of 14 controllers, beside 4 to 32 busy programs. | Each was dated within a round. The two runs beside 32 gave 3, as over 5% of their rounds were missed. |
+| After a host lost rows, false isolations of its nodes are excused to the end of the run. | `test_a_hijack_that_was_lost_with_its_log_makes_no_isolation_false`, and reading. | They give 3 in place of 1, and never 0. A lost hijack may lie at any later time, and its node is not honest until it is reinstated. The doubt outlasts a reinstatement too, but such a run is inconclusive anyway. |

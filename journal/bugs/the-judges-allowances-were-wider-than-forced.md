@@ -21,10 +21,19 @@ Its liars replay what their nodes did in the other world.
 | `faulty` outside the assumptions, and 20 rounds after, was not laid to lateness. | the same mark on perfect links | Only within a line of a compromised node, and 10 rounds after. |
 | Sensor steps widened `agreement`. | two worlds, if both sensors read in steps | Only then, and on a rig. [The rest was taken back](one-coarse-sensor-leaves-the-grid-wrong.md). |
 | A brief forgery must be far from the true mean too. | not forced | [Taken back](a-forgery-that-is-nearly-true.md). |
+| A neighbor that restarts again and again had twice the time in all, for a lie or a forgery. | not forced | Taken back. None of 950 runs with such a lie, and none of 870 with an interrupted forgery, breaks `caught` either way. |
 | A reinstatement was due only on a working disk. | not forced | Taken back. |
 | A lasting spike of exactly 10 rounds counts as a cut. | `hold` forbids what `agreement` asks | As it was. |
 
 `must_hold` and a spike that splits a piece stay: there `hold` and `durable` forbid what `agreement` asks. A reinstated forger is honest, so nothing is due for it.
+
+Some are still allowed, and were not shown to be forced:
+
+- `range` rests while the news of a mended sensor travels, and for 60 rounds at that sensor's node. The two worlds were run only for a cut.
+- In a live run a neighbor has 20 more rounds to hear of an isolation. Each end may skip 10 unrecorded, but the neighbor's gap matters only if it then restarts.
+- A holding node has 20 rounds to commit its first setpoint once its disk recovers. The controller tries again every few rounds, and another could try in each.
+- Two syncs are allowed where a write is under way. A store with two files might need only one.
+- `faulty` beside a compromised node is excused because perfect links give the same mark. That is one run, and no proof.
 
 The cost to the controller is the order in `range`. The same wide fuzz seeds that fail `caught` or true shares (11 of 400 from 77500000) failed them before.
 The last narrowing changed none of 832 stored verdicts (seeds from 24100000 of the outside check, 24200000 wide and 24300000 usual).
