@@ -198,6 +198,14 @@ def test_a_named_column_of_a_bus_table_is_in_its_keys_unit(site):
         ("ohm_per_km", "R (mΩ/km)", "R (Ohms per km)"),
         ("ohm_per_km", "R [Ω/m] at 20 °C", "R (20 °C) (Ω / km)"),
         ("ohm_per_km", "r_mohm_per_km", "R_ohm_km"),
+        ("ohm_per_km", "R (Ω) per m", "R (mΩ/m)"),
+        ("ohm_per_km", "R (mΩ) per km", "Resistance (Ω) per km"),
+        ("milliohm", "r_ohms", "r_milli_ohms"),
+        ("milliohm", "R (Ohm)", "ResistanceMilliOhm"),
+        ("length_m", "Length (kilometres)", "Length (metres)"),
+        ("load_kw", "Load (Watts)", "peak_k_w"),
+        ("load_kw", "Load (MW, peak)", "Load (kilowatts, peak)"),
+        ("load_w", "Peak_kW", "PeakW"),
         ("ohm", "R (p.u.)", "R (loop)"),
         ("ohm", "r_ohm_per_km", "R_Ohms"),
         ("length_m", "Length (ft)", "Length (m)"),
@@ -210,8 +218,8 @@ def test_a_named_column_of_a_bus_table_is_in_its_keys_unit(site):
 )
 def test_a_named_column_may_state_no_other_unit(site, key, wrong, right):
     def build(heading):
-        if key.endswith("kw"):
-            text = f"name,rating_kw,{heading}\nbat,90,90\nshop,,\nmill,,"
+        if key.endswith("w"):
+            text = f'name,rating_kw,"{heading}"\nbat,90,90\nshop,,\nmill,,'
             return site.build({"t.csv": text}, buses={"file": "t.csv", key: heading})
         text = f"from,to,ohm_per_km,length_km,{heading}\nbat,shop,1,0.1,0.1\nbat,mill,1,0.1,0.1"
         return site.build({"t.csv": text}, lines={"file": "t.csv", key: heading})

@@ -2,7 +2,7 @@
 
 import re
 
-from gridsieve.scenario.cells import spaced
+from gridsieve.scenario.cells import tidy
 
 _LENGTH = "[ckm]?m|k?ft|feet|yd|mi|miles?"
 _RESISTANCE = rf"[kmμ]?ohm(/\d*({_LENGTH}))?|pu"
@@ -15,7 +15,19 @@ _BARE = {
     "ohm_per_km": rf"[kmμ]?ohm/\d*({_LENGTH})",
 }
 _OWN = {"milliohm": "mohm", "per_unit": "pu", "ohm_per_km": "ohm/km", "scaling": "pu"}
-_SPELLINGS = {r"\.": "", r" ?/ ?| per ": "/", "ohms": "ohm", "milli": "m", "1000 ?m": "km"}
+_SPELLINGS = {  # in this order
+    r"\.": "",
+    r" ?/ ?| per ": "/",
+    "ohms": "ohm",
+    "watts?": "w",
+    "milli|mega|met(re|er)s": "m",
+    "kilo": "k",
+    "1000 ?m": "km",
+    r"\b([km])[ -](ohm|w|va)\b": r"\1\2",
+    r"([)\]])(/\w+)": r"\2\1",  # as in "(ohm) per km"
+    r"\bmohm/m\b": "ohm/km",
+    r", (?<!\ba, )[^()]*\)": ")",  # as in "(MW, peak)"
+}
 
 
 def other(key: str, heading: str, row: str | None, named: bool) -> str | None:
@@ -25,7 +37,7 @@ def other(key: str, heading: str, row: str | None, named: bool) -> str | None:
     """
     if key == "weight":  # it only tells 0 from the rest
         return None
-    words = _spelled(spaced(heading))
+    words = _spelled(tidy(heading).replace("_", " "))
     stated = [one for one in re.findall(r"[(\[]([^(\[]+?)[)\]]", words) if _UNIT.fullmatch(one)]
     strict = not named or key == "scaling"
     if "%" in heading and strict:
