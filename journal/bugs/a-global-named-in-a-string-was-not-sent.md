@@ -6,6 +6,8 @@ Found by a model that tested the connectors. With `globals().get("LIMIT", 1)` a 
 
 **Fix.** A script's function also takes those that follow an `@` in its strings, or in the global strings that it uses. If it calls `globals`, `eval` or `exec`, every word in those strings counts.
 
-**Cost.** A name that is worked out, or comes from an option, is still not found. Sending all of a notebook's globals would bar every resume. The manual says so.
+At first a closed file `out` and the words "out of range" then barred a class, as a tester found. A guess that cannot be pickled is now dropped.
 
-**Test.** `tests/firmware/test_plug_in_globals.py::test_a_global_that_a_cell_names_in_a_string_arrives_and_is_watched`.
+**Cost.** A name that is worked out, or is in an option, a class's attribute, a default or a dictionary, is still not found. Sending all of a notebook's globals would bar every resume. The manual says so.
+
+**Test.** `tests/firmware/test_plug_in_globals.py::test_a_global_that_a_cell_names_in_a_string_arrives_and_is_watched` and `test_a_word_that_is_a_globals_name_by_chance_bars_no_class`.

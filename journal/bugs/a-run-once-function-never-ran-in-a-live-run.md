@@ -7,6 +7,8 @@ Found by a model that tested the fixes. The caller had tried its helper once. Th
 **Fix.** A cached function that returns only `None` or `True`, or that names something that cannot be pickled, is a loader like any other. Its cache, and what it and the functions that it names assign, stay as the import made them, and a warning names them.
 My first mend asked whether it *sets* such a thing, and the tester showed a cached C pointer that killed the controllers. Sending no `None` alone lost on paper: a function that appends to a list would do so twice.
 
+That mend also held back what a loader had set if only the notebook called it, since any decorated function counted as called. A tester found that, and a cache's decorator no longer counts. A method, or a function with a second decorator, still does.
+
 **Cost.** If the caller changes what such a function has set, the run gets the function's value, under that warning. One that returns a value and also changes an installed package is still not run again.
 
-**Test.** `tests/firmware/test_plug_in_globals.py::test_a_cached_function_that_works_by_its_effect_runs_once_there`.
+**Test.** `tests/firmware/test_plug_in_globals.py::test_a_cached_function_that_works_by_its_effect_runs_once_there` and `test_what_a_cached_function_has_set_arrives_if_no_run_calls_it`.

@@ -121,12 +121,15 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def remembered(self, cached: Any) -> list[caches.Entry]:
         """What cannot be sent is left to the function to make anew."""
         found = caches.entries(cached) if caches.can_be_filled(cached) else []
-        try:
-            _Trial(SimpleNamespace(write=id)).dump(found)
-        except Exception:
+        if not _can_be_sent(found):
             warnings.warn(f"not sent, as it is made anew: {cached.__name__}.<cache>", stacklevel=1)
             return []
         return found
+
+    def guessed(self, function: object, used: dict[str, object]) -> dict[str, object]:
+        """A word in a string may be a global's name by chance, so it must not bar the class."""
+        named = _named_in_strings(function, used)
+        return {name: one for name, one in named.items() if _can_be_sent(one)}
 
     def reducer_override(self, value: object) -> Any:
         if not isinstance(value, _NAMED) and (name := self.library_name(value)):
@@ -151,7 +154,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             self.modules.add(str(named or getattr(value, "__module__", "")))
         elif is_scripts(value):
             _, _, (_, slots), *_ = reduced
-            slots["__globals__"] |= _named_in_strings(value, slots["__globals__"])
+            slots["__globals__"] |= self.guessed(value, slots["__globals__"])
         elif isinstance(value, FunctionType) and (home := _home(value)):
             make, (code, _, *arguments), (state, slots), *rest = reduced
             slots |= {"__globals__": {}, "_cloudpickle_submodules": []}
@@ -176,10 +179,21 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 class _Trial(_Copier):
-    """Tells whether a cache's entries can be pickled. They may lead back to that cache."""
+    """Tries what may stay behind. That can lead back to the function that it goes with."""
 
     def remembered(self, cached: Any) -> list[caches.Entry]:
         return []
+
+    def guessed(self, function: object, used: dict[str, object]) -> dict[str, object]:
+        return {}
+
+
+def _can_be_sent(value: object) -> bool:
+    try:
+        _Trial(SimpleNamespace(write=id)).dump(value)
+    except Exception:
+        return False
+    return True
 
 
 class _Canonical(_Copier):

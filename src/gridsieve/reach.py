@@ -6,7 +6,9 @@ import sys
 from collections.abc import Hashable, Iterable, Iterator
 from itertools import starmap
 from pathlib import Path
+from types import ModuleType
 
+from gridsieve.caches import CACHED
 from gridsieve.imports import named, parsed
 
 # What finds a value by a name that is worked out.
@@ -21,12 +23,14 @@ class Reach:
     def __init__(
         self, modules: Iterable[str], words: Iterable[str], others: Iterable[str] = ()
     ) -> None:
-        statements = {  # with their packages
-            statement: module.__package__
+        statements = {  # with their modules
+            statement: module
             for module in map(sys.modules.__getitem__, modules)
             for statement in parsed(Path(str(module.__file__))).body
         }
-        waiting = [s for s in statements if type(s) is ast.FunctionDef and not s.decorator_list]
+        waiting = [
+            s for s in statements if type(s) is ast.FunctionDef and _is_plain(s, statements[s])
+        ]
         self._names: set[Hashable] = set(words)
         self._functions: list[ast.FunctionDef] = []
         for statement in statements:
@@ -36,7 +40,7 @@ class Reach:
             for function in called:
                 self._take(function)
                 waiting.remove(function)
-        run = (one for one in statements.items() if one[0] not in waiting)
+        run = ((s, module.__package__) for s, module in statements.items() if s not in waiting)
         self.imported = set[str]().union(*starmap(named, run))
         self._uncalled = {function.name for function in waiting}
         uncalled = (name for function in waiting for name in _names_in(function))
@@ -97,6 +101,11 @@ def _uses(node: ast.AST) -> Iterator[ast.AST]:
             yield node
         case _:
             yield from (use for child in ast.iter_child_nodes(node) for use in _uses(child))
+
+
+def _is_plain(function: ast.FunctionDef, module: ModuleType) -> bool:
+    """Any decorator but a cache may hand it to a caller that does not name it."""
+    return len(function.decorator_list) <= isinstance(vars(module).get(function.name), CACHED)
 
 
 def _gives_something(function: ast.FunctionDef) -> bool:

@@ -625,3 +625,17 @@ def test_options_whose_keys_a_run_folder_would_change_are_refused(script):
             print(error)
     """
     assert "the key 1 is no string" in script(body)
+
+
+@pytest.mark.parametrize("cache", ["functools.cache", "once"])
+def test_what_a_cached_function_has_set_arrives_if_no_run_calls_it(script, tmp_path, cache):
+    loader = f"@{cache}\ndef load(limit):\n    global LIMIT; LIMIT = limit"
+    loader = f"import functools\nonce = functools.lru_cache(1)\n{loader}"
+    (tmp_path / "detector.py").write_text(loader + DETECTOR)
+    assert script(ELSEWHERE, "from detector import *; load(7); print(elsewhere(Mine))") == "7"
+
+
+def test_a_word_that_is_a_globals_name_by_chance_bars_no_class(script):
+    cell = DETECTOR.replace("* LIMIT", "* eval('LIMIT # is out of range for Mine')")
+    body = "out = open('notes.txt', 'w'); out.close(); LIMIT = 7; print(elsewhere(Mine))"
+    assert script(ELSEWHERE, cell, body) == "7"
