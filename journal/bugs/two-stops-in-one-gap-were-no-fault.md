@@ -8,3 +8,5 @@ A sum of all stalls was rejected: slow code under a CPU quota makes many short o
 Those rounds count among the 10, so six freezes with no round run between them can still be inconclusive. Counting them as frozen would excuse slow code under a small quota.
 
 The test is `test_a_gap_is_skipped_only_if_one_stall_covers_all_but_ten_rounds`, with six more cases. It cost nothing.
+
+That mend gave a false `held`, which a model that tested it found: a freeze while a node was crashed excused its own hang from before. A stall now adds only rounds that were due. The test is `test_stalls_while_a_node_is_down_do_not_excuse_its_hang_before`.

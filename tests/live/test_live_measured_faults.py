@@ -113,6 +113,14 @@ def test_after_a_stall_only_waits_for_a_core_count_until_it_runs_steadily(gap, w
     assert spans(found, "skipped") == [(100, 400)] + [gap] * excused
 
 
+@pytest.mark.parametrize("stalls", [[(170, 250)], [(130, 190), (200, 290)], [(60, 75), (170, 250)]])
+def test_stalls_while_a_node_is_down_do_not_excuse_its_hang_before(stalls):
+    pause = {"at": 120, "until": 300, "do": "pause", "nodes": [B]}
+    seen = [Observation("step", at, node=B, detail=str(at)) for at in (120, 300)]
+    seen += [out(*stall) for stall in stalls]
+    assert spans(derive(life(1, *seen), events=[pause], rows={B: [(60, 300)]}), "skipped") == []
+
+
 def test_a_stall_need_cover_only_what_no_event_ordered():
     pause = {"at": 100, "until": 150, "do": "pause", "nodes": [B]}
     steps = [Observation("step", at, node=B, detail=str(at)) for at in (100, 150)]

@@ -175,7 +175,7 @@ class _Host:
             if missing <= TIMELY_ROUNDS:
                 continue
             waited, core = self._waited(node, start, until)
-            for stall in dict.fromkeys([*stalls, *thawing, *_added_up(stalls, start, until)]):
+            for stall in dict.fromkeys([*stalls, *thawing, *_added_up(stalls, due, start, until)]):
                 if stall.start >= until or start > thawing.get(stall, stall.until) + TIMELY_ROUNDS:
                     continue
                 if stall.core is not None and core not in ("", stall.core):
@@ -407,14 +407,19 @@ class _Silence:
         self.suspect = in_rounds(lossy + [run for run in runs if run[1] - run[0] >= _DELAYED_BEATS])
 
 
-def _added_up(stalls: list[_Stall], start: int, until: int) -> list[_Stall]:
-    """The long stalls in a gap as one, if there are any. Slow code can make short ones."""
-    rounds, reached = 0, start
+def _added_up(stalls: list[_Stall], due: Mask, start: int, until: int) -> list[_Stall]:
+    """The long stalls in a gap as one, if there are several. Slow code can make short ones.
+
+    Each counts only for rounds that were due, and that no other has counted for.
+    """
+    parts: list[_Stall] = []
     for stall in sorted(one for one in stalls if one.core is None and one.rounds > TIMELY_ROUNDS):
-        first, last = max(stall.start, reached), min(stall.until, until)
-        if (new := stall.rounds - (first - stall.start) - (stall.until - last)) > 0:
-            rounds, reached = rounds + new, last
-    return [_Stall(start, reached, rounds)] if rounds else []
+        first, last = max(stall.start, parts[-1].until if parts else start), min(stall.until, until)
+        others = stall.until - stall.start - int(due[first : max(first, last)].sum())
+        if stall.rounds > others:
+            parts.append(_Stall(first, last, stall.rounds - others))
+    rounds = sum(part.rounds for part in parts)
+    return [_Stall(parts[0].start, parts[-1].until, rounds)] if len(parts) > 1 else []
 
 
 def _accounts_for(seen: float, missing: int) -> bool:
