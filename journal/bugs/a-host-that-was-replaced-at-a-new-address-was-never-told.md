@@ -8,3 +8,6 @@ A heartbeat now carries its sender's address. One from a replaced start is answe
 Asking the backups over TCP was weighed. It takes seconds after a cut, and the old controllers are heard meanwhile. Sending to every former address for good would bother whoever has it next.
 
 The test is `test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told`, and the tester's script passes after a cut and after a freeze. It costs 4 bytes in each heartbeat.
+
+A model that tested the mend found that a host with `--bind 0.0.0.0` may not know its address: it gave 127.0.1.1. The answers now also go, in turn, to each address that the answering host has had for it.
+Such a host is still not told if all of its peers have restarted since it was replaced.

@@ -245,7 +245,7 @@ def test_a_list_of_keys_survives_its_packing(keys):
 def monitor(host, first=0, key=b"k", told=None):
     slots = {other: other for other in range(3) if other != host}
     observer = Observer([].append if told is None else told.append, "")
-    return Heartbeats(host, NAMES[host], first, slots, key, observer, {}.__setitem__)
+    return Heartbeats(host, NAMES[host], first, slots, key, observer, lambda *_: None)
 
 
 def test_heartbeats_that_are_lost_or_late_are_logged():

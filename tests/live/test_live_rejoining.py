@@ -387,9 +387,19 @@ def test_a_replacement_may_have_another_address_than_its_name_had(start, write, 
     assert end - 20 not in clock.covered("silence") | clock.covered("no_plant")
 
 
-def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(start, write, tmp_path):
+BEHIND_NAT = """
+from gridsieve.engine.live.configs import Configs
+monitor = Configs._monitor
+Configs._monitor = lambda self: monitor(self)._replace(address="127.0.1.1")
+"""
+
+
+@pytest.mark.parametrize("more", ["", BEHIND_NAT], ids=["plain", "it does not know its address"])
+def test_a_host_that_wakes_after_it_was_replaced_at_another_address_is_told(
+    start, write, tmp_path, more
+):
     write(OPEN_ENDED)
-    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER)
+    (tmp_path / "sitecustomize.py").write_text(NAME_SERVER + more)
     options, env = ("--hosts", "alder,birch", "--port", free_port()), {"PYTHONPATH": str(tmp_path)}
 
     def part(name, index, birch):

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from ipaddress import ip_address
 from pathlib import Path
 
 from gridsieve.engine.cluster import saved as parts
@@ -48,8 +47,6 @@ def run(
     if part.alone:
         with gathering(out, workers):
             return Launcher(part, Peers(), progress).run()
-    if ip_address(addresses[hosts.here]).is_unspecified:
-        part.outer_address = hosts.address_of(hosts.here)
     part.secret = secret or hosts.secret()
     part.out = out.absolute() if hosts.is_guest and hosts.data else None
     parts.check_folder(part, out)

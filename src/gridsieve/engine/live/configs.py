@@ -165,7 +165,7 @@ class Configs:
         part, layout = self._part, self._layout
         return MonitorConfig(
             host=part.host,
-            address=part.outer_address or part.addresses[part.host],
+            address=part.addresses[part.host],
             ends=[
                 LinkEndConfig(
                     link=self._link(number, route.plant.host, route.plant.worker),

@@ -46,8 +46,9 @@ class _Peer:
 class Heartbeats:
     """``slots`` has the index of each peer's address in the monitor's port, by host.
 
-    As many spare addresses follow those. ``move`` aims one at a machine that runs on though it has
-    been replaced, since the next heartbeat is what tells it so.
+    As many spare addresses follow those. ``aim`` points a host's at a machine that runs on though
+    it has been replaced, since the next heartbeat is what tells it so. It gets that machine's own
+    word for its address, and the round.
     """
 
     def __init__(
@@ -58,11 +59,11 @@ class Heartbeats:
         slots: dict[int, int],
         key: bytes,
         observer: Observer,
-        move: Callable[[int, str], None],
+        aim: Callable[[int, str, int], None],
     ) -> None:
         self._host = host
         self._address = inet_aton(address)
-        self._move = move
+        self._aim = aim
         self._first = first
         self._peers = {other: _Peer(other, slot, first) for other, slot in slots.items()}
         self._keyed = blake2s(key=key, digest_size=_TAG)
@@ -92,7 +93,7 @@ class Heartbeats:
         if peer is None or receiver != self._host:
             return -math.inf
         if incarnation < peer.incarnation:
-            self._move(peer.slot + len(self._peers), inet_ntoa(ip))
+            self._aim(sender, inet_ntoa(ip), round)
             peer.has_a_double = True
             return -math.inf
         if known_as > self._first:

@@ -68,6 +68,7 @@ class OrderReader:
         self._port = port
         self._hosts = hosts
         self._offset = 0
+        self.moves: list[Move] = []
 
     def read(self, size: int) -> list[Order]:
         """Those that have come since the last call."""
@@ -79,6 +80,7 @@ class OrderReader:
             if not isinstance(order := pickle.load(new), Move):
                 orders.append(order)
             elif self._port is not None:
+                self.moves.append(order)
                 for index in (at for at, host in enumerate(self._hosts) if host == order.host):
                     self._port.move(index, order.address)
         self._offset = size

@@ -52,7 +52,6 @@ class Part:
     spread: bool = False
     first_port: int = 0
     wait_s: float = 60.0
-    outer_address: str = ""  # at which the others reach this host, if it binds every address
     out: Path | None = None  # a guest's, if ``folder`` is not in it
     secret: bytes = field(default_factory=lambda: os.urandom(32), repr=False)
     modules: Sequence[plugins.Held] = ()  # the caller's, as far as plug-ins import them

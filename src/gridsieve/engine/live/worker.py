@@ -333,7 +333,7 @@ class LinkEndConfig(NamedTuple):
 
 class MonitorConfig(NamedTuple):
     host: int
-    address: str  # at which the other hosts reach it
+    address: str  # that it binds
     ends: list[LinkEndConfig]
     peers: dict[int, Address]  # their monitors, by host
     backups: list[int]
@@ -365,8 +365,15 @@ class MonitorConfig(NamedTuple):
         real.watch(UsageWatch(observer.tell, self.cores, cgroups.cores()), self.controllers)
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
+
+            def aim(host: int, bound: str, round: int) -> None:
+                """Try its addresses in turn: behind NAT, the one that it binds is of no use."""
+                moves = (move.address for move in reader.moves if move.host == host)
+                known = [self.peers[host].ip, *moves, *{bound} - {"0.0.0.0"}]
+                port.move(slots[host] + len(slots), known[round % len(known)])
+
             real.heartbeats = Heartbeats(
-                self.host, self.address, clock.first, slots, self.heartbeat_key, observer, port.move
+                self.host, self.address, clock.first, slots, self.heartbeat_key, observer, aim
             )
             real.backups, real.orders = self.backups, reader
         if self.round_s is not None:
