@@ -168,9 +168,10 @@ def witnessed(scratch: Path) -> Iterator[dict[str, str]]:
         def look(name: str, path: Sequence[str] | None, target: object = None) -> None:
             with suppress(OSError, ValueError):  # the import's own affair, or the log is closed
                 if (spec := PathFinder.find_spec(name, path)) and is_local(name, spec.origin):
-                    file = Path(str(spec.origin)).resolve()
-                    entry = str(file), hashlib.sha256(file.read_bytes()).hexdigest()
-                    log.write(f"{json.dumps(entry)}\n".encode())
+                    file = Path(str(spec.origin)).absolute()
+                    content = hashlib.sha256(file.read_bytes()).hexdigest()
+                    for one in {file, file.resolve()}:  # a link may be moved, or be a worker's own
+                        log.write(f"{json.dumps([str(one), content])}\n".encode())
 
         sys.meta_path.insert(0, witness := SimpleNamespace(find_spec=look))
         try:

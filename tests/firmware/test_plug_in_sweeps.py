@@ -133,6 +133,18 @@ def test_a_sweep_does_not_resume_after_a_change_in_a_far_module(script, tmp_path
     assert f"holds another sweep; {far} has changed" in script(*parts)
 
 
+def test_nor_after_a_link_to_its_folder_was_moved(script, tmp_path, far, monkeypatch):
+    (link := tmp_path / "a/b/current").symlink_to(far.parent)
+    monkeypatch.setenv("MODELS", str(link))
+    (tmp_path / "detector.py").write_text(DETECTOR + FAR.replace("IMPORT", "import model"))
+    parts = SWEEP, "print(swept('detector.py:Mine', 1))"
+    assert script(*parts) == "0"
+    (tmp_path / "a/model.py").write_text("2")
+    link.unlink()
+    link.symlink_to(tmp_path / "a")
+    assert "holds another sweep" in script(*parts)
+
+
 def test_a_run_during_which_a_far_module_was_edited_is_not_kept(script, tmp_path, far):
     editing = "import model; print(file=open(model.__file__, 'a'))"
     (tmp_path / "detector.py").write_text(DETECTOR + FAR.replace("IMPORT", editing))

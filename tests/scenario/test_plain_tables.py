@@ -145,12 +145,13 @@ def test_one_value_that_equals_its_heading_is_a_step_with_a_note(site):
         ("W", {"drives": "generation", "multiply": 1.2}),
         ("W", {"multiply": 0.001}),
         ("kW", {"multiply": 1.2}),
+        ("kW per unit", {}),
         ("MW", {"drives": "generation", "multiply": 2}),
         ("Wh", {"drives": "generation", "multiply": 4}),
     ],
 )
 def test_multiply_does_not_hide_the_unit_of_a_heading(site, unit, keys):
-    with pytest.raises(InputError, match=f"is in {unit.lower()}; give the profile"):
+    with pytest.raises(InputError, match=f"is in {unit.lower().split()[0]}; give the profile"):
         site.day(table(f"time,P ({unit})", HOURS), columns={"shop": f"P ({unit})"}, **keys)
 
 

@@ -14,7 +14,7 @@ from gridsieve.scenario.table import Table
 
 _SYMBOLS = {
     r"\b(per ?cent(age)?|pct)\b": "%",
-    r"(?:^|[(\[ ])(p\.? ?u\.?|per[ -]unit)(?:[)\]]|$)": "(pu)",
+    r"(?:^|[(\[ ])p\.? ?u\.?(?:[)\]]|$)|[(\[]per[ -]unit[)\]]": "(pu)",
     r"\bkilo ?watts?\b": "kw",
     r"\bmega ?watts?\b": "mw",
     r"\bwatts?\b": "w",
