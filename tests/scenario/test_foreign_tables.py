@@ -168,6 +168,10 @@ def test_steps_are_not_counted_along_times_that_fall(site, times):
         ("%m/%d/%Y", "2025-11-30", "ME"),
         ("%d.%m.%Y", "2026-01-30", "6h"),
         ("%H:%M", "2026-01-01 12:00", "h"),
+        ("%I:%M %p", "2026-01-01", "8h"),
+        ("%d-%b-%Y", "2026-01-28", "28D"),
+        ("%d %B %Y", "2026-01-28", "D"),
+        ("%a %d.%m.%Y", "2026-01-28", "D"),
     ],
 )
 def test_the_newest_row_may_not_come_first_although_some_figures_rise(site, form, first, step):

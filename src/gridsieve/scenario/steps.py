@@ -14,6 +14,8 @@ from gridsieve.scenario.table import Hole, Table
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
 _FIGURE = re.compile(r"(?:^-)?\d+(?:[.,]\d+(?![.\d]))?")
 _DATE = re.compile(r"\b(\d\d?)[./-](\d\d?)[./-](\d\d|\d{4})\b")
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+_TWELVE = re.compile(r"(?<![\d:])12(?=(:\d\d)* ?[ap]\.?m)", re.IGNORECASE)  # which comes before 1
 _DATE_ORDERS = r"\1 \2 \3", r"\3 \2 \1", r"\3 \1 \2"  # if year, day or month comes first
 _SAMPLE_TIMES = 100  # that show which way a table runs
 _FEWEST_SUMMED = 3  # rows
@@ -80,12 +82,21 @@ def _fall(times: Iterable[str]) -> bool:
     """Whether most do under some order of a date's parts, and some under each. Not all need to,
     as a clock wraps around, and an hour may repeat."""
     sample = [time for time, _ in islice(groupby(filter(_has_digit, times)), _SAMPLE_TIMES)]
-    readings = ([_figures(_DATE.sub(order, time)) for time in sample] for order in _DATE_ORDERS)
-    falls = [sum(later < earlier for earlier, later in pairwise(one)) for one in readings]
-    return min(falls) > 0 and max(falls) > max(1, 2 / 3 * (len(sample) - 1))
+    pairs = [pair for pair in pairwise(sample) if _words(pair[0]) == _words(pair[1])]
+    falls = [
+        sum(_figures(later, order) < _figures(earlier, order) for earlier, later in pairs)
+        for order in _DATE_ORDERS
+    ]
+    return min(falls) > 0 and max(falls) > max(1, 2 / 3 * len(pairs))
 
 
-def _figures(time: str) -> list[float]:
+def _words(time: str) -> list[str]:
+    """Those that may order times before their figures do, as PM or a month's name does."""
+    return [] if _DATE.search(time) or _ISO_DATE.search(time) else re.findall(r"[^\W\d]+", time)
+
+
+def _figures(time: str, order: str) -> list[float]:
+    time = _TWELVE.sub("0", _DATE.sub(order, time))
     return [float(figure.replace(",", ".")) for figure in _FIGURE.findall(time)]
 
 
