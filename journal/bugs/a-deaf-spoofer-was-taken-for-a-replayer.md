@@ -15,4 +15,7 @@ Such a repeat is now proof only if the sender's last message quoted somebody, or
 
 **Open in part.** That is the cost: with such sensors, a node that quotes nobody can replay its own messages unproved. A false proof is worse than a missing one.
 
-The tests are `test_nor_is_a_spoof_that_comes_and_goes_while_its_node_hears_nobody` and the two after it. The last has the expected failure.
+A model that tested this mend found a false proof that is left, in 4 of 440 cases made for it, where 38 of 143 had been. A spoof starts or ends in the very round in which its node stops quoting, and repeats an earlier hold.
+A replay of that hold gives the same signs. It was found too late for another try.
+
+The tests are `test_nor_is_a_spoof_that_comes_and_goes_while_its_node_hears_nobody` and the three after it. The last two have the expected failures.

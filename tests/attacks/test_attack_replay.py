@@ -7,6 +7,7 @@ from test_attack_protocol import hijack, island, miss, reinstate
 
 from gridsieve import api
 from gridsieve.tools.explain import explain
+from gridsieve.tools.fuzz.trial import attempt
 
 PLUG_INS = Path(__file__).with_name("dated_plug_ins.py")
 LOSSY = {"network": {"loss": 0.2, "spike_rate": 0.02, "duplicate": 0.1}}
@@ -112,6 +113,21 @@ def test_nor_is_one_whose_node_trusts_nobody(tmp_path):
     spoof = hijack("L", 800, "spoof", until=900) | {"share": 0.1, "every": 2}
     sensors = EXACT | {"resolution_v": 0.5, "resolution_a": 0.5}
     assert isolations(tmp_path, [dead, spoof], 920, "La ab bc cd da", sensors=sensors)[1] == set()
+
+
+@miss("as it stops quoting, it repeats its words of an earlier hold")
+def test_nor_is_one_whose_node_hears_for_a_round_between_two_holds():
+    cut = {"do": "cut", "nodes": [f"a/{node}" for node in range(1, 6)], "one_way": True}
+    spoof = {"at": 491, "do": "hijack", "nodes": ["a/0"], "attack": "spoof", "every": 2}
+    cuts = [cut | {"at": at, "until": until} for at, until in ((91, 116), (146, 596), (597, 650))]
+    tables = {
+        "seed": 26000090,
+        "rounds": 650,
+        "sensors": EXACT | {"resolution_v": 2, "resolution_a": 1},
+        "island": [{"name": "a", "controllers": 6, "degree": 4, "shape": "band"}],
+        "event": [spoof | {"share": 0.0001}, *cuts],
+    }
+    assert attempt(api.build(tables)).promises["caught"] != "broken"
 
 
 STILL_DEAF = pytest.param(340, marks=miss("the end of a spoof at rest looks the same"))
