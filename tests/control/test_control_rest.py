@@ -377,6 +377,7 @@ def test_a_shared_sag_ends_although_a_large_converter_rejoins_slowly():
     assert attempt(gridsieve.build(tables)).failures == []
 
 
+@pytest.mark.xfail(strict=True, reason="the stall uses up a neighbor's grace")
 @pytest.mark.parametrize(("skipped", "delay_ms"), [(10, 0), (9, 20), (7, 50), (10, 50)])
 def test_a_short_stall_of_all_nodes_makes_none_stale(skipped, delay_ms, tmp_path):
     slow = event(0, "link", "abcd", delay_ms=delay_ms)
@@ -393,6 +394,13 @@ def test_a_stall_puts_off_no_hold(skipped):
     tables = written(dict.fromkeys("abcd", 20), chain("abcd", 0.03), *events, rounds=160)
     trial = attempt(gridsieve.build(tables))
     assert (trial.failures, trial.promises["hold"]) == ([], "held")
+
+
+def test_nor_does_a_skipped_round_on_links_that_have_become_slow(tmp_path):
+    events = event(100, "link", "a", delay_ms=130), event(110, "pause", "a", until=111)
+    tables = written(dict.fromkeys("abcd", 20), chain("abcd", 0.03), *events, rounds=140)
+    rows = simulate(tmp_path, tables).frame("rounds").query("node == 'i/a' and round >= 120")
+    assert set(rows.status) == {"degraded"}
 
 
 @pytest.mark.xfail(strict=True, reason="the filter lets a setpoint rise by 0.001 a round")

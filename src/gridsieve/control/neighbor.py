@@ -73,8 +73,6 @@ class Neighbor:
         self.relayed_at: i64 = NEVER  # the same, unless it was joining
         self.judged_at: i64 = NEVER
         self.leapt_at: i64 = NEVER
-        self._reviewed_at: i64 = NEVER
-        self._stalled_at: i64 = NEVER  # this node's last round before a skip, if it was heard then
         self.hears_us = False
         self.on_record: Finding | None = None  # what the isolation records hold of it
         self.on_board: Finding | None = None  # what the signed doubts hold of it
@@ -152,16 +150,11 @@ class Neighbor:
 
         While this node is ``starting``, silence says nothing yet about a neighbor.
         """
-        if self.timely and round > self._reviewed_at + 1:
-            self._stalled_at = self._reviewed_at
-        self._reviewed_at = round
         self.timely = round - self.dated <= TIMELY_ROUNDS
-        # What it sent until this node stalled would have been timely in the rounds after.
-        heard_at = round if self.timely else min(self.dated, self._stalled_at) + TIMELY_ROUNDS
-        if heard_at >= self.timely_at:
-            self.timely_at = heard_at
+        if self.timely:
+            self.timely_at = round
             if not self.message.flags & JOINING:
-                self.relayed_at = max(self.relayed_at, heard_at)
+                self.relayed_at = round
         found = self.read_off(round)
         self.relays = round - self.relayed_at <= GRACE_ROUNDS and not self.accused
         self.trusted = found is _TRUSTED
