@@ -14,6 +14,7 @@ from machine_share import free_port
 from processes import alive
 
 from gridsieve import scenario as scenarios
+from gridsieve.engine.cluster.backup import CONNECTIONS
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
 from gridsieve.runfolder import log
@@ -398,11 +399,22 @@ def test_a_launcher_does_not_grow_with_the_failures_of_another_host(three, part)
     first, second, third = three(0, "")
     launchers = [psutil.Process(command.process.pid) for command in (first, third)]
 
+    def calls(launcher, host=1):
+        """The open connections from a host. It makes them as it needs them."""
+        ends = launcher.net_connections("tcp")
+        own = {end.laddr for end in ends if end.status == psutil.CONN_LISTEN}
+        taken = (end for end in ends if end.laddr in own and end.status == psutil.CONN_ESTABLISHED)
+        return sum(end.raddr.ip == NAMES[host] for end in taken)
+
     def sizes():
-        """Threads, descriptors and its own MB."""
-        memories = [(one, one.memory_info()) for one in launchers]
+        """Threads and descriptors, but for those that serve host 1 just now, and its own MB."""
+        wait_for(lambda: min(calls(launchers[1]), calls(launchers[0], 2)) >= CONNECTIONS)
+        looks = [(one, calls(one), one.memory_info()) for one in launchers]
         return np.array(
-            [(one.num_threads(), one.num_fds(), (m.rss - m.shared) >> 20) for one, m in memories]
+            [
+                (one.num_threads() - busy, one.num_fds() - busy, (m.rss - m.shared) >> 20)
+                for one, busy, m in looks
+            ]
         )
 
     for failure in range(8):
