@@ -8,6 +8,6 @@ Found by a model that tested the connectors. With `globals().get("LIMIT", 1)` a 
 
 At first a closed file `out` and the words "out of range" then barred a class, as a tester found. A guess that cannot be pickled is now dropped.
 
-**Cost.** A name that is worked out, or is in an option, a class's attribute, a default or a dictionary, is still not found. Sending all of a notebook's globals would bar every resume. The manual says so.
+**Open in part.** A name that is worked out, or is in an option, a class's attribute, a default or a dictionary, is still not found. Sending all of a notebook's globals would bar every resume. The manual says so.
 
-**Test.** `tests/firmware/test_plug_in_globals.py::test_a_global_that_a_cell_names_in_a_string_arrives_and_is_watched` and `test_a_word_that_is_a_globals_name_by_chance_bars_no_class`.
+**Test.** `tests/firmware/test_plug_in_globals.py::test_a_global_that_a_cell_names_in_a_string_arrives_and_is_watched` and `test_a_word_that_is_a_globals_name_by_chance_bars_no_class`. `test_a_global_of_a_cell_arrives_if_its_name_is_worked_out` is expected to fail.

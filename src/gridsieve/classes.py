@@ -130,7 +130,7 @@ def take(pickled: bytes) -> Any:
     closures = {parts.closure_of(names) for names in lacking} - {None}
     shared = [names for names in lacking if parts.closure_of(names) is None]
     left = _left_to_loaders(shared, modules, words) if shared else set()
-    if cached := [n[-2] for n, entries in changes.items() if parts.is_cache(n) and entries]:
+    if cached := [parts.cached_at(n) for n in changes if parts.cached_at(n) and changes[n]]:
         unsent = {group.places[0][1] for group in groups if group.pickled is None}
         left.update(*map(partial(Reach(modules, words).run_once, unsent=unsent), cached))
     anew = [n for n in (*lacking, *changes) if left & {*n[1:]} or parts.closure_of(n) in closures]

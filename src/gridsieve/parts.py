@@ -84,8 +84,9 @@ def closure_of(place: Names) -> Names | None:
     return place[: place.index(_CACHE) + 1] if _CACHE in place else None
 
 
-def is_cache(place: Names) -> bool:
-    return bool(place[-1] == _CACHE)
+def cached_at(place: Names) -> Any:
+    """The name of the function, if this is its cache."""
+    return [step for step in place if step != "__wrapped__"][-2] if place[-1] == _CACHE else None
 
 
 def dotted(names: Names) -> str:

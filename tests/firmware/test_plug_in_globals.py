@@ -557,6 +557,12 @@ def load():
 def pointer():
     MATH.strdup.restype = ctypes.c_void_p
     return MATH.strdup(b"a model")
+
+class Types:
+    @classmethod
+    @functools.cache
+    def state(cls):
+        declare.__wrapped__()
 """
 
 
@@ -564,6 +570,7 @@ def pointer():
     "call, value",
     [
         ("declare", "int(MATH.fabs(ctypes.c_double(-7)))"),
+        ("Types.state", "int(MATH.fabs(ctypes.c_double(-7)))"),
         ("set_up", "sum(PARTS)"),
         ("load", "LIBRARY.abs(-7)"),
         ("pointer", "MATH.strlen(ctypes.c_void_p(pointer()))"),
@@ -639,3 +646,17 @@ def test_a_word_that_is_a_globals_name_by_chance_bars_no_class(script):
     cell = DETECTOR.replace("* LIMIT", "* eval('LIMIT # is out of range for Mine')")
     body = "out = open('notes.txt', 'w'); out.close(); LIMIT = 7; print(elsewhere(Mine))"
     assert script(ELSEWHERE, cell, body) == "7"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no source has the global's name")
+def test_a_global_of_a_cell_arrives_if_its_name_is_worked_out(script):
+    cell = DETECTOR.replace("* LIMIT", "* globals().get('limit'.upper(), 1)")
+    assert script(ELSEWHERE, cell, "LIMIT = 7; print(elsewhere(Mine))") == "7"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each method counts as called")
+def test_what_a_cached_method_has_set_arrives_if_no_run_calls_it(script, tmp_path):
+    loader = "import functools\nclass Data:\n    @staticmethod\n    @functools.cache\n"
+    loader += "    def load(limit):\n        global LIMIT; LIMIT = limit"
+    (tmp_path / "detector.py").write_text(loader + DETECTOR)
+    assert script(ELSEWHERE, "from detector import *; Data.load(7); print(elsewhere(Mine))") == "7"

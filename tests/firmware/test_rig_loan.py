@@ -336,3 +336,12 @@ def test_a_second_run_asks_nothing_of_a_rig_that_is_taken(shell, gateway):
     with loan.borrowed(scenario, scenario.rig):
         gateway.silent = True  # as a server for one client is to a second
         assert "another run is driving it" in shell(*gateway.drive, expect=2).stderr
+
+
+@pytest.mark.serial
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reads are timed")
+def test_a_rig_with_slow_writes_sets_the_pace(shell, gateway):
+    """A fixed pace shows what the run asks for, whatever the load of this machine."""
+    gateway.hold = lambda request: time.sleep(0.4 * (request[7] == WRITE))
+    said = shell.start(*gateway.drive, "--rounds=20", "--slowdown=10").communicate()[1]
+    assert "the way to the rig needs --slowdown" in said

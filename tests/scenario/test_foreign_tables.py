@@ -238,3 +238,9 @@ def test_a_name_without_a_sign_finds_the_one_heading_that_has_its_words(site, he
     assert site.day(table(f"time,{heading}", HOURS), columns={"shop": "pv_battery"}, **KW) == DAY
     with pytest.raises(InputError, match="twice"):
         site.day("time,P+,P-\n00:00,1,2\n01:00,1,2", columns={"shop": "p"}, **KW)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="months' names are not read")
+def test_the_newest_row_may_not_come_first_among_named_months(site):
+    with pytest.raises(InputError, match="sort by time"):
+        site.day(table("time,shop", "Apr 2026|Mar 2026|Feb 2026|Jan 2026"), step_s=3600, **KW)
