@@ -103,3 +103,18 @@ def test_plain_averaging_breaks_all_that_a_liar_can(tmp_path):
     verdict = verdict_on(tmp_path, [LIE], rounds=430, control={"policy": "average"})
     assert {promise for promise, _ in broken(verdict)} == {"range", "agreement", "caught", "safe"}
     assert (verdict.uncaught, verdict.isolation_rounds.max) == (1, None)
+
+
+@pytest.mark.parametrize(
+    ("build", "failures"),
+    [
+        (None, set()),
+        (Oblivious, {("hold", "rounds until degraded")}),
+        (Silent, {("stale", "rounds until stale")}),
+    ],
+)
+def test_a_pause_of_the_cut_off_node_only_stops_the_clock(tmp_path, build, failures):
+    """It never runs for 20 rounds on end, and nor does any neighbor."""
+    everyone = [f"i/{node}" for node in range(6)]
+    pauses = [event(at, "pause", *everyone, until=at + 1) for at in range(250, 300, 15)]
+    assert broken(verdict_on(tmp_path, [CUT, *pauses], build)) == failures

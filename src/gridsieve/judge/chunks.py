@@ -164,8 +164,21 @@ class Chunk:
             silence = np.maximum(silence, np.where(run > 0, run + TIMELY - under_way, -NEVER))
         np.maximum(silence, -1, out=silence)
         silent = np.flatnonzero(silence.max(axis=0) >= 0)
-        silence[:, silent] = np.minimum(silence[:, silent], self.awake[:, graph.observer[silent]])
+        silence[:, silent] = self.lived(silence[:, silent], graph.observer[silent])
         return silence
+
+    def lived(self, rounds: Array, nodes: Array | list[int]) -> Array:
+        """In how many of so many rounds before this one each of these nodes ran; -1 if absent.
+
+        A gap stops the count, and only a fresh start begins it anew.
+        """
+        awake, ran = self.awake[:, nodes], windows.previous(self.active[:, nodes], False)
+        total = np.cumsum(ran, axis=0)
+        began = np.maximum((self.rounds - self.first)[:, None] - rounds.clip(0, QUIET), 0)
+        across = total - np.take_along_axis(total, began, axis=0)
+        across = np.minimum(across, windows.accrued(ran, ~self.fresh[:, nodes]))
+        result: Array = np.minimum(rounds, np.where(awake < 0, -1, np.maximum(awake, across)))
+        return result
 
     def _lay_out(self, cursor: Cursor, key: str, width: int, mark: str) -> Rows:
         """A table's columns by round and ``key``. A cell is present if its ``mark`` is known."""

@@ -62,8 +62,8 @@ class Hold(Check):
         for node in np.flatnonzero(self.graph.by_observer(np.logical_and, lost, True)).tolist():
             edges = self.graph.listening(node)
             unusable = np.maximum(chunk.silence[:, edges], shunned_for[:, edges])
-            least = unusable.min(axis=1, initial=NEVER)
-            alone[:, node] = np.minimum(least, chunk.awake[:, node])
+            least = unusable.min(axis=1, initial=NEVER, keepdims=True)
+            alone[:, [node]] = chunk.lived(least, [node])
         return alone
 
     def _holding(self, chunk: Chunk, holding: Array) -> None:
