@@ -4,29 +4,42 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 ## Open, wholly or in part
 
+- [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
+- [A crash or a pause hides a live program's hang](a-crash-hides-a-hung-program.md)
+- [Without noise, a spoofer that quoted nobody was isolated as a replayer](a-deaf-spoofer-was-taken-for-a-replayer.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A healthy meter calls itself `faulty` if its only far end hides a lasting move of its bus](a-far-end-hides-a-sag-from-a-meter.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
 - [A converter on a full disk kept its true share apart](a-full-disk-keeps-a-share-apart.md)
+- [A global that a cell's class names in a string was neither sent nor watched](a-global-named-in-a-string-was-not-sent.md)
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A hijack just as another node returned drew a voltage estimate out of `range`](a-hijack-as-another-node-returns.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [An event that host 0 confirmed all alone is lost with its disk](a-lone-host-0-loses-its-event-with-its-disk.md)
+- [A lost reinstatement that no store keeps makes `durable` `broken`](a-lost-reinstatement-that-no-store-keeps.md)
 - [A healthy node calls itself `faulty` if one far end begins to lie just as another is mended](a-repair-and-a-new-liar-outvote-a-node.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
+- [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
+- [A rig whose writes are much slower than its reads gets too small a slowdown](a-rig-with-slow-writes-is-not-paced.md)
+- [A cached function that loads a library never ran in a live run](a-run-once-function-never-ran-in-a-live-run.md)
 - [Near an overload, a sag lasts while a large converter is missing](a-sag-lasts-while-a-large-converter-is-missing.md)
+- [A sag outlasts its overload](a-sag-outlasts-its-overload.md)
 - [A short `forge` inside the receiver's gate went uncaught](a-short-forgery-passes-the-gate.md)
+- [A stall of up to 10 rounds makes healthy nodes hold](a-short-stall-used-up-the-grace.md)
 - [A noisy ammeter is marked late at the smallest droop](a-small-droop-hides-a-noisy-ammeter.md)
+- [In a small piece, share estimates stay far apart after a large load step](a-small-piece-agrees-late.md)
 - [A replay of whole messages was only `suspect`](a-whole-replayed-message-is-not-isolated.md)
 - [A meter's broken voltmeter could stay `trusted` for good, with exit status 0](broken-meter-is-never-due.md)
 - [Voltmeters with steps of nearly 2% parted the voltage estimates](coarse-voltmeters-part-the-estimates.md)
 - [A node that holds on a full disk can report a `committed` that its store no longer has](committed-differs-from-the-store-during-a-hold.md)
 - [A converter that was just at its limit dipped off it with the voltmeter's noise](converter-at-a-limit-drops-off-it-with-noise.md)
 - [A dead ammeter that reads in coarse steps is named late at a light load](dead-stepped-ammeter-at-light-load-stays-trusted.md)
+- [`export` gives an honest node's reported estimates as the sent ones](export-gives-reported-estimates-as-sent.md)
 - [A sweep could not resume beside a frozen class of attrs, a model of pydantic, or loguru's logger](generated-code-bars-resuming.md)
 - [Liars that are down make a false majority with a new liar](liars-that-are-down-make-a-majority.md)
 - [Where most disks are full, the mean voltage stays off](most-full-disks-leave-the-mean-off.md)
+- [With `step_s`, most tables with the newest row first still ran backward](most-newest-first-tables-still-ran-backward.md)
 - [Coarse ammeters part the true shares, and inexact voltmeters leave the mean off](one-coarse-sensor-leaves-the-grid-wrong.md)
 - [Voltage estimates part in two fuzzed runs that held before](overdue-readings-part-the-voltage-estimates.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
@@ -37,44 +50,60 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 ## Mended
 
 - [A thread that copies the log to the backup died of a `TypeError`](a-backup-thread-dies-in-a-race.md)
+- [A gate's upper bound on `violations` or `excused` could not fail](a-bound-on-a-short-list-could-not-fail.md)
 - [A node with a broken voltmeter was `trusted` again now and then](a-broken-meter-is-trusted-now-and-then.md)
 - [A bus recovered too slowly from a great step beside a crashed controller](a-bus-recovers-slowly-beside-a-crashed-controller.md)
+- [A cache under `@classmethod` missed a live run](a-cache-under-classmethod-missed-a-live-run.md)
 - [Settings behind `functools.lru_cache` never reached a live run](a-cached-functions-results-missed-a-live-run.md)
 - [The members of a cell's enum lost their attributes in a live run](a-cells-enum-loses-its-attributes.md)
 - [A load that moved from one of a rig's buses to another broke `agreement`](a-changeover-on-a-rig-is-called-broken.md)
+- [After `%cd`, a class that used the user's own module could not run live](a-class-lost-its-module-after-chdir.md)
 - [A crash that was due in a run's last round made it inconclusive](a-crash-in-the-last-round-never-hits.md)
 - [An injected `cut` was held against a node that a dying host still talked to](a-cut-counts-while-a-dying-host-lacks-it.md)
 - [A host could not rejoin if its `part.json` or `run.json` was damaged](a-damaged-part-json-bars-the-rejoin.md)
 - [A share that drifted far from the aim dragged its estimate along](a-drifting-share-drags-its-estimate.md)
 - [A plug-in's file ran the caller's module in a virtual run, and that module's file in a live one](a-files-helper-differed-between-the-engines.md)
 - [A link that was down half of the time switched `caught` off](a-flapping-link-switches-caught-off.md)
+- [A flipped digit in `part.json` barred a rejoin](a-flipped-digit-in-part-json-barred-the-rejoin.md)
+- [A rig with `float32` setpoints was blamed for gridsieve's own rounding](a-float-rig-was-blamed-for-our-rounding.md)
 - [A spreadsheet's `#N/A` in another language made all later rows come early](a-foreign-na-shifts-the-steps.md)
 - [A forgery that was nearly true was called uncaught](a-forgery-that-is-nearly-true.md)
+- [A forked child that exited removed its parent's unnamed runs](a-forked-child-removed-its-parents-runs.md)
 - [A full store gave up the evidence of old, reinstated isolations](a-full-store-gives-up-old-evidence.md)
 - [A shortened gate passed although its restart never ran](a-gate-passed-without-its-restart.md)
 - [An unchanged sweep could not resume if its class used a `TypeVar`, or a set of objects](a-generic-class-bars-resuming.md)
+- [A named column in milliohms, feet or MVA was read in its key's unit](a-grid-table-in-a-foreign-unit-was-misread.md)
+- [A host at another's old address answered for it](a-host-answered-for-another-at-its-old-address.md)
+- [A host that failed while a node restarted on a slow disk left the run inconclusive](a-host-that-failed-during-a-slow-restart-left-the-run-inconclusive.md)
+- [A host that was replaced at a new address was never told](a-host-that-was-replaced-at-a-new-address-was-never-told.md)
 - [A node with 32 links could not doubt all the far ends of its lines](a-hub-could-not-doubt-its-far-ends.md)
+- [A later order made a false isolation break `durable`](a-later-order-makes-a-false-isolation-break-durable.md)
 - [A launcher's memory grew in a long run on many machines](a-launchers-memory-grows.md)
 - [Reinstating one of two liars counted the other twice](a-liar-is-counted-twice.md)
 - [A node held through an overload while a liar kept its only healthy neighbor joining](a-liar-keeps-a-node-holding.md)
+- [A live node dropped a brief lie unread](a-live-node-drops-a-lie-unread.md)
 - [A live run imported a module that its class never uses, and so emptied a file](a-live-run-imports-an-unused-module.md)
 - [A live run imported a class's modules in the order of their names](a-live-run-imports-modules-by-name.md)
 - [The log of a host that stayed away kept a single copy](a-lost-hosts-log-kept-one-copy.md)
 - [An injected hijack that was lost with its log made true isolations false](a-lost-injected-hijack-makes-true-isolations-false.md)
+- [An injected reinstatement that was lost with host 0 made `durable` `broken`](a-lost-injected-reinstatement-made-durable-broken.md)
 - [A malformed Modbus answer printed a traceback](a-malformed-modbus-answer-printed-a-traceback.md)
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
+- [A node had a row in the middle of a pause](a-node-runs-a-round-inside-a-late-pause.md)
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
 - [On Dask, a plug-in did not find the files above its folder](a-plug-in-on-dask-lacks-its-project.md)
+- [`pv_battery` no longer found `PV+Battery`](a-plus-between-words-hid-a-heading.md)
 - [A cell's class with a private slot could not run live](a-private-slot-bars-a-live-run.md)
+- [A limit's profile in per unit was read as kW](a-profile-in-per-unit-was-read-as-kw.md)
 - [Readings that ran out one after another let liars draw a voltage estimate out of `range`](a-reading-that-has-just-run-out-widens-the-range.md)
 - [A replacement under the old name, but at a new address, was never heard](a-replacement-at-a-new-address-is-never-heard.md)
 - [A replay of a liar's first message after a restart was isolated by nobody](a-replay-that-quotes-nobody-got-away.md)
+- [A restart whose log was lost made sound stores `broken`](a-restart-with-no-log-made-sound-stores-broken.md)
 - [A resumed plant could pick another operating point](a-resumed-plant-picks-another-operating-point.md)
 - [A rig whose converter was at a limit was called `broken`](a-rig-at-its-limit-was-called-broken.md)
 - [A converter that was turned to local mode gave status 1, not 3](a-rig-in-local-mode-blamed-the-controllers.md)
-- [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
 - [A rig that refused every setpoint gave status 0](a-rig-that-refuses-every-write-passes.md)
 - [A load step on a rig, or its stated noise, broke `agreement`](a-rigs-load-steps-and-noise-were-called-broken.md)
 - [A second run was let in after a keeper was killed, or was told the wrong cause](a-rigs-reservation-had-two-gaps.md)
@@ -83,15 +112,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A node that was mended during a long pause woke up `faulty`](a-self-doubt-outlasts-a-pause.md)
 - [A skip of a few rounds on a slow disk gave a false `broken` for `durable`](a-short-skip-on-a-slow-disk-is-called-broken.md)
 - [Without noise, a spoof of one round was isolated as a replay](a-short-spoof-was-taken-for-a-replay.md)
+- [A shortened run lost a bus's negative `load_a`](a-shortened-run-lost-a-current-source.md)
 - [A shortened scenario meant another grid when it was read again](a-shortened-scenario-scaled-its-pv.md)
 - [`P+` took the column `P-`, a large CSV was refused, and `check` passed a missing program](a-sign-a-quote-and-a-missing-program.md)
+- [A replay of one round got away just after its sender had skipped a round](a-skipped-round-hid-a-replay.md)
+- [One skipped round began the judge's count for `hold` and `stale` anew](a-skipped-round-restarted-the-clock-of-hold.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)
 - [Behind a slow way to the plant, any break of `agreement` was inconclusive](a-slow-way-cast-doubt-on-any-break.md)
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
 - [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
+- [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
+- [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
 - [A sweep imported the caller's modules again, and so emptied a file that one of them opens](a-sweep-imports-the-callers-modules-again.md)
+- [A sweep mixed two versions of a module in a far folder](a-sweep-missed-a-module-in-a-far-folder.md)
 - [A sweep resumed after a file beside its plug-in had changed](a-sweep-missed-files-beside-its-plug-in.md)
 - [A sweep's worker kept what it had loaded for another run](a-sweeps-worker-kept-what-another-run-loaded.md)
 - [pandapower's switch opened the wrong line, or none](a-switch-opens-the-wrong-line.md)
@@ -145,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`compare` of a live run took an edit to a plug-in's import for the attack's harm](compare-of-a-live-run-misses-an-edited-import.md)
 - [`compare` refused two runs of the same buses if one had a meter more](compare-refuses-a-site-with-a-new-meter.md)
 - [`compare` refused an old baseline run whose scenario had a plug-in's options](compare-refuses-an-old-run-with-spare-options.md)
+- [`compare` said that only one run broke a promise that both broke to the end](compare-saw-only-the-first-violations.md)
 - [`compare` said that the run without attacks failed the gate](compare-says-the-twin-failed-the-gate.md)
 - [`compare` found no difference between a grid of 750 V and one of 380 V](compare-uses-one-runs-units.md)
 - [A confirmed `inject` or `stop` could be lost](confirmed-orders-are-lost.md)
@@ -182,6 +219,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`explain` exited with 0 where an honest observer had isolated an honest node](explain-exits-0-on-a-false-isolation.md)
 - [`explain` failed on a missing log if it ran just as a run ended](explain-fails-as-a-run-ends.md)
 - [`explain` said that a sound run had kept an isolation out of its verdicts](explain-misses-a-record-that-waited-for-the-disk.md)
+- [`explain` rejected an isolation that was proven twice](explain-rejects-an-isolation-that-was-proven-twice.md)
 - [`explain` cried tampering when a run was killed just after a scheduled restart on an empty disk](explain-rejects-evidence-after-a-kill.md)
 - [In mid-run, `explain` took an injected liar for an honest observer](explain-trusts-an-injected-liar-while-the-run-goes-on.md)
 - [`explain` said "never isolated" of a liar whose neighbors' records were all on a lost host](explain-vouches-for-stores-that-it-lacks.md)
@@ -235,11 +273,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A healthy meter called itself `faulty` after a load drop, beside a small steady `spoof`](healthy-meter-blames-itself-after-a-load-drop.md)
 - [A hijack of a node that was down throughout gives status 0](hijack-that-never-happened-exits-0.md)
 - [An honest island with slow converters swung by 6% for good](honest-island-swings-for-good.md)
+- [One bad bit in host 0's log left the run inconclusive, though a guest had the copy](host-0-did-not-fetch-its-bad-segment-again.md)
 - [Hosts that started together on a shared file system refused their own new folder](hosts-started-together-refuse-a-new-folder.md)
 - [Hosts with different processors isolated honest nodes for a "wrong setpoint"](hosts-with-different-cpus-isolate-honest-nodes.md)
 - [`spoof` with a voltage of 1,000 ended the run with a traceback](huge-spoof-crashes-the-run.md)
 - [Under an ignored SIGCHLD, a plug-in failed and a killed keeper passed for a finished one](ignored-sigchld-hides-a-dead-keeper.md)
 - [An option of `inf` ended a run whose parts host 0 started](infinite-option-fails-on-started-hosts.md)
+- [`inject` was confirmed before another host had it, though all answered](inject-was-confirmed-on-a-stale-connection.md)
 - [An injected crash or pause that never reached its host made the run inconclusive](injected-crash-in-a-partition-is-inconclusive.md)
 - [In a scenario with many events, an injected event began after its recorded round](injected-cut-starts-late-in-a-long-scenario.md)
 - [An injected hijack that spanned a scheduled reinstatement gave false "false isolations"](injected-hijack-meets-scheduled-reinstate.md)
@@ -318,6 +358,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [One slow link in short spikes switched `agreement` off for its whole island](one-slow-link-switches-agreement-off.md)
 - [One global that could not be pickled dropped every changed global, in silence](one-unpicklable-global-drops-all-changes.md)
 - [A stopped open-ended virtual run exited with 0, although its attacked island never ran](open-ended-virtual-run-holds-without-its-islands.md)
+- [Options with numbers for keys ran as given, but were recorded with strings](options-with-number-keys-were-recorded-as-others.md)
 - [The outside check called an isolation lost after an order that reached one host late](outside-check-fails-a-late-reinstatement.md)
 - [With `verify --outside`, a gap of one round turned `broken` into `held`](outside-gap-of-one-round-excuses-agreement.md)
 - [An overload beside a large compromised converter was laid to the controllers](overload-beside-a-broken-sensor-has-no-cause.md)
@@ -453,7 +494,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`fg`, a minute after the run's planned end, could give "the simulator failed"](thaw-after-the-end-is-a-simulator-failure.md)
 - [Stretching rounds for a late controller cost Tarnvale its real time on an idle machine](the-brake-ends-real-time-too-soon.md)
 - [The judge's allowances were wider than their reasons](the-judges-allowances-were-wider-than-forced.md)
+- [The live page did not count a hijacked node that nobody hears as silent](the-live-page-did-not-count-a-cut-liar-as-silent.md)
+- [The report of an untouched run said that evidence was altered](the-report-called-a-false-isolation-altered-evidence.md)
 - [The site study called a ring useless, because its search missed the attack that the ring prevents](the-study-missed-a-cut.md)
+- [The test of a launcher's growth had a race](the-test-of-a-launchers-growth-had-a-race.md)
 - [1,000 controllers beside a few busy cores got no verdict at default settings](thousand-beside-busy-cores-is-inconclusive.md)
 - [After an ISO date, 08.15 was read as 08:00:00.15](time-dotted-minutes-lost.md)
 - [A column headed "Time (hours)" was read as seconds](time-hours-read-as-seconds.md)
@@ -464,6 +508,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Two plug-ins of one run got one another's helper](two-plug-ins-shared-a-helpers-name.md)
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
+- [Two stops or freezes in one gap were no measured fault](two-stops-in-one-gap-were-no-fault.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
 - [A built-in policy ignored an option that it did not have](unknown-option-is-ignored.md)
 - [A time series as pandas saves it was refused](unnamed-time-index-is-refused.md)
