@@ -158,6 +158,32 @@ def test_but_a_commit_only_as_a_slow_disk_would(run):
     holds(run)
 
 
+def stops_moving_and_commits_late(run, commit):
+    run.set("rounds", rows("isle/5", 230, 440), setpoint=lambda old: 1 + old.index * 1e-9)
+    own = run.read("rounds").query("node == 'isle/5'").set_index("round").setpoint
+    run.set("rounds", rows("isle/5", 325, commit - 1), setpoint=own[325])
+    for round in (230, commit, 400):
+        run.set("rounds", rows("isle/5", round, 480), committed=own[round])
+
+
+def test_a_real_sync_adds_to_the_delay_that_an_event_gave_the_same_write(run):
+    stops_moving_and_commits_late(run, 345)
+    run.measure("slow_sync", 315, 345, "isle/5")
+    run.add_event(200, "disk", "isle/5", until=210, fault="slow", delay_ms=300.0)
+    fails(run, "durable", "rounds between commits")
+    run.add_event(280, "disk", "isle/5", until=290, fault="slow", delay_ms=300.0)
+    holds(run)
+
+
+@pytest.mark.parametrize(("told", "late"), [(325, False), (324, True)])
+def test_a_sync_may_have_gone_on_untold_until_its_process_ended(run, told, late):
+    stops_moving_and_commits_late(run, 345)
+    run.measure("slow_sync", told - 46, told, "isle/5")
+    run.measure("lost", 335, 345, "isle/5", detail="records")
+    found = broken(run.judge())
+    assert (("durable", "rounds between commits") in found) == late
+
+
 @pytest.mark.parametrize("until", [1045, 1046])
 def test_a_fault_in_the_middle_of_a_gap_excuses_only_its_own_rounds(run, until):
     run.info(engine="live")

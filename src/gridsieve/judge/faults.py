@@ -72,6 +72,7 @@ class Faults:
         self._case = case
         self._graph = graph
         self._marks = {0}
+        self._slow: list[Effect] = []  # the delays of ``disk`` events
         spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
         self._orders: list[list[CaseHit]] = [[] for _ in graph.names]
         self._add_reinstatements()
@@ -148,6 +149,7 @@ class Faults:
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
                 until += math.ceil(slow)  # a write outlasts it
                 self._add("disk", start, until, node, slow)
+                self._slow.append(Effect(start, until, node, slow))
                 if slow > SLOWEST_SYNC:  # the node may not move until then
                     self._marks.add(until)
                 self._add("sync", start, until, node, slow + UNSEEN_SYNC * self._case.live)
@@ -198,12 +200,32 @@ class Faults:
                 self._add("away", start, until, node)
                 self._add("plantless", start, until, node)
             case "slow_sync":
+                sync_rounds += self._delay_ordered(node, start)
                 self._add("disk", start, until, node, sync_rounds)
-                self._add("sync", start, until, node, sync_rounds + 1)  # it began between two looks
+                unseen = 1 + self._untold(fault, node)  # it began between two looks
+                self._add("sync", start, until + unseen - 1, node, sync_rounds + unseen)
             case "silence" | "long_spike":
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:
                     self._add("unfit", start, until, edge)
+
+    def _delay_ordered(self, node: int, round: int) -> float:
+        """The rounds for which a ``disk`` event held a write before the real disk got it."""
+        return max(
+            (
+                slow
+                for start, until, at, slow in self._slow
+                if at == node and start <= round < until
+            ),
+            default=0.0,
+        )
+
+    def _untold(self, sync: FaultSpan, node: int) -> int:
+        """How much longer it may have lasted, if its process ended before it could tell."""
+        kills = (one for one in self._case.faults if one.kind in ("restart", "lost"))
+        ends = [self._case.rounds, *(one.start for one in kills if one.node == sync.node)]
+        ends += [one.start for one in self.effects["stopped"] if one.where == node]
+        return max((end - sync.until for end in ends if 0 < end - sync.until <= TIMELY), default=0)
 
     def _add_lossy_ways(self) -> None:
         run, graph = self._case.run, self._graph
