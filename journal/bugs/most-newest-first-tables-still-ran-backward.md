@@ -8,7 +8,7 @@ Found by a model that tested the fixes, with times in AM and PM, across a month'
 
 That refused rising tables in steps of eight hours with AM and PM, or of four weeks with the months' names, as a tester found. Times without a date in figures are now compared only if their words are the same.
 
-**Open in part.** A falling table whose words change in every row, as the names of months do, still passes. `test_the_newest_row_may_not_come_first_among_named_months` is expected to fail.
+**Open in part.** English names of months beside a year are now put into figures first. A falling table whose words change in every row still passes if they are others, as in another language. One case of `test_the_newest_row_may_not_come_first_among_named_months` is expected to fail.
 
 **Cost.** A rising one of days and months without a year, as in `28/01`, is refused if its steps are about a month.
 

@@ -240,7 +240,20 @@ def test_a_name_without_a_sign_finds_the_one_heading_that_has_its_words(site, he
         site.day("time,P+,P-\n00:00,1,2\n01:00,1,2", columns={"shop": "p"}, **KW)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="months' names are not read")
-def test_the_newest_row_may_not_come_first_among_named_months(site):
+NOT_ENGLISH = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unknown names")
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        "Apr 2026|Mar 2026|Feb 2026|Jan 2026",
+        "22-Mar-2026|25-Feb-2026|28-Jan-2026|31-Dec-2025",
+        "March 2 2026 00:00|February 3 2026 00:00|January 6 2026 00:00|December 9 2025 00:00",
+        pytest.param("avril 2026|mars 2026|février 2026|janvier 2026", marks=NOT_ENGLISH),
+    ],
+)
+def test_the_newest_row_may_not_come_first_among_named_months(site, times):
+    rising = "|".join(reversed(times.split("|")))
+    assert site.day(table("time,shop", rising), step_s=3600, **KW) == DAY
     with pytest.raises(InputError, match="sort by time"):
-        site.day(table("time,shop", "Apr 2026|Mar 2026|Feb 2026|Jan 2026"), step_s=3600, **KW)
+        site.day(table("time,shop", times), step_s=3600, **KW)

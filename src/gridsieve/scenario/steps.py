@@ -16,6 +16,10 @@ _FIGURE = re.compile(r"(?:^-)?\d+(?:[.,]\d+(?![.\d]))?")
 _DATE = re.compile(r"\b(\d\d?)[./-](\d\d?)[./-](\d\d|\d{4})\b")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 _TWELVE = re.compile(r"(?<![\d:])12(?=(:\d\d)* ?[ap]\.?m)", re.IGNORECASE)  # which comes before 1
+_MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
+_NAMED_DATE = re.compile(
+    rf"\b(?:(\d\d?)\W*)?({_MONTHS})[a-z]*\W+(?:(\d\d?)\W+)?(\d{{4}})\b", re.IGNORECASE
+)
 _DATE_ORDERS = r"\1 \2 \3", r"\3 \2 \1", r"\3 \1 \2"  # if year, day or month comes first
 _SAMPLE_TIMES = 100  # that show which way a table runs
 _FEWEST_SUMMED = 3  # rows
@@ -81,13 +85,19 @@ def check_times(
 def _fall(times: Iterable[str]) -> bool:
     """Whether most do under some order of a date's parts, and some under each. Not all need to,
     as a clock wraps around, and an hour may repeat."""
-    sample = [time for time, _ in islice(groupby(filter(_has_digit, times)), _SAMPLE_TIMES)]
+    first = islice(groupby(filter(_has_digit, times)), _SAMPLE_TIMES)
+    sample = [_NAMED_DATE.sub(_in_figures, time) for time, _ in first]
     pairs = [pair for pair in pairwise(sample) if _words(pair[0]) == _words(pair[1])]
     falls = [
         sum(_figures(later, order) < _figures(earlier, order) for earlier, later in pairs)
         for order in _DATE_ORDERS
     ]
     return min(falls) > 0 and max(falls) > max(1, 2 / 3 * len(pairs))
+
+
+def _in_figures(date: re.Match[str]) -> str:
+    month = _MONTHS.split("|").index(date[2].lower()) + 1
+    return f"{date[4]}-{month:02}-{int(date[1] or date[3] or 1):02}"
 
 
 def _words(time: str) -> list[str]:
