@@ -156,7 +156,8 @@ def test_multiply_does_not_hide_the_unit_of_a_heading(site, unit, keys):
 
 
 @pytest.mark.parametrize(
-    "heading, whole", [("PV (p.u.)", 1), ("pv_pu", 1), ("PV [per unit]", 1), ("PV (%)", 100)]
+    "heading, whole",
+    [("PV (p.u.)", 1), ("pv_pu", 1), ("PV [per unit]", 1), ("pv_per_unit", 1), ("PV (%)", 100)],
 )
 def test_a_fraction_is_not_taken_for_kilowatts(site, heading, whole):
     def limit_kw(**keys):

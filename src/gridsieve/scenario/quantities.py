@@ -14,7 +14,6 @@ from gridsieve.scenario.table import Table
 
 _SYMBOLS = {
     r"\b(per ?cent(age)?|pct)\b": "%",
-    r"(?:^|[(\[ ])p\.? ?u\.?(?:[)\]]|$)|[(\[]per[ -]unit[)\]]": "(pu)",
     r"\bkilo ?watts?\b": "kw",
     r"\bmega ?watts?\b": "mw",
     r"\bwatts?\b": "w",
@@ -22,6 +21,8 @@ _SYMBOLS = {
     r"(?<=\d)([km]) ?(wh?|va)\b": r" \1\2",
     r"\bw(?=\W+(avg|average|mean|median|min|max|sum|total|net|dc)\b)|(?<=power )w\b": "(w)",
     r"^[\d.,]+[ -]+[km](wh?|va) ": "",  # a rating, as in "5 kW pump"
+    r"\b([km]?(?:wh?|va)\b.*) per[ -]unit\b": r"\1",  # for each of several devices
+    r"(?:^|[(\[ ])(p\.? ?u\.?|per[ -]unit)(?:[)\]]|$)": "(pu)",
 }
 # A lone letter may be part of a name.
 _STATED_UNIT = re.compile(
