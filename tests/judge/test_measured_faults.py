@@ -166,12 +166,13 @@ def stops_moving_and_commits_late(run, commit):
         run.set("rounds", rows("isle/5", round, 480), committed=own[round])
 
 
-def test_a_real_sync_adds_to_the_delay_that_an_event_gave_the_same_write(run):
+@pytest.mark.parametrize("until", [285, 290])
+def test_a_real_sync_adds_to_the_delay_that_an_event_gave_the_same_write(run, until):
     stops_moving_and_commits_late(run, 345)
     run.measure("slow_sync", 315, 345, "isle/5")
     run.add_event(200, "disk", "isle/5", until=210, fault="slow", delay_ms=300.0)
     fails(run, "durable", "rounds between commits")
-    run.add_event(280, "disk", "isle/5", until=290, fault="slow", delay_ms=300.0)
+    run.add_event(280, "disk", "isle/5", until=until, fault="slow", delay_ms=300.0)
     holds(run)
 
 

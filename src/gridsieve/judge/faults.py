@@ -210,14 +210,13 @@ class Faults:
                     self._add("unfit", start, until, edge)
 
     def _delay_ordered(self, node: int, round: int) -> float:
-        """The rounds for which a ``disk`` event held a write before the real disk got it."""
+        """The rounds for which a ``disk`` event held a write before the real disk got it.
+
+        A node sees its sync only in the next round that it runs.
+        """
+        own = (one for one in self._slow if one.where == node)
         return max(
-            (
-                slow
-                for start, until, at, slow in self._slow
-                if at == node and start <= round < until
-            ),
-            default=0.0,
+            (one.amount for one in own if one.start <= round <= one.until + TIMELY), default=0
         )
 
     def _untold(self, sync: FaultSpan, node: int) -> int:
