@@ -247,6 +247,7 @@ NOT_ENGLISH = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reaso
     "times",
     [
         "Apr 2026|Mar 2026|Feb 2026|Jan 2026",
+        "2024/01/25 Thu|2024/01/24 Wed|2024/01/23 Tue|2024/01/22 Mon",
         "22-Mar-2026|25-Feb-2026|28-Jan-2026|31-Dec-2025",
         "March 2 2026 00:00|February 3 2026 00:00|January 6 2026 00:00|December 9 2025 00:00",
         pytest.param("avril 2026|mars 2026|février 2026|janvier 2026", marks=NOT_ENGLISH),

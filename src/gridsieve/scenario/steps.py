@@ -14,7 +14,7 @@ from gridsieve.scenario.table import Hole, Table
 _SUMMARY = re.compile(r"(grand |sub)?(totals?|sum|summe|average|avg|mean|max(imum)?|min(imum)?)\W*")
 _FIGURE = re.compile(r"(?:^-)?\d+(?:[.,]\d+(?![.\d]))?")
 _DATE = re.compile(r"\b(\d\d?)[./-](\d\d?)[./-](\d\d|\d{4})\b")
-_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+_ISO_DATE = re.compile(r"\d{4}[./-]\d\d[./-]\d\d")
 _TWELVE = re.compile(r"(?<![\d:])12(?=(:\d\d)* ?[ap]\.?m)", re.IGNORECASE)  # which comes before 1
 _MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 _NAMED_DATE = re.compile(
