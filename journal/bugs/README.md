@@ -118,6 +118,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A replay of one round got away just after its sender had skipped a round](a-skipped-round-hid-a-replay.md)
 - [One skipped round began the judge's count for `hold` and `stale` anew](a-skipped-round-restarted-the-clock-of-hold.md)
 - [A rig that answered in 30 ms was never steered, and the run gave 0](a-slow-rig-was-never-steered.md)
+- [A node that rightly stopped moving on a slow disk broke `durable`](a-slow-sync-was-measured-short.md)
 - [Behind a slow way to the plant, any break of `agreement` was inconclusive](a-slow-way-cast-doubt-on-any-break.md)
 - [A write that outlasted its `disk` event by 300 rounds broke `agreement`](a-slow-write-outlasts-the-quiet.md)
 - [A drifting ammeter stayed `trusted` at a small droop](a-small-droop-hides-a-drifting-ammeter.md)
