@@ -35,7 +35,7 @@ from gridsieve.system import workers
 from gridsieve.tools import fuzz
 
 TESTS = Path(__file__).parents[1] / "tests"
-sys.path += [str(TESTS), *(str(TESTS / name) for name in ("runfolder", "live", "cluster"))]
+sys.path += [str(TESTS / name) for name in (".", "runfolder", "engine/live", "engine/cluster")]
 
 from follow_rigs import Host, checkpoint_each_step, frames_of  # noqa: E402
 from live_rigs import ENDLESS, NAMES, Command, hijack, is_judge, scenario, wait_for  # noqa: E402

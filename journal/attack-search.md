@@ -46,7 +46,7 @@ And searches that shared a seed drew the same plans on every island, so their tr
 
 ## What they found in the new law
 
-Each kind was shrunk, traced, and answered by one rule or left as a known miss. `tests/fuzz/cases/` keeps the files.
+Each kind was shrunk, traced, and answered by one rule or left as a known miss. `tests/tools/fuzz/cases/` keeps the files.
 
 | found by | kind | cause |
 |---|---|---|

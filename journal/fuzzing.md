@@ -68,7 +68,7 @@ a commit. It now accepts exactly the setpoints that the node has had since its l
 | liars | every attack; scattered, side by side, on a cut or on the largest converters; up to the largest minority |
 
 Half of the events are timed to another one, and an event is kept only if the compromised stay few enough. The tests run each
-file in `tests/fuzz/cases/`.
+file in `tests/tools/fuzz/cases/`.
 
 ## Beside the scenarios
 

@@ -21,7 +21,7 @@ its hold ends (62e0985). A node that holds to the end on such a disk still repor
 ## The second 5,000
 
 I expected fresh seeds to be clean in the four gravest promises after that. They were not. From 71000000, 40 failed, and two are of kinds that the
-first 5,000 did not have. Both are strict `xfail`s in `tests/fuzz/cases`, and neither is mended.
+first 5,000 did not have. Both are strict `xfail`s in `tests/tools/fuzz/cases`, and neither is mended.
 
 - Seed 71004526 has no fault and no liar, and a lag of two rounds. 29 rounds after one load grows fivefold, a healthy node doubts its own sensors, and is
   `faulty` for 103 rounds. Its voltage is turning from falling to rising then. I suspect the test for a step in the mean residual, and did not confirm that.

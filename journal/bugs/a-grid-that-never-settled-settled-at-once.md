@@ -18,4 +18,4 @@ On two seeds of Tarnvale, none of the 211 steps changed.
 
 The verdict's own counts (`unsafe_rounds`, `uncaught`) and its `excursion` are still 0 in such runs. They stand beside the promise's status and each liar's fate, which say so.
 
-**Test.** In `tests/sweep/test_sweep_answers.py`, `test_a_grid_that_never_settles_has_no_settling_time` and those after it.
+**Test.** In `tests/tools/sweep/test_sweep_answers.py`, `test_a_grid_that_never_settles_has_no_settling_time` and those after it.

@@ -14,4 +14,4 @@ An outage that really lasts past the end still leaves islands unjudged, and the 
 
 Two starts can now have run the same rounds, if the first caught up while it was cut off from its backups, and was then replaced. That is the known case of a replaced machine that runs on: its rows count only until its successor's first round.
 
-The tests are in `tests/live/test_live_past.py`.
+The tests are in `tests/engine/live/test_live_past.py`.

@@ -11,5 +11,5 @@ On Dask, a new sweep ran with the data that the plug-in had read for an earlier 
 
 **What failed.** Taking every new folder off the path also took a library's, which stays imported; a model that tested the fix found that. Now only a folder goes that holds a module of the plug-in's, and only if its own code edits the path.
 
-**Test.** `tests/firmware/test_plug_in_sweeps.py::test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name`, and in `tests/sweep/test_sweep_cluster.py`,
+**Test.** `tests/firmware/test_plug_in_sweeps.py::test_each_plug_in_of_a_sweep_gets_its_own_module_of_one_name`, and in `tests/tools/sweep/test_sweep_cluster.py`,
 `test_a_worker_loads_a_plug_in_again_for_each_sweep` and `test_a_worker_forgets_the_module_that_it_was_refused_for`.

@@ -4,4 +4,4 @@ A model that tested the tools got only inconclusive trials, and a `worst.toml` t
 and the `[expect]` of the whole.
 
 It now keeps its own programs and no gate. The test is `test_another_islands_program_and_the_gate_stay_out_of_a_search` in
-`tests/sites/test_study_figures.py`.
+`tests/tools/study/test_study_figures.py`.

@@ -8,4 +8,4 @@ Found by a model that tested `check`. With 100 ms on every link, it reported fou
 **Fix.** One function lists each reason why an island lacks a promise. The closing lines name every island under each reason, and the all-clear is what is left when there is none.
 Tarnvale, which is cut and crashed on purpose, no longer gets it.
 
-**Test.** `tests/check/test_check_promises.py`.
+**Test.** `tests/tools/check/test_check_promises.py`.

@@ -8,4 +8,4 @@ Found by a model that tested the connectors, at 5 of about 500 converters. Its o
 
 **Cost.** `check` calls fewer converters named. It still takes the lines' resistances as stated.
 
-**Test.** `tests/check/test_check_names.py`.
+**Test.** `tests/tools/check/test_check_names.py`.

@@ -8,6 +8,6 @@ hijacks" to an island of four, where two are half.
 **Fix.** A line counts only if some stage puts more than that through it. No greater `f` is advised for hijacks that would be
 half of the island. A first fix offered no links there at all, which left `study` nothing to price on a ring of four.
 
-**Test.** `test_a_false_voltage_can_be_named_only_between_two_lines` in `tests/check/test_check_scenarios.py`, which had asserted
+**Test.** `test_a_false_voltage_can_be_named_only_between_two_lines` in `tests/tools/check/test_check_scenarios.py`, which had asserted
 the wrong answer for a site without currents, and `test_links_are_offered_but_no_f_for_hijacks_that_are_half_of_the_island` in
-`tests/check/test_check_agrees.py`.
+`tests/tools/check/test_check_agrees.py`.

@@ -8,4 +8,4 @@ Found by a model that tested the fixes to `check`. It gave no analysis. The new 
 event that lasts to the end; stages now stop with the run.
 
 **Test.** `test_without_a_temporary_folder_only_the_trial_run_is_left_out`,
-`test_an_event_that_lasts_to_the_end_begins_no_stage_after_it` in `tests/check/test_check_agrees.py`.
+`test_an_event_that_lasts_to_the_end_begins_no_stage_after_it` in `tests/tools/check/test_check_agrees.py`.

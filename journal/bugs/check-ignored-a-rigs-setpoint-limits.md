@@ -6,4 +6,4 @@ Found by a model that tested the connectors. The run then sat at its limits, 2% 
 
 **Fix.** They keep it, and simulate its plant. `check` names limits that hold the voltage off.
 
-**Test.** `tests/check/test_check_agrees.py::test_a_rig_is_tried_within_its_setpoint_limits`.
+**Test.** `tests/tools/check/test_check_agrees.py::test_a_rig_is_tried_within_its_setpoint_limits`.

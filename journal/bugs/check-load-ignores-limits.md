@@ -8,4 +8,4 @@ lines. It also missed `minority` across slow or lossy links.
 **Fix.** The copies are gone. `check` asks the judge's `Loads` for `load`, and builds the judge's `Setting` from the events as
 they are written for the rest. Limits are blamed if a steady state exists without them.
 
-**Test.** `test_the_load_is_set_against_the_converters_limits` in `tests/check/test_check_agrees.py`.
+**Test.** `test_the_load_is_set_against_the_converters_limits` in `tests/tools/check/test_check_agrees.py`.

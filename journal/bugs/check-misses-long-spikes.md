@@ -6,6 +6,6 @@ Found by a model that tested the fixes to `check`, in 36 islands of 254 scenario
 
 **Fix.** The spikes follow from the seed, so `check` draws them as a run does, for islands in which a node is compromised.
 
-**Test.** `test_long_spikes_that_leave_a_node_with_a_hijacked_one_are_foreseen` in `tests/check/test_check_agrees.py`.
+**Test.** `test_long_spikes_that_leave_a_node_with_a_hijacked_one_are_foreseen` in `tests/tools/check/test_check_agrees.py`.
 
 **Cost.** They are not drawn for an open-ended scenario, which has ten million rounds.

@@ -13,4 +13,4 @@ generated scenarios through. No bound at all would make `check` of a day's profi
 
 **Cost.** `check` of a large scenario takes up to about half a minute of CPU time, where it took a few seconds.
 
-**Test.** `tests/check/test_check_agrees.py`: `test_a_promise_that_breaks_late_in_a_large_fleet_is_named`, `test_a_scenario_that_is_too_long_to_try_gets_no_all_clear`.
+**Test.** `tests/tools/check/test_check_agrees.py`: `test_a_promise_that_breaks_late_in_a_large_fleet_is_named`, `test_a_scenario_that_is_too_long_to_try_gets_no_all_clear`.

@@ -8,7 +8,7 @@ limits, and at the starting loads only.
 **Fix.** The copy is gone. `check` runs the real controllers on the real plant, in memory, at fixed loads: those of round 0 and of
 the hardest stages. `radius` is now the measured decay per round.
 
-**Test.** `test_the_loop_is_called_stable_only_if_the_run_comes_to_rest` in `tests/check/test_check_agrees.py`.
+**Test.** `test_the_loop_is_called_stable_only_if_the_run_comes_to_rest` in `tests/tools/check/test_check_agrees.py`.
 
 **Rejected.** Adding the sag's gain as one more corner would have mended this case, but a copy goes stale with each change of the
 law. **Cost.** On 2 cores, `check tarnvale` takes 9.6 s, where it took 1.5.

@@ -4,4 +4,4 @@ A model that tested the tools drove a converter beside one of 5 kW and two of 20
 amperes as the most.
 
 Shifts are now taken and ranked in volts and amperes. The test is `test_the_amperes_are_the_most_that_any_honest_converter_moved` in
-`tests/report/test_compare.py`. It costs nothing.
+`tests/tools/report/test_compare.py`. It costs nothing.

@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools. A run lost the host of an isl
 
 **Fix.** They count in the rounds for which both runs have that island's plant, as the other figures did. A note gives the rest.
 
-**Test.** `tests/report/test_compare.py::test_rounds_that_one_run_lost_are_left_out`.
+**Test.** `tests/tools/report/test_compare.py::test_rounds_that_one_run_lost_are_left_out`.

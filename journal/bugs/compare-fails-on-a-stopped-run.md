@@ -4,4 +4,4 @@ A model that tested the records stopped a fleet before all islands had begun. Th
 fewer.
 
 They are now paired by name, and a note counts those left out. The test is `test_a_stopped_run_is_compared_in_the_islands_that_ran` in
-`tests/report/test_compare.py`.
+`tests/tools/report/test_compare.py`.

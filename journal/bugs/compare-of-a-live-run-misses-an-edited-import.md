@@ -8,4 +8,4 @@ Found by a model that tested the fixes to the pages. It gave 10.5 V before the h
 
 **Cost.** Hosts with different versions of such a module now refuse each other.
 
-**Test.** `tests/report/test_compare.py::test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark`.
+**Test.** `tests/tools/report/test_compare.py::test_an_edit_to_what_a_plug_in_imports_shows_in_the_mark`.

@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools. One run's host was away just 
 
 **Cost.** One that broke only while the other run was away counts too. A note tells of those rounds.
 
-**Test.** `tests/report/test_compare.py::test_a_promise_that_broke_while_the_other_run_was_away_still_counts`.
+**Test.** `tests/tools/report/test_compare.py::test_a_promise_that_broke_while_the_other_run_was_away_still_counts`.

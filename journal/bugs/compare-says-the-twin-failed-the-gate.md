@@ -2,4 +2,4 @@
 
 Found by a model that tested the fixes to the pages. The twin kept `[expect]`, which asked for a liar. It has none now.
 
-**Test.** `tests/report/test_compare.py::test_a_twin_has_no_gate_to_fail`.
+**Test.** `tests/tools/report/test_compare.py::test_a_twin_has_no_gate_to_fail`.

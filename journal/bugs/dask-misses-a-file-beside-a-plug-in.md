@@ -6,4 +6,4 @@ Found by a model that tested the connectors. The plug-in opened it in its own fo
 
 **Fix.** It is looked for beside each plug-in too.
 
-**Test.** `tests/sweep/test_sweep_cluster.py::test_a_worker_with_another_version_of_a_file_beside_the_plug_in_refuses`.
+**Test.** `tests/tools/sweep/test_sweep_cluster.py::test_a_worker_with_another_version_of_a_file_beside_the_plug_in_refuses`.

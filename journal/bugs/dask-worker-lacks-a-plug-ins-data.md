@@ -7,4 +7,4 @@ option names was watched only where the sweep began.
 
 **Rejected.** Sending data with each job: a model can be large, and a plug-in may open any path.
 
-**Test.** `tests/sweep/test_sweep_cluster.py::test_a_worker_finds_the_data_beside_a_plug_in_and_refuses_another_version`.
+**Test.** `tests/tools/sweep/test_sweep_cluster.py::test_a_worker_finds_the_data_beside_a_plug_in_and_refuses_another_version`.

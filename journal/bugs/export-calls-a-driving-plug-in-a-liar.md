@@ -8,4 +8,4 @@ The model that mended the same fault for `drive` saw it. `lying` was true in eac
 
 **Rejected.** A new column in `claims`, which would have changed the log. Comparing a claim with the node's own values would clear lies in a message's other fields.
 
-**Test.** `tests/report/test_export.py::test_a_plug_in_that_only_drives_does_not_lie`.
+**Test.** `tests/tools/report/test_export.py::test_a_plug_in_that_only_drives_does_not_lie`.

@@ -8,4 +8,4 @@ A liar's rows have the message's own values, so a trained detector could learn t
 **Fix.** A row now has [both](../recorded-deliveries.md). No fix is possible for a stored run: every value beyond a bound was reported as that bound, and no table has the bounds or the messages.
 There `sent_est_*` is null outside a lie, and the new `reported_est_*` has what the column used to have. The baselines send what they report, so their old folders keep the column.
 
-**Tests.** `test_the_estimates_are_those_that_a_neighbor_received` and `test_what_an_old_folder_only_reported_does_not_pass_for_sent`, in `tests/report/test_export.py`.
+**Tests.** `test_the_estimates_are_those_that_a_neighbor_received` and `test_what_an_old_folder_only_reported_does_not_pass_for_sent`, in `tests/tools/report/test_export.py`.

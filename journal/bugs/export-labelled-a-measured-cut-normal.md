@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools.
 
 **Fix.** Both count as a cut at each end of the link, and the labels come from the faults that the judge takes.
 
-**Test.** In `tests/report/test_export.py`, `test_a_measured_silence_is_labelled_at_both_ends` and the test after it.
+**Test.** In `tests/tools/report/test_export.py`, `test_a_measured_silence_is_labelled_at_both_ends` and the test after it.

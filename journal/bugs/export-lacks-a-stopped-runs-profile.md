@@ -6,4 +6,4 @@ Found by a model that tested the operator's tools.
 
 **Fix.** The tables are copied too.
 
-**Test.** `tests/report/test_export.py::test_the_profile_of_a_run_that_was_stopped_is_exported_as_its_scenario_names_it`.
+**Test.** `tests/tools/report/test_export.py::test_the_profile_of_a_run_that_was_stopped_is_exported_as_its_scenario_names_it`.

@@ -4,4 +4,4 @@ Seen by a model that tested the tools. A failed write has no file name, so the m
 
 **Fix.** The tools that fill a folder add its name to such an error.
 
-**Test.** `tests/report/test_export.py::test_a_full_disk_names_the_folder`.
+**Test.** `tests/tools/report/test_export.py::test_a_full_disk_names_the_folder`.

@@ -6,4 +6,4 @@ Found by a model that tested the connectors. It was a lead from reading, with th
 
 **Fix.** It has the 2 minutes that a scheduler without workers gets. A frozen worker was no bug: Dask gives its runs to others after `worker-ttl`.
 
-**Test.** `tests/sweep/test_sweep_cluster.py`: `test_a_frozen_scheduler_ends_the_sweep`, `test_a_frozen_worker_costs_time_and_not_the_sweep`.
+**Test.** `tests/tools/sweep/test_sweep_cluster.py`: `test_a_frozen_scheduler_ends_the_sweep`, `test_a_frozen_worker_costs_time_and_not_the_sweep`.

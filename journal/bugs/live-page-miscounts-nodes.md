@@ -5,4 +5,4 @@ a cut node's word made all of its neighbors silent. A spoofer that had been left
 scenario's policy though no island ran it.
 
 An isolation now stands until it is lifted or its disk is lost. A node is silent if no neighbor hears it. The tests are the last five in
-`tests/watch/test_watch_fleet.py`.
+`tests/tools/watch/test_watch_fleet.py`.

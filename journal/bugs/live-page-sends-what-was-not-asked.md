@@ -6,4 +6,4 @@ it.
 
 Only the event's own field is now a form. An injected event may say `for`, and the run works out `until` once it has chosen `at`. The feed keeps its
 elements. The tests are `test_only_what_the_user_asked_for_is_injected` and `test_a_line_of_the_feed_outlasts_the_news` in
-`tests/watch/test_watch_page.py`.
+`tests/tools/watch/test_watch_page.py`.

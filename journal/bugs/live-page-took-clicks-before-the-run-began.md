@@ -6,4 +6,4 @@ Found when the page's own test failed on one busy core: it clicked `Hijack`, and
 
 **Fix.** The buttons wait for the first round.
 
-**Test.** `tests/watch/test_watch_page.py::test_nothing_can_be_ordered_before_the_first_round`.
+**Test.** `tests/tools/watch/test_watch_page.py::test_nothing_can_be_ordered_before_the_first_round`.

@@ -7,4 +7,4 @@ The libraries reserve far more address space than they use, and fail in their ow
 Every command now refuses a limit under 1,900 MiB, with status 2. A run of 6 controllers worked at 2,000,000 KiB on 4 cores, and at 2 GiB on 32. A larger one may need more; a thread that then cannot start names the limits.
 The cost is that a light command, such as `init`, is refused too.
 
-The check of `ulimit -u` counted only the run's own threads, though the limit is on all of a user's. It now adds those. The tests are in `tests/live/test_live_limits.py`.
+The check of `ulimit -u` counted only the run's own threads, though the limit is on all of a user's. It now adds those. The tests are in `tests/engine/live/test_live_limits.py`.

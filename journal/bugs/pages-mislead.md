@@ -1,6 +1,6 @@
 # The report and the live page showed things that the records do not say
 
-A model that tested the pages in Chromium found these. Each is mended, with a test in `tests/report/test_report_truth.py` or `tests/watch`.
+A model that tested the pages in Chromium found these. Each is mended, with a test in `tests/tools/report/test_report_truth.py` or `tests/tools/watch`.
 
 | seen | cause | now |
 |---|---|---|

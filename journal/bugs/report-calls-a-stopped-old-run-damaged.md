@@ -6,4 +6,4 @@ Found by a model that tested the fixes to the pages. It hid the figures, inciden
 
 **Fix.** Only a reason that is about a file counts.
 
-**Test.** `tests/report/test_report_truth.py::test_a_stopped_run_of_format_1_is_not_called_damaged`.
+**Test.** `tests/tools/report/test_report_truth.py::test_a_stopped_run_of_format_1_is_not_called_damaged`.

@@ -7,4 +7,4 @@ noticed; it now gets no figures. The first screen showed the first violation of 
 stands beside it. The extremes did not say that they leave out start-up, or a current's sign. Spans outside the assumptions ended a round late.
 
 The verdict keeps only the fleet's earliest violations, so the worst island could have none listed, and "summary.json has them all" was false. Such an
-island is now judged again for its first ones, which costs its share of the judge's time. Each has a test in `tests/report/test_report_truth.py`.
+island is now judged again for its first ones, which costs its share of the judge's time. Each has a test in `tests/tools/report/test_report_truth.py`.

@@ -5,4 +5,4 @@ also cuts the end, so two batteries read the same. A key had a fixed place besid
 nothing.
 
 Names are now shortened in Python, in the middle. On a narrow page a key goes under its title. The tests are the last two in
-`tests/report/test_report_truth.py`.
+`tests/tools/report/test_report_truth.py`.

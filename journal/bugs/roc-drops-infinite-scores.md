@@ -6,4 +6,4 @@ Found by a model that tested the connectors. A detector's surest alarms went unc
 
 **Fix.** They count as ±1e300, which the ledger's JSON can hold and a threshold can lie above. NaN still means no score.
 
-**Test.** `tests/sweep/test_sweep_study.py::test_an_infinite_score_is_the_surest_alarm`.
+**Test.** `tests/tools/sweep/test_sweep_study.py::test_an_infinite_score_is_the_surest_alarm`.

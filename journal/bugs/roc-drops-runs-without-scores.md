@@ -6,4 +6,4 @@ Found by a model that tested the connectors. `detected` was 1.0 where it was at 
 
 **Fix.** Every run is pooled, and a liar without a score is missed. The new column `runs` says how many were conclusive.
 
-**Test.** `tests/sweep/test_sweep_study.py::test_the_liars_of_a_run_without_scores_count_as_missed`.
+**Test.** `tests/tools/sweep/test_sweep_study.py::test_the_liars_of_a_run_without_scores_count_as_missed`.

@@ -6,5 +6,5 @@ Found by a model that tested the clients and connectors afresh. A detector that 
 
 **Fix.** A score is positive only once a lie has been delivered on its link. Until then it is left out.
 
-**Test.** `tests/sweep/test_sweep_study.py::test_a_detector_that_saw_no_lie_gets_no_rate_of_true_positives`. The test that redoes a curve from the
+**Test.** `tests/tools/sweep/test_sweep_study.py::test_a_detector_that_saw_no_lie_gets_no_rate_of_true_positives`. The test that redoes a curve from the
 tables labels the same way now.

@@ -6,7 +6,7 @@ Found by a model that tested live runs on a slow disk. In strict time, a neighbo
 
 **Fix.** Every round counts through which the call is seen to last. A gap of over 10 rounds still counts as one, since a pause stops the thread too.
 
-**Test.** `tests/live/test_live_parts.py::test_a_sync_is_slow_by_the_rounds_that_pass_outside_a_pause`.
+**Test.** `tests/engine/live/test_live_parts.py::test_a_sync_is_slow_by_the_rounds_that_pass_outside_a_pause`.
 
 **What failed.** My first fix also timed the rounds without a call, if one ended between the loop's two looks at it. That recorded a `slow_sync` on a sound disk.
 

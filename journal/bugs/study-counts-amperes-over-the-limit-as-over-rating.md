@@ -5,4 +5,4 @@ also saw that half of the voltage band stood for the way to either limit.
 
 Amperes are now counted over the rating, and a voltage against the limit on the side to which it moved. The tests are
 `test_amperes_are_counted_over_the_rating_whatever_the_limit` and `test_harm_is_a_part_of_the_way_to_the_limit_on_its_side` in
-`tests/sites/test_study_figures.py`.
+`tests/tools/study/test_study_figures.py`.

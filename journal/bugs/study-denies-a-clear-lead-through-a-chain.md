@@ -6,4 +6,4 @@ Found by a model that tested the fixes to the pages. It advised a purchase that 
 
 **Fix.** Only advised purchases count against a dearer one.
 
-**Test.** `tests/sites/test_study_figures.py::test_close_calls_do_not_chain`.
+**Test.** `tests/tools/study/test_study_figures.py::test_close_calls_do_not_chain`.

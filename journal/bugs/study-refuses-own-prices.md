@@ -4,4 +4,4 @@ A model that tested the tools priced the table and gave it back. The writer puts
 reader kept it.
 
 The reader now takes it off, unless a bus has that very name. The test is `test_its_own_table_of_prices_is_read_back` in
-`tests/sites/test_study_figures.py`.
+`tests/tools/study/test_study_figures.py`.

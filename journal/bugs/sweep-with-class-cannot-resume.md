@@ -8,7 +8,7 @@ Found by a model that tested the connectors. It was refused as another sweep.
 classes with one name are labelled with it, and old figures are redrawn with their tables.
 
 **Test.** `tests/firmware/test_plug_in_sweeps.py::test_a_sweep_with_a_class_resumes_in_another_process_unless_it_changed`;
-`tests/sweep/test_sweep_study.py`: `test_two_classes_with_one_name_have_two_labels`, `test_figures_keep_up_with_their_tables`.
+`tests/tools/sweep/test_sweep_study.py`: `test_two_classes_with_one_name_have_two_labels`, `test_figures_keep_up_with_their_tables`.
 
 **Since then,** [a class runs in a fork and a file in a fresh interpreter](../a-class-means-a-fork.md). Nothing is copied, so this cause is gone, and with it the code and the tests of that copying. `tests/plugins` has the cases that still apply.
 

@@ -6,4 +6,4 @@ Found by a model that tested the connectors. Its tile said "1 unnoticed", and th
 
 **Fix.** It is drawn only for a node that is running and heard.
 
-**Test.** `tests/watch/test_watch_fleet.py::test_a_hijacked_node_that_nobody_hears_is_silent`.
+**Test.** `tests/tools/watch/test_watch_fleet.py::test_a_hijacked_node_that_nobody_hears_is_silent`.

@@ -6,4 +6,4 @@ Found by a model that tested the connectors, with `cascade --policy threshold`.
 
 **Fix.** That card leaves them out. The verdict, and each isolation's own entry, tell of them.
 
-**Test.** `tests/report/test_report_truth.py::test_a_false_isolation_is_no_altered_evidence`.
+**Test.** `tests/tools/report/test_report_truth.py::test_a_false_isolation_is_no_altered_evidence`.

@@ -9,4 +9,4 @@ A gate with `at_most` passed on each. `sweep` and `compare` had their own guesse
 
 Beside this, only `verify` replaced a report that its verdict contradicted. `gate`, `open_run` and `Run.save` now call the same function.
 
-**Tests.** `tests/judge/test_unmeasured.py`, and `test_nor_do_the_gate_and_the_api` in `tests/report/test_report_truth.py`.
+**Tests.** `tests/judge/test_unmeasured.py`, and `test_nor_do_the_gate_and_the_api` in `tests/tools/report/test_report_truth.py`.

@@ -6,4 +6,4 @@ Known since the first release. A container with two cores' time on a large machi
 
 **Fix.** Both use `cgroups.cores`.
 
-**Test.** `tests/live/test_live_parts.py::test_a_cpu_quota_counts`.
+**Test.** `tests/engine/live/test_live_parts.py::test_a_cpu_quota_counts`.

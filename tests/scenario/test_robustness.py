@@ -1,4 +1,4 @@
-"""Which islands count as robust. tests/check holds the search itself to the definition."""
+"""Which islands count as robust. tests/tools/check holds the search itself to the definition."""
 
 from itertools import pairwise
 

@@ -308,7 +308,7 @@ def test_reinstating_one_of_two_liars_counts_the_other_once(tmp_path):
 
 
 def test_a_stopped_run_of_format_1_is_not_called_damaged(tmp_path):
-    folder = shutil.copytree(Path(__file__).parents[1] / "formats/run-1", tmp_path / "old")
+    folder = shutil.copytree(Path(__file__).parents[2] / "formats/run-1", tmp_path / "old")
     stopped = ["the run stopped after 200 of 300 rounds"]
     verdict = structs.replace(api.open_run(folder).verdict, inconclusive=stopped)
     assert verdict.damage == []

@@ -16,7 +16,7 @@ from gridsieve.control.baselines import Average
 from gridsieve.control.neighbor import SUSPECT, Finding
 from gridsieve.control.screened import Screened
 
-NOTEBOOK = Path(__file__).parents[2] / "examples" / "study.ipynb"
+NOTEBOOK = Path(__file__).parents[3] / "examples" / "study.ipynb"
 LIE = {"at": 100, "do": "hijack", "nodes": ["i/0"], "attack": "offset", "share": 0.03}
 RING = {
     "rounds": 200,

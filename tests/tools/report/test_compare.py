@@ -147,7 +147,7 @@ def test_a_change_of_the_controllers_is_not_blamed_on_the_attack(tmp_path):
 
 
 def test_a_run_of_the_first_release_is_not_set_against_todays_law(tmp_path):
-    folder = shutil.copytree(Path(__file__).parents[1] / "formats" / "run-1", tmp_path / "run")
+    folder = shutil.copytree(Path(__file__).parents[2] / "formats" / "run-1", tmp_path / "run")
     hijacks = [event.at for event in gridsieve.open_run(folder).scenario.events if event.attack]
     found = gridsieve.compare(folder, out=tmp_path / "out", workers=1)
     assert min(found.voltage.round, found.current.round) >= min(hijacks)

@@ -41,7 +41,7 @@ def test_a_runs_own_readings_name_the_sensors_that_it_named(tmp_path, dynamics):
 
 
 def test_so_they_do_where_the_grid_rings_nearly_in_step_with_the_rounds(tmp_path):
-    file = Path(__file__).parents[1] / "control" / "a-swing-beats-with-the-rounds.toml"
+    file = Path(__file__).parents[2] / "control" / "a-swing-beats-with-the-rounds.toml"
     fault = broken("isle/10", "voltage", "bias", size=0.03)
     grid = gridsieve.load(file, rounds=130, overrides={"event": [fault]})
     run, table = readings(grid, tmp_path)

@@ -216,7 +216,7 @@ def test_a_scenario_that_is_too_long_to_try_gets_no_all_clear(monkeypatch):
 
 @pytest.mark.parametrize(("limits", "broken"), [([0.99, 1.01], ["agreement"]), ([0.95, 1.05], [])])
 def test_a_rig_is_tried_within_its_setpoint_limits(limits, broken):
-    example = Path(__file__).parents[2] / "examples" / "firmware" / "rig.toml"
+    example = Path(__file__).parents[3] / "examples" / "firmware" / "rig.toml"
     found = check.analyse(gridsieve.load(example, overrides={"rig.setpoint_limits": limits}))
     (island,) = found.islands
     assert (island.rehearsal.rounds, island.rehearsal.broken) == (800, broken)

@@ -98,7 +98,7 @@ def test_a_long_hijack_has_features_in_every_row(tmp_path):
 
 
 def test_rounds_whose_claims_format_1_did_not_keep_are_left_out(tmp_path, monkeypatch):
-    folder = shutil.copytree(Path(__file__).parents[1] / "formats" / "run-1", tmp_path / "run")
+    folder = shutil.copytree(Path(__file__).parents[2] / "formats" / "run-1", tmp_path / "run")
     export(folder, tmp_path / "whole")
     whole = pd.read_parquet(tmp_path / "whole" / "labelled.parquet")
     last = whole[whole.lying]["round"].min() + 4
@@ -112,7 +112,7 @@ def test_rounds_whose_claims_format_1_did_not_keep_are_left_out(tmp_path, monkey
 
 @pytest.mark.parametrize("name", ["run-1", "run-2b"])
 def test_what_an_old_folder_only_reported_does_not_pass_for_sent(tmp_path, name):
-    export(Path(__file__).parents[1] / "formats" / name, tmp_path / "out")
+    export(Path(__file__).parents[2] / "formats" / name, tmp_path / "out")
     rows = pd.read_parquet(tmp_path / "out" / "labelled.parquet").query("status == 'ok'")
     assert rows.sent_est_share.notna().equals(rows.lying) and rows.lying.any()
     assert rows.neighbors_est_share.isna().all() and rows.reported_est_share.notna().all()

@@ -10,7 +10,7 @@ from gridsieve.engine.live import operator
 
 pytestmark = pytest.mark.serial
 
-EXAMPLE = Path(__file__).parents[2] / "examples/batteries.py"
+EXAMPLE = Path(__file__).parents[3] / "examples/batteries.py"
 PLANTS = """
 class Told(Batteries):
     def step(self, inputs):
