@@ -90,6 +90,7 @@ def test_a_unit_that_is_no_power_or_is_unknown_is_not_taken_for_kilowatts(site, 
         *("Pump (B)", "Pump (north)", "Roof (SW)", "Load (avg)", "Load (L1)", "Load (15 min)"),
         *("Load (min)", "Shop [Main]", "Shop [2]", "HP load", "shop_hp", "MV feeder", "Block J"),
         *("Feeder 11 kV", "Import/Export", "Shop (A/C)", "WH north", "Load (HVAC)", "Boston MA"),
+        *("Load (kitchen)", "Load (Furlongs)"),  # a farm, or a unit: nothing in the table says
     ],
 )
 def test_a_word_that_is_part_of_a_name_is_no_unit(site, heading):
