@@ -256,14 +256,14 @@ def test_a_crash_lasts_through_the_round_whose_messages_the_restart_drops(start,
 
 LATE = """
 import sys
-from gridsieve.engine.live.processes import worker
-def late(gate, wait=worker._wait):
+from gridsieve.engine.live.processes import controller_worker
+def late(gate, wait=controller_worker.wait_for):
     wait(gate)
     caller = sys._getframe(1).f_locals
     if "node" in caller and caller["kit"].place == 1:
         caller["clock"].read()
         caller["clock"].wait(5.0)
-worker._wait = late
+controller_worker.wait_for = late
 """
 
 

@@ -20,16 +20,11 @@ from gridsieve.engine.live.layout import (
 )
 from gridsieve.engine.live.orders import Amendment, Order
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.processes.controller_worker import ControllerConfig
+from gridsieve.engine.live.processes.monitor_worker import LinkEndConfig, MonitorConfig
+from gridsieve.engine.live.processes.plant_worker import LeftOff, PlantConfig
 from gridsieve.engine.live.processes.spool import Spool
-from gridsieve.engine.live.processes.worker import (
-    Address,
-    ControllerConfig,
-    LeftOff,
-    LinkConfig,
-    LinkEndConfig,
-    MonitorConfig,
-    PlantConfig,
-)
+from gridsieve.engine.live.processes.worker import Address, LinkConfig
 from gridsieve.engine.node import outfit
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys

@@ -14,11 +14,12 @@ from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import clock, forkserver, status
 from gridsieve.engine.live.processes.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.processes.clock import SharedClock
+from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.forkserver import Child, Holds, Plan
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.engine.live.processes.status import DONE, STAGE, WRITTEN, StatusPages
-from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, ControllerConfig, Shared
+from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, Shared
 from gridsieve.firmware import program as programs
 from gridsieve.system import threads
 from gridsieve.system.children import Fork

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from gridsieve.engine.live.processes.worker import LeftOff
+from gridsieve.engine.live.processes.plant_worker import LeftOff
 from gridsieve.records import store
 from gridsieve.records.observations import Behind, ByKind, Observation, Resumed
 from gridsieve.records.segment import PLANT, Segment

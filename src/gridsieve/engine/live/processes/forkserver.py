@@ -29,8 +29,11 @@ from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.processes import footprint, kernel
 from gridsieve.engine.live.processes.affinity import stand_aside, step_in
 from gridsieve.engine.live.processes.clock import SharedClock
+from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.hangs import RoundWatch
 from gridsieve.engine.live.processes.keytables import KeyTables
+from gridsieve.engine.live.processes.monitor_worker import MonitorConfig
+from gridsieve.engine.live.processes.plant_worker import PlantConfig
 from gridsieve.engine.live.processes.programs import ProgramWatch
 from gridsieve.engine.live.processes.status import (
     DONE,
@@ -58,6 +61,9 @@ from gridsieve.records.observations import (
 from gridsieve.scenario.model import Event, Program, Scenario
 from gridsieve.system import threads
 from gridsieve.system.children import die_with
+
+# Imported before the forks, so that the workers share their code.
+_Config = ControllerConfig | PlantConfig | MonitorConfig
 
 STOP_LEAD = 0.25  # a kill or a pause comes this part of a round before the round that it stops
 ACCOUNT_S = 1.0
@@ -485,7 +491,7 @@ class ForkServer:
             if birth.worker < len(plan.holds):
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)
                 memory.pack_objects()
-            config = pickle.loads(os.pread(plan.configs, *child.config))
+            config: _Config = pickle.loads(os.pread(plan.configs, *child.config))
             self._clock.close()
             self._pages.close()
             kept = [child.socket, birth.gate, *plan.shared.descriptors(), *self._kept]

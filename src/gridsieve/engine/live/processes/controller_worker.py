@@ -1,0 +1,229 @@
+"""A controller's process: its start or restart, up to its loop."""
+
+import gc
+import math
+import os
+import pickle
+import secrets
+import time
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from nacl.secret import SecretBox
+
+from gridsieve._native import memory
+from gridsieve._native.disk import DiskThread
+from gridsieve.control.wire.keys import Keyring, Keys
+from gridsieve.control.wire.seal import SIGNATURE_BYTES, verify_signature
+from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.processes import footprint, kernel
+from gridsieve.engine.live.processes.affinity import put_first
+from gridsieve.engine.live.processes.clock import SharedClock
+from gridsieve.engine.live.processes.drill import drill
+from gridsieve.engine.live.processes.loops import ControllerLoop
+from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.spool import Area, Ring, SpooledRoundLog
+from gridsieve.engine.live.processes.status import (
+    CPU,
+    EXPECTED,
+    STAGE,
+    WARM,
+    WOKE,
+    WRITTEN,
+    StatusPages,
+)
+from gridsieve.engine.live.processes.worker import (
+    WARM_UP_ROUNDS,
+    Address,
+    Birth,
+    Shared,
+    calm,
+    connect,
+    no_orders,
+    play_warm_up,
+    tell_read,
+    wait_for,
+)
+from gridsieve.engine.node.drive import Drive
+from gridsieve.engine.node.kit import Kit
+from gridsieve.engine.node.node import Node
+from gridsieve.engine.node.writers import ThreadWriter, Writer
+from gridsieve.records import raw, store
+from gridsieve.records.observations import Isolated, Rekeyed, Restarting, Stage
+
+# Before its first round, each controller wakes once at a moment of its own. Linux owes a process
+# the time that it waited at the start, and would pay that out of the others' first rounds. It
+# forgets the debt to one that goes to sleep on an otherwise idle core.
+_LINE_UP_ROUNDS = 4
+_GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples lie evenly in any run of workers
+
+
+class ControllerConfig(NamedTuple):
+    kit: Kit
+    run_id: str
+    warm_up_keys: Keys
+    order_key: bytes
+    island: int
+    hold: int | None  # the number of its plant process on this host, where time waits
+    phase: float
+    core: int | None
+    delay_rounds: int  # from the host's first round to its own
+    lines: int
+    addresses: list[Address]  # of the neighbors, by slot
+    areas: list[Area]
+
+    def run(self, birth: Birth, shared: Shared) -> None:
+        kit, warm_up = self.kit, shared.warm_up and birth.restart is None
+        if not warm_up:
+            wait_for(shared.warm_up_gate)  # the store's records are checked against the key tables
+            if birth.restart is not None and ":" in kit.scenario.control.policy:
+                self._map_tables()  # the user's code would run untimed, and could stretch the crash
+            else:
+                self._limber_up(kit)
+        clock = SharedClock(shared.clock, own=self.hold)
+        page = StatusPages(shared.pages, birth.worker, 1)
+        os.close(shared.clock)
+        os.close(shared.pages)
+        port, reader = connect(birth, shared, self.addresses)
+        observer = shared.observer(birth.worker)
+        rows, notes = (Ring(shared.spool, area) for area in self.areas)
+        stem = raw.island_folder(shared.folder, self.island) / str(kit.place)
+        drive = Drive.real(shared.folder, kit.name, stem, self.run_id)
+        drive.on_sync = lambda date: page.set(0, WRITTEN, float(date))
+
+        def tell_restart(stage: Stage, earliest: int = 0) -> int:
+            """Returns the round."""
+            if birth.restart is None:
+                return 0
+            planned = birth.restart.round
+            round = max(planned, earliest, math.floor(clock.position() - self.phase))
+            observer.tell(Restarting(round, kit.name, planned, stage))
+            return round
+
+        thread = DiskThread()  # first, to let it use any core
+        dropped, strict = kernel.drop_counter(birth.socket), self.hold is None
+        put_first(thread.native_id(), self.core, strict)
+        loop = ControllerLoop(
+            clock,
+            page,
+            port,
+            observer,
+            kit.name,
+            self.core,
+            self.phase,
+            self.lines,
+            dropped,
+            strict,
+        )
+        gc.collect()
+        if birth.restart is not None:  # so far it has touched neither its disk nor its socket
+            Keyring(kit.keys, kit.neighbors)  # whose key exchanges are kept
+            wait_for(birth.gate)
+            tell_restart("opening")
+            for disk, seed in birth.restart.disks:
+                if disk not in ("keep", "unsynced"):  # no earlier copy is current
+                    drive.on_sync(store.date(birth.restart.round - 1, 0))
+                drive.crash(disk, seed)
+        writer = ThreadWriter(kit, drive, thread)
+        tell_restart("opened")
+        if warm_up:
+            play_warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), no_orders))
+            gc.collect()
+
+        def rekeyed(round: int, subject: int, at: int) -> None:
+            observer.tell(Rekeyed(round, kit.name, kit.scenario.islands[0].nodes[subject], at))
+
+        memory.pack_objects()
+        records = SpooledRoundLog(rows), raw.Notes(notes.append)
+        timed = birth.restart is not None and _has_users_code(kit, birth)
+        if timed:  # where time waits, it waits for this as for the code in a round
+            page.set(0, CPU, time.process_time())
+            page.set(0, WOKE, clock.now())
+            began, waited_s = tell_restart("starting"), kernel.waited_s(os.getpid())
+            page.set(0, EXPECTED, float(began + 1))
+        announce = partial(self._announce, observer)
+        node = Node(kit, secrets.randbits(62), writer, *records, announce, pipes=birth.pipes)
+        node.watch_keys(rekeyed)
+        if birth.restart is None:  # the launcher logs these as obeyed from the first round on
+            clock.read()
+            self._obey(node, reader, birth.worker, Observer(len, shared.address), clock.orders, 0)
+        if warm_up:  # last, so that the memory that it frees is there for a storm's new objects
+            self._limber_up(kit)
+            gc.collect()
+        footprint.expect([loop, node])
+        gc.freeze()
+        if birth.restart is None:
+            port.receive()  # at a rejoin this is much, and takes long
+            page.set(0, STAGE, WARM)
+            wait_for(birth.gate)
+        clock.read()
+        first = clock.first + self.delay_rounds if birth.restart is None else birth.restart.round
+        if birth.restart is None:
+            clock.wait(float(first - 1) - _LINE_UP_ROUNDS * (birth.worker * _GOLDEN % 1))
+        if first > 0 or clock.position() < 0.0:
+            port.receive()  # what was sent while it was down is lost
+        obey = partial(self._obey, node, reader, birth.worker, observer)
+        if birth.restart is not None:  # it is down until its store, program and orders are read
+            whole = math.floor(clock.position() - self.phase) + 1  # of which it has lost nothing
+            obey(clock.orders, max(first, whole))
+            if timed:
+                waited = math.ceil((_waited_s(birth) - waited_s) / clock.period)
+                observer.tell(Restarting(began + waited, kit.name, birth.restart.round, "starting"))
+            first = tell_restart("ready", whole)
+            page.set(0, EXPECTED, float(first))
+            page.set(0, WOKE, 0.0)
+        loop.run(node, writer, obey, first, kit.scenario.rounds)
+        page.set(0, EXPECTED, math.inf)
+        page.set(0, WOKE, 0.0)
+        time.sleep(2 * clock.period)  # freeing all this would delay the others' last round
+
+    def _obey(
+        self,
+        node: Node,
+        reader: OrderReader,
+        worker: int,
+        observer: Observer,
+        size: int,
+        round: int,
+    ) -> None:
+        orders = [order for order in reader.read(size) if self.island in order.events]
+        for order in orders:
+            sealed = order.reinstatements.get(worker)
+            signed = pickle.loads(SecretBox(self.order_key).decrypt(sealed)) if sealed else []
+            for number, rank, event in order.events[self.island]:
+                node.apply(number, event, signed if event.kind.target == "operator" else [], rank)
+        tell_read(observer, self.kit.name, orders, round)
+
+    def _announce(self, observer: Observer, round: int, subject: int, reason: str) -> None:
+        name = self.kit.neighbor_names[self.kit.neighbors.index(subject)]
+        observer.tell(Isolated(round, self.kit.name, name, reason))
+
+    def _limber_up(self, kit: Kit) -> None:
+        """Take the page faults of a start and of an isolation, with nothing sent or stored."""
+        drill(self._stand_in(kit)[0], kit, self.warm_up_keys, self.lines)
+        self._map_tables()
+
+    def _map_tables(self) -> None:
+        """Else the first readings would take a page fault for each controller of the island."""
+        for key in self.kit.keys.public:
+            verify_signature(key, bytes(SIGNATURE_BYTES))
+
+    def _stand_in(self, kit: Kit) -> tuple[Node, Writer]:
+        kit = kit._replace(scenario=calm(kit.scenario), keys=self.warm_up_keys, orders=[])
+        writer = Writer(kit, Drive.simulated())
+        records = raw.RoundLog(WARM_UP_ROUNDS), raw.Notes(len)
+        return Node(kit, 1, writer, *records, partial(self._announce, Observer(len, ""))), writer
+
+
+def _has_users_code(kit: Kit, birth: Birth) -> bool:
+    specs = [kit.scenario.control.policy, *(event.attack or "" for event in kit.events())]
+    return birth.pipes is not None or any(":" in spec for spec in specs)
+
+
+def _waited_s(birth: Birth) -> float:
+    """For a core so far: this process, and the one of its program's that has waited longest."""
+    own, others = os.getpid(), set[int]()
+    with suppress(OSError):  # one has just ended
+        others = kernel.family(own).keys() - {own} if birth.pipes else others
+    return kernel.waited_s(own) + max(map(kernel.waited_s, others), default=0.0)

@@ -1,0 +1,135 @@
+"""A plant process: its islands' physics and wires, up to its loop."""
+
+import gc
+from functools import partial
+from typing import NamedTuple
+
+from gridsieve.engine.live.orders import OrderReader
+from gridsieve.engine.live.processes.barrier import Barrier
+from gridsieve.engine.live.processes.clock import SharedClock
+from gridsieve.engine.live.processes.loops import PlantLoop, Terminal
+from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.snapshots import SavedModel
+from gridsieve.engine.live.processes.spool import Area, Ring
+from gridsieve.engine.live.processes.status import (
+    STAGE,
+    WARM,
+    StatusPages,
+)
+from gridsieve.engine.live.processes.worker import (
+    Birth,
+    LinkConfig,
+    Shared,
+    calm,
+    connect,
+    go_first,
+    no_orders,
+    play_warm_up,
+    tell_read,
+    wait_for,
+)
+from gridsieve.firmware.program import of_node
+from gridsieve.plant.grid import Plant
+from gridsieve.records import raw
+from gridsieve.scenario.model import Scenario
+
+
+class LeftOff(NamedTuple):
+    """What the log has of an island's plant from before its host was away."""
+
+    rows: bytes  # its newest
+    snapshot: bytes | None  # of the user's own plant
+
+
+class PlantConfig(NamedTuple):
+    parts: dict[int, Scenario]  # by island number
+    left_off: dict[int, LeftOff]  # the same
+    hold: int | None  # its number on this host, where time waits
+    phase: float
+    workers: list[int]  # by terminal number: its controller's worker number here, or -1
+    links: list[tuple[LinkConfig, list[int]]]  # each with its terminals
+    areas: list[Area]
+
+    def run(self, birth: Birth, shared: Shared) -> None:
+        go_first()
+        clock = SharedClock(shared.clock, writable=self.hold is not None)
+        pages = StatusPages(shared.pages, 0, birth.worker + 1)
+        port, reader = connect(birth, shared, [config.far for config, _ in self.links])
+        observer = shared.observer(birth.worker)
+        rings = [Ring(shared.spool, area) for area in self.areas]
+
+        def loop(plants: list[Plant], incarnation: int | None) -> PlantLoop:
+            outlets = [(plant, index) for plant in plants for index in range(len(plant.setpoints))]
+            terminals = [
+                Terminal(*outlet, at) for outlet, at in zip(outlets, self.workers, strict=True)
+            ]
+            links = [
+                (config.link(incarnation), [terminals[number] for number in numbers])
+                for config, numbers in self.links
+            ]
+            return PlantLoop(
+                clock, pages, birth.worker, port, observer, self.phase, plants, terminals, links
+            )
+
+        plants = {number: self._plant(number, clock, observer) for number in self.parts}
+        if shared.warm_up:
+            stand_ins = [Plant(calm(part), part.islands[0]) for part in self.parts.values()]
+            play_warm_up(
+                pages, birth.worker, shared, partial(loop(stand_ins, None).run, [], no_orders)
+            )
+        clock.read()
+        self._obey(plants, reader, Observer(len, shared.address), clock.orders, 0)
+        gc.freeze()
+        pages.set(birth.worker, STAGE, WARM)
+        wait_for(birth.gate)
+        clock.read()
+        obey = partial(self._obey, plants, reader, observer)
+        real = loop(list(plants.values()), clock.first)
+        real.on_rig = any(part.rig for part in self.parts.values())
+        if self.hold is not None:
+            homes = {node: part for part in self.parts.values() for node in part.islands[0].nodes}
+            nodes = dict(zip(self.workers, homes, strict=True))
+            customized = [at for at, node in nodes.items() if _is_customized(homes[node], node)]
+            real.barrier = Barrier(clock, pages, observer, self.hold, self.phase, nodes, customized)
+        rounds = min(part.rounds for part in self.parts.values())
+        stepped = real.run(rings, obey, clock.first, rounds)
+        if real.barrier is not None:
+            real.barrier.finish(clock.first + stepped)
+
+    def _plant(self, number: int, clock: SharedClock, observer: Observer) -> Plant:
+        part = self.parts[number]
+        (island,) = part.islands
+        if part.rig:
+            from gridsieve.firmware.rig import RigModel
+
+            return Plant(part, island, RigModel(part, part.rig, clock.position, observer.tell))
+        rows, snapshot = self.left_off.get(number, (b"", None))
+        model = SavedModel(part, number, snapshot, observer.tell) if island.plant else None
+        plant = Plant(part, island, model)
+        if rows:
+            row, count = rows[-raw.plant_size(island) :], island.size
+            names = "setpoint", "voltage", "sensed_voltage", "sensed_share"
+            columns = [raw.plant_column(row, name, count) for name in names]
+            plant.resume(*[*columns, raw.plant_equipment(row, island)])
+        return plant
+
+    def _obey(
+        self,
+        plants: dict[int, Plant],
+        reader: OrderReader,
+        observer: Observer,
+        size: int,
+        round: int,
+    ) -> None:
+        new = reader.read(size)
+        for island, plant in plants.items():
+            orders = [order for order in new if island in order.events]
+            for order in orders:
+                for _, rank, event in order.events[island]:
+                    plant.apply(rank, event)
+            tell_read(observer, self.parts[island].islands[0].name, orders, round)
+
+
+def _is_customized(part: Scenario, node: str) -> bool:
+    """Whether a user's policy or program steers it."""
+    return ":" in part.control.policy or of_node(part, node) is not None
