@@ -38,6 +38,7 @@ COMPILED = [
     "engine/live/processes/observer.py",
     "engine/live/processes/spool.py",
     "engine/live/processes/status.py",
+    "engine/live/processes/synctimer.py",
     "engine/live/processes/wires.py",
 ]
 

@@ -4,10 +4,12 @@ Found by a model that tested live runs on a slow disk. In strict time, a neighbo
 
 **Cause.** The controller counted only the rounds that it ran during the call. That dated from a Python thread, which slow code could keep from finishing.
 
-**Fix.** Every round counts through which the call is seen to last. A gap of over 10 rounds still counts as one, since a pause stops the thread too.
+**Fix.** A call is recorded from the round in which it was handed to the thread to the one in which the thread saw it end, however late the controller looks.
+A pause stops the thread too. So the gatherer takes off the rounds of a `pause` event or a `skipped` fault, and lists the call if over 5 are left.
 
-**Test.** `tests/engine/live/test_live_parts.py::test_a_sync_is_slow_by_the_rounds_that_pass_outside_a_pause`.
+**Tests.** `tests/engine/live/test_sync_timer.py`, and `tests/engine/live/test_live_measured_faults.py::test_only_a_pause_that_the_judge_is_told_of_is_taken_off_a_sync`.
 
-**What failed.** My first fix also timed the rounds without a call, if one ended between the loop's two looks at it. That recorded a `slow_sync` on a sound disk.
+**What failed.** The first fix counted the rounds through which the controller saw the call last, and took any gap of over 10 for a pause. A call that ended inside a gap still counted only as far as it had been seen.
+Before that I had timed up to the next look, which recorded a `slow_sync` on a sound disk.
 
-**What may be left.** A call that ends inside the skipped rounds still counts only as far as it was seen. A reader of the fix noticed that, and did not reproduce it.
+**What is left.** A stop of up to 10 rounds is no pause, so a call that it meets is listed, though the disk may be sound. The thread reads the same times in both worlds, and the commit is as late.

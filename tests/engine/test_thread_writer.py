@@ -5,6 +5,7 @@ Each case runs in a process of its own, with a library that holds back ``fdatasy
 
 import ctypes
 import errno
+import json
 import math
 import os
 import subprocess
@@ -16,11 +17,15 @@ import pytest
 from runtime_rigs import A, five
 
 from gridsieve._native.disk import DiskThread
+from gridsieve.engine.live.processes import clock
+from gridsieve.engine.live.processes.observer import Observer
+from gridsieve.engine.live.processes.synctimer import SyncTimer
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive
 from gridsieve.engine.node.writers import ThreadWriter
 from gridsieve.errors import SimulatorError
 from gridsieve.records import store
+from gridsieve.system.processes import memory_file
 
 GATE = r"""
 #include <errno.h>
@@ -45,7 +50,11 @@ class Rig:
         self.drive.on_sync = self.dates.append
         faults = [{"at": 10, "do": "disk", "nodes": [A]} | event for event in events]
         kit = outfit.kits(five(*faults), b"secret")[0]
-        self.writer = ThreadWriter(kit, self.drive, DiskThread())
+        self.clock = clock.SharedClock(memory_file("clock", clock.SIZE), True)
+        self.clock.set(time.monotonic(), 0.001)
+        self.thread, self.told = DiskThread(), []
+        timer = SyncTimer(self.clock, 0.0, Observer(self.told.append, ""), A)
+        self.writer = ThreadWriter(kit, self.drive, self.thread, timer)
 
     def commit(self, round, setpoint, *notices):
         self.writer.submit(round, setpoint, list(notices))
@@ -65,7 +74,7 @@ def a_hung_sync_needs_no_gil_stops_no_round_and_confirms_nothing():
     rig.commit(5, 1.01, b"notice")
     rig.disk.await_sync()
     assert rig.writer.poll(6) is rig.writer.poll(6, time.monotonic() + 0.02) is None
-    assert rig.writer.disk_call and rig.writer.ended_at == math.inf and not rig.dates
+    assert rig.writer.ended_at == math.inf and not rig.dates
     assert rig.after("keep") == (1.01, [b"notice"], False)
     assert rig.after("unsynced") == (None, [], False)
 
@@ -75,7 +84,7 @@ def what_is_confirmed_outlasts_a_power_loss():
     for round, synced in (5, True), (6, True), (10, False):
         rig.commit(round, float(round), b"%d" % round)
         assert rig.wait(round) is synced
-    assert len(rig.dates) == 2 and not rig.writer.disk_call
+    assert len(rig.dates) == 2 and rig.writer.ended_at < math.inf
     assert rig.after("unsynced") == (6.0, [b"5", b"6"], False)
     assert rig.after("old") == (5.0, [b"5"], False)
 
@@ -89,8 +98,7 @@ def nothing_is_written_before_the_round_is_recorded():
 def a_sync_that_ends_after_the_deadline_is_left_to_the_next_round():
     rig, over = Rig(), time.monotonic()
     rig.commit(5, 1.01)
-    while rig.writer.disk_call:
-        time.sleep(0.001)
+    rig.thread.wait_until(time.monotonic() + 60)
     assert rig.writer.poll(5, over) is None
     assert rig.writer.poll(6) is True
 
@@ -98,12 +106,25 @@ def a_sync_that_ends_after_the_deadline_is_left_to_the_next_round():
 def a_slow_disks_sync_begins_only_when_it_is_due():
     rig = Rig({"fault": "slow", "delay_ms": 30})
     rig.commit(10, 1.01)
-    while rig.writer.disk_call:
-        time.sleep(0.001)
+    rig.thread.wait_until(time.monotonic() + 60)
     assert rig.wait(12) is None and rig.writer.ended_at == math.inf
     assert rig.after("keep").setpoint == 1.01
     assert rig.after("unsynced").setpoint is None
     assert rig.wait(13) is True
+
+
+def a_slow_sync_that_is_over_by_the_next_look_is_recorded_whole():
+    rig = Rig()
+    rig.disk.hold()
+    rig.commit(0, 1.01)
+    began = rig.clock.position()
+    rig.clock.wait(began + 8)
+    rig.disk.release(0)
+    ended = (rig.thread.wait_until(time.monotonic() + 60) - rig.clock.epoch) / rig.clock.period
+    rig.clock.wait(began + ended + 50)
+    assert rig.writer.poll(int(rig.clock.position())) is True
+    (told,) = map(json.loads, rig.told)
+    assert told["round"] <= began and ended <= told["until"] <= began + ended + 1
 
 
 def a_failed_sync_is_never_confirmed():
@@ -139,6 +160,7 @@ def gate(tmp_path_factory):
         nothing_is_written_before_the_round_is_recorded,
         a_sync_that_ends_after_the_deadline_is_left_to_the_next_round,
         a_slow_disks_sync_begins_only_when_it_is_due,
+        a_slow_sync_that_is_over_by_the_next_look_is_recorded_whole,
         a_failed_sync_is_never_confirmed,
         the_thread_takes_nothing_that_could_change_under_it,
     ],

@@ -20,6 +20,7 @@ typedef struct {
     PyObject_VAR_HEAD
     int descriptor;
     char *heads, *spares;
+    uint16_t spilled[BATCH]; /* the size of what lies in a spare, if its frame was left empty */
     struct sockaddr_in addresses[];
 } Port;
 
@@ -82,27 +83,19 @@ typedef struct {
 /* The caller has set so many first parts. If any stays empty, so is the socket. */
 static void arrive(Port *port, Arrivals *batch, int places) {
     for (int i = 0; i < places; i++) {
-        batch->parts[i][1] = (struct iovec){port->spares + i * SPARE, SPARE};
+        size_t first = Py_MIN(batch->parts[i][0].iov_len, SPARE);
+        batch->parts[i][1] = (struct iovec){port->spares + i * SPARE + first, SPARE - first};
         batch->messages[i].msg_hdr = (struct msghdr){.msg_iov = batch->parts[i], .msg_iovlen = 2};
     }
     int count = recvmmsg(port->descriptor, batch->messages, places, MSG_DONTWAIT, NULL);
     batch->count = Py_MAX(count, 0);
 }
 
-/* Gives the list with the batch appended, or NULL. It takes the caller's reference. */
-static PyObject *extended(PyObject *datagrams, const Arrivals *batch) {
-    for (int i = 0; datagrams && i < batch->count; i++) {
-        const struct iovec *parts = batch->parts[i];
-        size_t size = batch->messages[i].msg_len, first = Py_MIN(size, parts[0].iov_len);
-        PyObject *datagram = PyBytes_FromStringAndSize(NULL, size);
-        if (datagram != NULL) {
-            memcpy(PyBytes_AS_STRING(datagram), parts[0].iov_base, first);
-            memcpy(PyBytes_AS_STRING(datagram) + first, parts[1].iov_base, size - first);
-        }
-        if (datagram == NULL || PyList_Append(datagrams, datagram) < 0) Py_CLEAR(datagrams);
-        Py_XDECREF(datagram);
-    }
-    return datagrams;
+/* The datagram in one piece: in its first part if that has room, and else in its spare. */
+static const char *joined(Port *port, const Arrivals *batch, int i) {
+    const struct iovec *first = batch->parts[i];
+    if (batch->messages[i].msg_len <= first->iov_len) return first->iov_base;
+    return memcpy(port->spares + i * SPARE, first->iov_base, first->iov_len);
 }
 
 static PyObject *port_receive(Port *port, PyObject *unused) {
@@ -111,7 +104,11 @@ static PyObject *port_receive(Port *port, PyObject *unused) {
     PyObject *datagrams = PyList_New(0);
     do {
         arrive(port, &batch, BATCH);
-        datagrams = extended(datagrams, &batch);
+        for (int i = 0; datagrams && i < batch.count; i++) {
+            PyObject *one = PyBytes_FromStringAndSize(joined(port, &batch, i), batch.messages[i].msg_len);
+            if (one == NULL || PyList_Append(datagrams, one) < 0) Py_CLEAR(datagrams);
+            Py_XDECREF(one);
+        }
     } while (datagrams && batch.count == BATCH && PyList_GET_SIZE(datagrams) < MOST_AT_ONCE);
     return datagrams;
 }
@@ -127,10 +124,17 @@ static PyObject *port_land(Port *port, PyObject *views) {
     }
     arrive(port, &batch, PyList_GET_SIZE(views));
     for (int i = 0; i < batch.count; i++) {
-        if (batch.messages[i].msg_len > frames[i].room) return extended(PyList_New(0), &batch);
-        *frames[i].length = batch.messages[i].msg_len;
+        size_t size = batch.messages[i].msg_len;
+        *frames[i].length = joined(port, &batch, i) == frames[i].bytes ? size : 0;
+        port->spilled[i] = *frames[i].length ? 0 : size;
     }
     return Py_NewRef(counts[batch.count]);
+}
+
+static PyObject *port_spilled(Port *port, PyObject *place) {
+    size_t i = PyLong_AsSize_t(place);
+    if (i >= BATCH) return PyErr_Format(PyExc_IndexError, "a batch has no such place");
+    return PyBytes_FromStringAndSize(port->spares + i * SPARE, port->spilled[i]);
 }
 
 /* Datagrams on their way out, and the last error that was more than a lack of room. */
@@ -221,6 +225,7 @@ static PyMethodDef port_methods[] = {
     {"move", (PyCFunction)port_move, METH_VARARGS, NULL},
     {"receive", (PyCFunction)port_receive, METH_NOARGS, NULL},
     {"land", (PyCFunction)port_land, METH_O, NULL},
+    {"spilled", (PyCFunction)port_spilled, METH_O, NULL},
     {"send", (PyCFunction)(void (*)(void))port_send, METH_FASTCALL, NULL},
     {NULL},
 };

@@ -12,11 +12,14 @@ class Port:
     def receive(self) -> list[bytes]:
         """What has arrived."""
 
-    def land(self, frames: list[memoryview], /) -> int | list[bytes]:
+    def land(self, frames: list[memoryview], /) -> int:
         """Put a datagram into each of up to ``BATCH`` frames' buffers, and say how many there were.
 
-        If one does not fit, all are given as bytes instead.
+        One that does not fit leaves its frame empty.
         """
+
+    def spilled(self, place: int, /) -> bytes:
+        """The datagram of a frame that has just been left empty."""
 
     def send(self, datagrams: list[tuple[int, bytes]], frames: list[memoryview] = ..., /) -> None:
         """Send each datagram, then each frame that is not empty, to the address with its index.

@@ -17,6 +17,7 @@ from gridsieve.gathering.history import History, Incarnation
 from gridsieve.gathering.spans import Span, Spans
 from gridsieve.records.faults import FROZEN, LATE_START, Fault, FaultKind
 from gridsieve.records.observations import (
+    SLOW_SYNC_ROUNDS,
     ByKind,
     Continued,
     DiskFound,
@@ -124,12 +125,19 @@ class Witness:
         for node in nodes:
             outages = [*self._outages(node), *killed[node]]
             yield from outages
-            if self._gaps.rows.get(node):
-                down = [*ordered[node], *((one.round, one.until) for one in outages)]
-                yield from self._skipped(node, Spans((at, until or rounds) for at, until in down))
-            for start, until in self._syncs[node].items():
-                if start < rounds:
-                    yield Fault(start, self._within(until), node, None, "slow_sync")
+            stops = [*ordered.get(node, []), *((one.round, one.until) for one in outages)]
+            down = Spans((at, until or rounds) for at, until in stops)
+            skipped = list(self._skipped(node, down)) if self._gaps.rows.get(node) else []
+            yield from skipped
+            down |= Spans((one.round, one.until or rounds) for one in skipped)
+            yield from self._slow_syncs(node, down)
+
+    def _slow_syncs(self, node: str, down: Spans) -> Iterator[Fault]:
+        """A pause stops the thread that syncs, so its rounds say nothing of the disk."""
+        for start, until in self._syncs[node].items():
+            running = until - start - down.within(start, until).count()
+            if start < self._rounds and running > SLOW_SYNC_ROUNDS:
+                yield Fault(start, self._within(until), node, None, "slow_sync")
 
     def _skipped(self, node: str, down: Spans) -> Iterator[Fault]:
         """The long gaps that a pause accounts for. The others are ``unexplained``."""

@@ -5,10 +5,11 @@ A tag is part of the log's format. Every span of rounds ends before its ``until`
 
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any, Literal, TypeVar
+from typing import Any, Final, Literal, TypeVar
 
 from msgspec import Struct
 
+SLOW_SYNC_ROUNDS: Final = 5
 Stage = Literal["opening", "opened", "starting", "ready"]  # a store; and then the user's code
 
 
@@ -94,6 +95,8 @@ class Rekeyed(OfNode, frozen=True):
 
 
 class SlowSync(Lasting, frozen=True):
+    """One call to its disk was under way in over ``SLOW_SYNC_ROUNDS``, any pause included."""
+
     node: str
 
 

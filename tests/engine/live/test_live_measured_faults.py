@@ -25,6 +25,7 @@ from gridsieve.records.observations import (
     Restarting,
     Resumed,
     Signalled,
+    SlowSync,
     Stopped,
     StoreFound,
     Turn,
@@ -144,6 +145,29 @@ def test_a_stall_need_cover_only_what_no_event_ordered():
     steps = [Signalled(at, B, at) for at in (100, 150)]
     found = derive(life(1, *steps, out(140, 200)), events=[pause], rows={B: [(100, 200)]})
     assert spans(found, "skipped") == [(150, 200)]
+
+
+@pytest.mark.parametrize(
+    ("until", "gaps", "cause", "slow"),
+    [
+        (161, [(100, 160)], "stop", False),
+        (161, [(100, 160)], "freeze", False),
+        (161, [(100, 160)], "event", False),
+        (161, [(100, 160)], "unknown", True),
+        (164, [(100, 160)], "stop", False),
+        (165, [(100, 160)], "stop", True),
+        (122, [(100, 108), (109, 117), (118, 126)], "stop", True),  # none of these is a pause
+    ],
+)
+def test_only_a_pause_that_the_judge_is_told_of_is_taken_off_a_sync(until, gaps, cause, slow):
+    seen = {
+        "stop": [one for gap in gaps for one in stopped(*gap)],
+        "freeze": [out(*gaps[0])],
+        "event": [Signalled(at, B, at) for at in gaps[0]],
+    }.get(cause, [])
+    events = [{"at": 100, "until": 160, "do": "pause", "nodes": [B]}] * (cause == "event")
+    found = derive(life(1, *seen, SlowSync(99, until, B)), events=events, rows={B: gaps})
+    assert spans(found, "slow_sync") == [(99, until)] * slow
 
 
 def test_a_plant_that_is_away_excuses_no_gap_in_a_controllers_rows():

@@ -33,7 +33,6 @@ from gridsieve.engine.live.processes import drill, spool, wires
 from gridsieve.engine.live.processes.affinity import ANYWHERE
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.loops import Terminal
-from gridsieve.engine.live.processes.observer import Observer, SyncTimer
 from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS
 from gridsieve.engine.node import outfit
 from gridsieve.engine.node.drive import Drive
@@ -354,26 +353,6 @@ def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence():
             records.take_notes()
 
 
-@pytest.mark.parametrize(
-    ("calls", "spans"),
-    [
-        (dict.fromkeys(range(10, 15), 1), []),
-        (dict.fromkeys(range(10, 16), 1), [(10, 16), (10, 16)]),
-        ({round: round // 4 for round in range(10, 50)}, []),  # many quick ones in a row
-        (dict.fromkeys([10, 19, 28], 1), [(10, 20), (10, 29)]),  # skipped rounds hide nothing
-        (dict.fromkeys([10, 11, 50, 51], 1), []),  # a pause has stopped the thread too
-        (dict.fromkeys(range(1, 50, 8), 0), []),  # each had just ended when it was looked at
-    ],
-)
-def test_a_sync_is_slow_by_the_rounds_that_pass_outside_a_pause(calls, spans):
-    with closing(spool.Spool(1)) as records:
-        ring = spool.Ring(records.descriptor, records.observers[0])
-        timer = SyncTimer(Observer(ring.append, ""), "a/0")
-        for round, call in [*calls.items(), (max(calls) + 1, 0)]:
-            timer.see(round, call)
-        assert [(seen.round, seen.until) for seen in records.take_observations()] == spans
-
-
 def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
     _, configs, controllers, _ = configs_of_host_1(tmp_path)
     key_tables = KeyTables.create(configs.checked_keys())
@@ -414,8 +393,8 @@ def test_a_port_lands_and_sends_frames_in_place_and_loses_none_that_is_too_long(
     port.send([(0, b"first"), (0, b"")], [frame.buffer for frame in frames])
     taken = []
     while landed := port.land([place.buffer for place in places]):
-        assert isinstance(landed, int) or max(map(len, landed)) > room
-        taken += [place.dump() for place in places[:landed]] if isinstance(landed, int) else landed
+        assert all(len(port.spilled(at)) > room or not port.spilled(at) for at in range(landed))
+        taken += [place.dump() or port.spilled(at) for at, place in enumerate(places[:landed])]
     assert taken == [b"first", b"", *filter(None, bodies)]
     with pytest.raises(TypeError):
         port.land([frame.buffer for frame in frames])

@@ -6,6 +6,8 @@ import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
+from mypy_extensions import i64
+
 from gridsieve._native.disk import DiskThread
 from gridsieve.engine.node.drive import Call, Drive
 from gridsieve.errors import SimulatorError
@@ -42,11 +44,6 @@ class Writer:
         self._written = False
         self._due = 0
         self.found = self._store.found
-
-    @property
-    def disk_call(self) -> int:
-        """While a thread waits for the real disk, a number for that wait."""
-        return 0
 
     @property
     def ended_at(self) -> float:
@@ -107,26 +104,35 @@ class Writer:
             raise self._failure(error) from None
 
 
+class CallTimer:
+    """Hears of each call to a real disk. This one ignores them."""
+
+    def begin(self) -> None:
+        """It is handed to the thread."""
+
+    def go_on(self, round: i64) -> None:
+        """It is still under way in this round."""
+
+    def end(self, ended_at: float) -> None:
+        """The thread read this from the monotonic clock, however long ago."""
+
+
 class ThreadWriter(Writer):
     """Leaves the calls to a real disk to a thread of its own.
 
     The store goes on as if they had been made. If one fails, nothing is confirmed any more.
     """
 
-    def __init__(self, kit: Kit, drive: Drive, thread: DiskThread) -> None:
+    def __init__(self, kit: Kit, drive: Drive, thread: DiskThread, timer: CallTimer) -> None:
         super().__init__(kit, drive)
         self._calls: list[Call] = []
         drive.defer(self._calls)
         self._thread = thread
-        self._starts = 0
+        self._timer = timer
         self._busy = False  # as far as is known here
         self._ended_at = 0.0  # the thread's last calls
         self._launched = True
         self._delayed = False  # the sync has yet to begin
-
-    @property
-    def disk_call(self) -> int:
-        return self._starts if self._is_busy(0.0) else 0
 
     @property
     def ended_at(self) -> float:
@@ -147,7 +153,10 @@ class ThreadWriter(Writer):
         """It waits until the deadline, if any, and then takes only a sync that ended by then."""
         if self._delayed and self._launched and round >= self._due and not self._is_busy(deadline):
             self._start(round)
-        if self._delayed or self._is_busy(deadline) or 0.0 < deadline < self._ended_at:
+        if self._is_busy(0.0 if self._delayed else deadline):
+            self._timer.go_on(round)
+            return None
+        if self._delayed or 0.0 < deadline < self._ended_at:
             return None
         if self._written:
             self._drive.end_sync(self._store)
@@ -157,9 +166,9 @@ class ThreadWriter(Writer):
         self._delayed = round < self._due
         if self._written and not self._delayed:
             self._begin_sync()
+        self._timer.begin()
         self._thread.start(self._calls)
         self._calls.clear()
-        self._starts += 1
         self._busy = True
 
     def _is_busy(self, deadline: float) -> bool:
@@ -170,4 +179,6 @@ class ThreadWriter(Writer):
             except OSError as error:
                 raise self._failure(error) from None
             self._busy = self._ended_at == math.inf
+            if not self._busy:
+                self._timer.end(self._ended_at)
         return self._busy

@@ -33,6 +33,7 @@ from gridsieve.engine.live.processes.status import (
     WRITTEN,
     StatusPages,
 )
+from gridsieve.engine.live.processes.synctimer import SyncTimer
 from gridsieve.engine.live.processes.worker import (
     WARM_UP_ROUNDS,
     Address,
@@ -125,7 +126,7 @@ class ControllerConfig(NamedTuple):
                 if disk not in ("keep", "unsynced"):  # no earlier copy is current
                     drive.on_sync(store.date(birth.restart.round - 1, 0))
                 drive.crash(disk, seed)
-        writer = ThreadWriter(kit, drive, thread)
+        writer = ThreadWriter(kit, drive, thread, SyncTimer(clock, self.phase, observer, kit.name))
         tell_restart("opened")
         if warm_up:
             play_warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), no_orders))

@@ -25,7 +25,7 @@ from gridsieve.engine.live.processes import footprint, wires
 from gridsieve.engine.live.processes.affinity import Affinity
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import CATCH_UP, SharedClock
-from gridsieve.engine.live.processes.observer import Observer, SyncTimer
+from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import Ring
 from gridsieve.engine.live.processes.status import (
     BEHIND,
@@ -113,7 +113,6 @@ class ControllerLoop:
         self._page = page
         self._lag = Lag(page, 0)
         self._observer = observer
-        self._timer = SyncTimer(observer, name)
         self._name = name
         self._port = port
         self._land = port.land
@@ -124,7 +123,7 @@ class ControllerLoop:
         self._spares = [Frame() for _ in range(_SPARE_FRAMES)]
         self._landing: list[Frame] = []  # where a batch of datagrams lands
         self._buffers: list[memoryview] = []  # of those frames
-        self._oversized = Frame(UDP_LIMIT)  # for a batch that did not fit them
+        self._oversized = Frame(UDP_LIMIT)  # for a datagram that did not fit its own
         self._taken: list[bytes] = []  # for a round that was over, or was skipped after all
         self._words: i64 = wires.frame_size(lines) // WORD_BYTES  # of a sample
         self._samples = Mirror(page.memory, [(FRAMES, 2 * wires.frame_size(lines))])
@@ -137,7 +136,7 @@ class ControllerLoop:
         # A round reads all its datagrams before it writes any, so one memory serves for both.
         self._landing = (node.frames + self._spares)[:BATCH]
         self._buffers = [frame.buffer for frame in self._landing]
-        clock, phase, timer = self._clock, self._phase, self._timer
+        clock, phase = self._clock, self._phase
         clock.read()
         sample: Sample | None = None
         round = first
@@ -206,8 +205,6 @@ class ControllerLoop:
             lateness = float(skipped) + behind_s / period
             stays = clock.waits or round < clock.overloaded
             self._affinity.note(lateness, round < clock.roaming, stays)
-            if writer.disk_call or timer.call:
-                timer.see(round, writer.disk_call)
             if node.is_isolating():
                 over = max(due + period, began + _SHORTEST_ROUND * period)
                 self._await_sync(node, writer, round, over)
@@ -243,22 +240,22 @@ class ControllerLoop:
         over = float(round + 1) + self._phase
         over_at = clock.epoch + over * clock.period
         for _batch in range(_FLOOD // i64(len(frames))):
-            landed = self._land(self._buffers)
-            count: i64 = landed if isinstance(landed, int) else len(landed)
+            count: i64 = self._land(self._buffers)
             if count and clock.now() >= over_at and clock.position() >= over:
-                if isinstance(landed, int):
-                    landed = [frame.dump() for frame in frames[:landed]]
-                self._taken = landed
+                self._taken = [self._landed(at).dump() for at in range(count)]
                 break
             for at in range(count):
-                if isinstance(landed, int):
-                    node.receive(frames[at])
-                else:
-                    self._oversized.load(landed[at])
-                    node.receive(self._oversized)
+                node.receive(self._landed(at))
             if count < len(frames):
                 break
         node.end(round)
+
+    def _landed(self, at: i64) -> Frame:
+        frame = self._landing[at]
+        if not frame.size():
+            frame = self._oversized
+            frame.load(self._port.spilled(at))
+        return frame
 
     def _take_all(self) -> list[bytes]:
         inbox, self._taken = self._taken + self._port.receive(), []
