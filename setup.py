@@ -39,6 +39,7 @@ COMPILED = [
     "engine/live/processes/spool.py",
     "engine/live/processes/status.py",
     "engine/live/processes/synctimer.py",
+    "engine/live/processes/stopwatch.py",
     "engine/live/processes/wires.py",
 ]
 

@@ -21,12 +21,12 @@ from gridsieve.records.observations import (
     ByKind,
     Continued,
     DiskFound,
+    Finished,
     Killed,
     LateStart,
     MissedBeats,
     MonitorGap,
     Resumed,
-    SlowCode,
     SlowSync,
     Stopped,
     StoreFound,
@@ -101,11 +101,9 @@ class Witness:
             yield _Pause(gap.round, gap.until - math.ceil(gap.waited), FROZEN)
 
     def hangs(self) -> list[Unfinished]:
-        """The rounds that time or the run's end gave up waiting for, and that never ended."""
-        given_up = {(seen.round, seen.node) for seen in self.seen[SlowCode] if not seen.awaited}
-        return [
-            one for one in self.seen[Unfinished] if one.overdue or (one.round, one.node) in given_up
-        ]
+        """The rounds that were long waited for, and whose end the log does not have."""
+        ended = {Unfinished(one.round, one.node) for one in self.seen[Finished]}
+        return [one for one in dict.fromkeys(self.seen[Unfinished]) if one not in ended]
 
     def missed(self, sender: int) -> Spans:
         """The rounds whose heartbeat from that host did not come in time."""

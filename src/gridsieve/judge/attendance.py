@@ -216,7 +216,8 @@ class Attendance:
             )
         for hang in setting.case.run.hangs:
             if hang.node in setting.graph.names:
-                found.append(f"{hang.node} hangs: it never finished round {hang.round}")
+                words = f"it never finished round {hang.round}, as far as the records go"
+                found.append(f"{hang.node} hangs: {words}")
         for node in np.flatnonzero(ran_on > np.maximum(stopped / 2, setting.start_up)):
             found.append(f"{setting.graph.names[node]} ran on while it was to be crashed or paused")
         # A real process that is killed and started within one round records that round twice.

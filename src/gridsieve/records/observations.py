@@ -45,9 +45,7 @@ class Killed(OfNode, frozen=True):
 
 
 class Unfinished(OfNode, frozen=True):
-    """A controller without a program was inside this round when it was killed."""
-
-    overdue: bool = False  # the run's end had waited for it in vain
+    """Time, or the run's end, has waited long for this round. It is a hang unless ``Finished``."""
 
 
 class Signalled(OfNode, frozen=True):
@@ -113,6 +111,10 @@ class Overrun(OfNode, frozen=True):
     """Time has waited for a controller whose own time was longer than the round."""
 
     excess_ms: float = 0.0
+
+
+class Finished(OfNode, frozen=True):
+    """After its own ``Unfinished``."""
 
 
 class SlowCode(OfNode, frozen=True):
@@ -297,6 +299,7 @@ Observation = (
     | FullSocket
     | NoRig
     | Overrun
+    | Finished
     | SlowCode
     | MonitorGap
     | MissedBeats

@@ -402,19 +402,6 @@ def test_so_does_one_that_hangs_just_before_a_crash_or_a_pause(start, write, tmp
     assert run.rows("events")[0]["round"] == 40
 
 
-class UnnoticedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnnoticedError, reason="it looks like a slow round")
-def test_in_strict_time_too(start, write, tmp_path):
-    write(scenario(60, for_good("crash")))
-    run = start("out", "--slowdown", 4, *sleeps(tmp_path, 1000, 33))
-    run.ends(0, 3)
-    if f"{A} hangs" not in run.text:
-        raise UnnoticedError
-
-
 @pytest.mark.parametrize("pace", [("--slowdown", 2), ()], ids=["strict", "waiting"])
 @pytest.mark.parametrize("do", ["crash", "pause", None])
 def test_a_policy_that_is_only_slow_then_is_not_blamed(start, write, tmp_path, pace, do):

@@ -16,6 +16,7 @@ from gridsieve.engine.live.processes import clock, kernel, status
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.owntime import BUDGET_ROUNDS, Budget
+from gridsieve.engine.live.processes.stopwatch import Sleeper, Stopwatch
 from gridsieve.gathering import paces
 from gridsieve.judge import hosts
 from gridsieve.records.info import Cell, RunInfo
@@ -330,6 +331,52 @@ def test_code_that_overruns_one_round_in_eight_is_named_and_not_real_time(
     assert is_whole(run, 200) and not run.manifest["slow_code"] and not run.summary["real_time"]
     assert 12 <= run.manifest["overruns"][A] <= 27 and run.summary["missed_round_fraction"] > 0.01
     assert f"The code of {A} took longer than a round in" in run.text
+
+
+UNSEEN = """if me == '{}' and round in (34, 38):
+            import psutil
+            server = psutil.Process(os.getppid())
+            plant = sorted(server.children(), key=lambda one: (one.pid < server.pid, one.pid))[-2]
+            plant.suspend(), {}(0.0801), plant.resume()"""
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("how", ["time.sleep", "burn"])
+def test_a_brief_overrun_counts_though_the_plant_cannot_look(start, write, tmp_path, how):
+    write(scenario(40).replace("round_ms = 20", "round_ms = 80"))
+    run = start("out", *policy(tmp_path, UNSEEN.format(A, how)))
+    run.ends(0)
+    assert run.manifest["overruns"].get(A, 0) >= 2 and not run.summary["real_time"]
+    assert run.summary["missed_round_fraction"] >= 2 / 160
+
+
+@pytest.mark.parametrize(
+    ("cpu_s", "waited_s", "slept", "own_s"),
+    [
+        (0.0101, 0.02, False, 0.0101),
+        (0.001, 0.0199, True, 0.0101),
+        (0.001, 0.0201, True, 0.0),
+        (0.001, 0.0, False, 0.0),
+        (0.001, 0.0, True, 0.02),
+    ],
+    ids=["burns", "sleeps", "lacks a core", "has its core stolen", "may have been frozen"],
+)
+def test_what_a_controller_counts_of_a_round_of_30_ms(monkeypatch, cpu_s, waited_s, slept, own_s):
+    descriptor = memory_file("page", status.PAGE)
+    page, counts = status.StatusPages(descriptor, 0, 1), dict.fromkeys(["cpu", "now", "wait"], 1.0)
+    os.close(descriptor)
+    monkeypatch.setattr(time, "process_time", lambda: counts["cpu"])
+    monkeypatch.setattr(time, "monotonic", lambda: counts["now"])
+    monkeypatch.setattr(kernel, "threads", lambda _: {8, 9})
+    monkeypatch.setattr(kernel, "waited_s", lambda _: counts["wait"])
+    monkeypatch.setattr(kernel, "sleeps", iter([5, 5 + slept]).__next__)
+    watch = Stopwatch(page)
+    watch.sleeper = Sleeper(store_thread=8)
+    watch.post_cpu()
+    watch.start()
+    counts.update(cpu=1 + cpu_s, now=1.03, wait=1 + waited_s)
+    watch.stop(0.03, 0.01)
+    assert page.get(0, status.OVERRUN) == pytest.approx(own_s)
 
 
 @pytest.mark.serial

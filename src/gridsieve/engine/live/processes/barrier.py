@@ -13,6 +13,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from gridsieve.engine.live.processes.clock import POLL_ROUNDS, SharedClock
+from gridsieve.engine.live.processes.hangs import LongRounds
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.owntime import Background, Budget, OwnTime
 from gridsieve.engine.live.processes.status import (
@@ -20,6 +21,7 @@ from gridsieve.engine.live.processes.status import (
     DONE,
     EXPECTED,
     NEXT_STOP,
+    OVERRUN,
     PAUSED,
     PID,
     WOKE,
@@ -30,7 +32,6 @@ from gridsieve.system.rounds import TIMELY_ROUNDS
 
 _LOOK: Final = 0.25  # of a round: between two looks at a process, and the longest between two polls
 _SHARE: Final = 0.01  # of a round: a controller takes no less, so it is no use to poll any sooner
-_NEARLY: Final = 0.5  # of a round. Past this, each poll looks, until it is known to be an overrun.
 _SYNC: Final = 0.7  # of a round: the own time after which a sync is left to end in a later one
 
 
@@ -59,6 +60,7 @@ class Barrier:
         self._nodes = nodes
         self._budgets = {worker: Budget() for worker in nodes}  # of those that it waits for
         self._backgrounds = {worker: Background(0) for worker in customized}
+        self._long = LongRounds(pages, nodes, observer.tell)
         # In one round: of those that it has looked at, and of those that only wait for a sync.
         self._times: dict[int, OwnTime] = {}
         self._syncs: dict[int, OwnTime] = {}
@@ -68,21 +70,24 @@ class Barrier:
         late = [worker for worker in self._budgets if self._holds_up(worker, round)]
         times, period, waited, look_at = self._times, self._clock.period, 0.0, _LOOK
         while late:
-            is_watching = any(worker in times for worker in late)
-            rest = POLL_ROUNDS if is_watching else min(max(_SHARE * len(late), POLL_ROUNDS), _LOOK)
+            rest = min(max(_SHARE * len(late), POLL_ROUNDS), _LOOK)
             time.sleep(rest * period)
             waited += rest
             late = [worker for worker in late if self._holds_up(worker, round)]
             if waited >= look_at:
                 look_at, long = waited + _LOOK, waited > TIMELY_ROUNDS
                 late = [worker for worker in late if self._is_worth(worker, round, long)]
-            else:
-                for worker, own in times.items():
-                    if self._owes(worker, round) and _NEARLY * period < own.seconds <= period:
-                        own.look(period)
+            if self._long.open:
+                self._long.review()
         spent = self._await_backgrounds(round)
         for worker, own in times.items():
             spent[worker] = max(own.seconds, spent.get(worker, 0.0))
+        for worker in self._budgets:
+            if overrun_s := self._pages.get(worker, OVERRUN):
+                self._pages.set(worker, OVERRUN, 0.0)
+                spent[worker] = max(overrun_s, spent.get(worker, 0.0))
+        if self._long.open:
+            self._long.review()
         for worker, seconds in spent.items():
             self._charge(worker, round - 1, seconds)
         times.clear()
@@ -148,9 +153,12 @@ class Barrier:
             times[worker] = OwnTime(pid, woke, pages.get(worker, CPU))
         own = times[worker]
         is_alive = own.look(period)
-        return is_alive and (
-            not owes or self._budgets[worker].covers(round - 1, own.seconds - period)
-        )
+        if not (is_alive and owes):
+            return is_alive
+        is_covered = self._budgets[worker].covers(round - 1, own.seconds - period)
+        if not is_covered or (worker in self._backgrounds and own.seconds > TIMELY_ROUNDS * period):
+            self._long.add(worker, round - 1)
+        return is_covered
 
     def _charge(self, worker: int, round: i64, own_s: float) -> None:
         budget, period = self._budgets[worker], self._clock.period

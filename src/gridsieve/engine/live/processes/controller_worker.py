@@ -33,6 +33,7 @@ from gridsieve.engine.live.processes.status import (
     WRITTEN,
     StatusPages,
 )
+from gridsieve.engine.live.processes.stopwatch import Sleeper
 from gridsieve.engine.live.processes.synctimer import SyncTimer
 from gridsieve.engine.live.processes.worker import (
     WARM_UP_ROUNDS,
@@ -137,6 +138,8 @@ class ControllerConfig(NamedTuple):
 
         memory.pack_objects()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
+        if _has_users_code(kit, birth):
+            loop.stopwatch.sleeper = Sleeper(thread.native_id())
         timed = birth.restart is not None and _has_users_code(kit, birth)
         if timed:  # where time waits, it waits for this as for the code in a round
             page.set(0, CPU, time.process_time())

@@ -1,18 +1,49 @@
-"""A fork server's watch over the rounds that a kill or the run's end would cut short."""
+"""The rounds that may never end. A crash, a host's failure or the run's end would hide them."""
 
+import math
 import time
 from collections.abc import Callable
 
 from gridsieve.engine.live.processes.owntime import BUDGET_S, OwnTime
-from gridsieve.engine.live.processes.status import CPU, DONE, WOKE, StatusPages
-from gridsieve.records.observations import Unfinished
+from gridsieve.engine.live.processes.status import CPU, DONE, EXPECTED, PID, WOKE, StatusPages
+from gridsieve.records.observations import Finished, Unfinished
 
 _LOOK_S = 0.005
 _FREEZE_S = 0.1  # a freeze of the machine counts for no more
 
 
+class LongRounds:
+    """A plant process logs them while they last, since its host may fail before they end."""
+
+    def __init__(
+        self,
+        pages: StatusPages,
+        nodes: dict[int, str],
+        tell: Callable[[Unfinished | Finished], None],
+    ) -> None:
+        self._pages = pages
+        self._nodes = nodes
+        self._tell = tell
+        self.open: dict[int, tuple[int, float]] = {}  # by worker: the round and the process
+
+    def add(self, worker: int, round: int) -> None:
+        if worker not in self.open:
+            self.open[worker] = round, self._pages.get(worker, PID)
+            self._tell(Unfinished(round, self._nodes[worker]))
+
+    def review(self) -> None:
+        """A slow start has ended once the controller names its first round."""
+        for worker, (round, pid) in list(self.open.items()):
+            done, expected = (self._pages.get(worker, cell) for cell in (DONE, EXPECTED))
+            if self._pages.get(worker, PID) != pid:
+                del self.open[worker]
+            elif round < done or round < expected < math.inf:
+                del self.open[worker]
+                self._tell(Finished(round, self._nodes[worker]))
+
+
 class RoundWatch:
-    """``nodes`` are the controllers without a program, by worker. A program has its own watch."""
+    """A fork server's, at the run's end. ``nodes`` are those without a program, by worker."""
 
     def __init__(
         self, pages: StatusPages, nodes: dict[int, str], tell: Callable[[Unfinished], None]
@@ -20,13 +51,10 @@ class RoundWatch:
         self._pages = pages
         self._nodes = nodes
         self._tell = tell
-        self._overdue: set[int] = set()  # workers
 
     def ended(self, worker: int) -> None:
         """Its process is dead."""
         if self._woke(worker):
-            round = int(self._pages.get(worker, DONE))
-            self._tell(Unfinished(round, self._nodes[worker], worker in self._overdue))
             self._pages.set(worker, WOKE, 0.0)
 
     def finish(self, running: dict[int, int], period: float) -> None:
@@ -43,7 +71,7 @@ class RoundWatch:
                     del times[worker, woke]
                 elif own.seconds > BUDGET_S + period:
                     del times[worker, woke]
-                    self._overdue.add(worker)
+                    self._tell(Unfinished(int(self._pages.get(worker, DONE)), self._nodes[worker]))
 
     def _woke(self, worker: int) -> float:
         return self._pages.get(worker, WOKE) if worker in self._nodes else 0.0

@@ -1,6 +1,7 @@
 """What the kernel says of a child or a socket, and a child's first steps."""
 
 import os
+import resource
 import socket
 import struct
 import time
@@ -41,6 +42,11 @@ def family(pid: int) -> dict[int, bool]:
     return found
 
 
+def threads(pid: int) -> set[int]:
+    """Of a process and of those below it."""
+    return {int(name) for one in family(pid) for name in os.listdir(f"/proc/{one}/task")}
+
+
 def children(pid: int, thread: int) -> set[int]:
     """The processes that one thread has started. None where the kernel does not say."""
     with suppress(OSError), open(f"/proc/{pid}/task/{thread}/children", "rb", 0) as file:
@@ -53,6 +59,11 @@ def waited_s(pid: int) -> float:
     with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb") as file:
         return int(file.read().split()[1]) / 1e9
     return 0.0
+
+
+def sleeps() -> int:
+    """How often the calling thread has given up its core to wait for something."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
 
 
 def _stat(folder: str) -> list[bytes]:

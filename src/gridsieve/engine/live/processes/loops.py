@@ -11,7 +11,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable
-from time import process_time, sleep
+from time import sleep
 from typing import Final, final
 
 from librt.strings import read_f64_le
@@ -29,7 +29,6 @@ from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import Ring
 from gridsieve.engine.live.processes.status import (
     BEHIND,
-    CPU,
     DONE,
     FRAMES,
     PAGE,
@@ -39,6 +38,7 @@ from gridsieve.engine.live.processes.status import (
     Mirror,
     StatusPages,
 )
+from gridsieve.engine.live.processes.stopwatch import Stopwatch
 from gridsieve.engine.live.processes.wires import COMMAND_SIZE, PlantLink
 from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
@@ -57,7 +57,6 @@ _SPARE_FRAMES: Final = 2  # for a delayed datagram, and to show that the socket 
 _CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7 is still timely
 _NAP: Final = 0.1  # of a round, between two looks at a pause or a sync
 _SURVEY_ROUNDS: Final = 4096  # between two looks at which objects a round uses
-_UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
 _FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
 
 Obey = Callable[[int, int], object]
@@ -112,6 +111,7 @@ class ControllerLoop:
         self._affinity = Affinity(core, strict)
         self._page = page
         self._lag = Lag(page, 0)
+        self.stopwatch = Stopwatch(page)
         self._observer = observer
         self._name = name
         self._port = port
@@ -142,8 +142,7 @@ class ControllerLoop:
         round = first
         count: i64 = 0
         obeyed: i64 = 0
-        self._page.set(0, CPU, process_time())
-        untold_s = 0.0  # that its rounds have lasted since then
+        self.stopwatch.post_cpu()
         unthreaded = threading.active_count() == 1
         drops = self._dropped()
         while round < end:
@@ -187,6 +186,8 @@ class ControllerLoop:
             if untimely and clock.position() - phase >= float(round + 1):
                 self._taken = inbox or []  # the round is over, and its sample may be overwritten
                 continue
+            if clock.waits:
+                self.stopwatch.start()
             if inbox is not None:
                 node.step(round, sample, inbox[-_BACKLOG:] if skipped > TIMELY_ROUNDS else inbox)
             else:
@@ -195,10 +196,11 @@ class ControllerLoop:
                 self._send(node.datagrams, frames)
             except OSError as error:
                 self._observer.unsent(round, error)
+            period, now = clock.period, clock.now()
+            if clock.waits:
+                self.stopwatch.stop(now - woke, period)
             wires.command(self._command.words, node.setpoint, round)
             self._command.store()
-            period = clock.period
-            now = clock.now()
             behind_s = max(0.0, now - began)
             due = clock.epoch + (float(round) + phase) * period
             node.finish(round, max(0.0, now - due) * 1000.0)
@@ -209,10 +211,6 @@ class ControllerLoop:
                 over = max(due + period, began + _SHORTEST_ROUND * period)
                 self._await_sync(node, writer, round, over)
             self._woke.set(0.0)
-            untold_s += now - woke
-            if clock.waits and untold_s > _UNTOLD * period:
-                self._page.set(0, CPU, process_time())
-                untold_s = 0.0
             round += 1
             count += 1
             if count % _SURVEY_ROUNDS == self._survey_at:

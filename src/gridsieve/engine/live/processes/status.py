@@ -27,7 +27,8 @@ WOKE: Final = 6  # when it began the round that it is in, on the monotonic clock
 CPU: Final = 7  # its process's CPU seconds shortly before that round
 WRITTEN: Final = 8  # when its disk last changed
 SKIPPING: Final = 9  # the last round that it was too late for, plus one
-# Of the monitor.
+OVERRUN: Final = 10  # its own seconds in a round that it overran, until its plant takes the cell
+# Of the monitor, in place of those.
 BACKUP: Final = 10  # the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 11
 # A controller's fork server writes these.

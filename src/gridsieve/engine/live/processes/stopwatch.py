@@ -1,0 +1,83 @@
+"""A controller's own count of its own time, which misses no round that has ended.
+
+Its plant process sees a round only while that lasts, and only when it has a core itself.
+"""
+
+import os
+import signal
+import time
+from contextlib import suppress
+from typing import Final, final
+
+from gridsieve.engine.live.processes import kernel
+from gridsieve.engine.live.processes.status import CPU, OVERRUN, StatusPages
+
+_UNTOLD: Final = 0.1  # of a round: by how much the CPU time on its page may be out of date
+_LONGEST_SLEEP: Final = 2.0  # rounds that count, since a frozen container looks like a sleep
+
+
+@final
+class Sleeper:
+    """Times a user's code, which may sleep, or wait for threads and programs of its own.
+
+    A wait for a core that the kernel does not tell of counts as sleep.
+    """
+
+    def __init__(self, store_thread: int) -> None:
+        self._store_thread = store_thread
+        self._threads: list[int] = []
+        self._began = self._waited_s = 0.0
+        self._sleeps = 0
+
+    def start(self) -> None:
+        if not self._threads:
+            with suppress(OSError):  # one has just ended
+                self._threads = list(kernel.threads(os.getpid()) - {self._store_thread})
+        signal.sigtimedwait([signal.SIGCONT], 0)
+        self._sleeps, self._waited_s, self._began = (
+            kernel.sleeps(),
+            self._waits_s(),
+            time.monotonic(),
+        )
+
+    def seconds(self) -> float:
+        """Since the start, less the waits for a core. 0 if it has not slept, or was stopped."""
+        lasted_s, has_slept = time.monotonic() - self._began, kernel.sleeps() > self._sleeps
+        waited_s = max(0.0, self._waits_s() - self._waited_s)
+        self._threads = []  # it may have started others
+        return (
+            lasted_s - waited_s if has_slept and signal.SIGCONT not in signal.sigpending() else 0.0
+        )
+
+    def _waits_s(self) -> float:
+        return sum([kernel.waited_s(thread) for thread in self._threads], 0.0)
+
+
+@final
+class Stopwatch:
+    """Keeps the CPU time on a controller's page, and posts each overrun there."""
+
+    def __init__(self, page: StatusPages) -> None:
+        self.sleeper: Sleeper | None = None
+        self._page = page
+        self._untold_s = 0.0  # that its rounds have lasted since it posted its CPU time
+
+    def post_cpu(self) -> None:
+        self._page.set(0, CPU, time.process_time())
+        self._untold_s = 0.0
+
+    def start(self) -> None:
+        if self.sleeper is not None:
+            self.sleeper.start()
+
+    def stop(self, lasted_s: float, period: float) -> None:
+        """Call this before the plant process can see that the round has ended."""
+        if lasted_s > period:
+            own_s = min(lasted_s, time.process_time() - self._page.get(0, CPU))
+            if self.sleeper is not None:
+                own_s = max(own_s, min(self.sleeper.seconds(), _LONGEST_SLEEP * period))
+            if own_s > period:
+                self._page.set(0, OVERRUN, own_s)
+        self._untold_s += lasted_s
+        if self._untold_s > _UNTOLD * period:
+            self.post_cpu()
