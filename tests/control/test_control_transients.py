@@ -1,6 +1,7 @@
 """Screening on converters with inductors and capacitors: no mark in a transient, none missed."""
 
 import random
+from dataclasses import replace
 from math import sin, tau
 from pathlib import Path
 
@@ -296,6 +297,22 @@ def test_nor_does_a_fast_swing_that_beats_with_the_rounds():
 @pytest.mark.parametrize("design", ["380 V", "large capacitors", "long lines"])
 def test_nor_does_an_inverters_ripple_where_the_sensors_have_peak_detectors(design, hz):
     assert_nobody_is_doubted(plant(design, "repeated steps", hum=(0.2, hz), peaks=True), AT + 60)
+
+
+STIFF = Design(droop=0.02, farads=0.007, voltage_hz=30, feedforward=0.9, droop_filter_s=0.016)
+STIFF = replace(STIFF, current_hz=2000, ohms=0.2, line_s=0.01)
+
+
+@pytest.mark.parametrize("hz", [80, 115, 120, 125.3])
+def test_nor_does_one_that_a_stiff_converter_carries_alone(hz):
+    rig = on_lc_plant(STIFF, lambda _: 0, told=True, hum=(0.2, hz), peaks=True)
+    assert_nobody_is_doubted(rig, AT)
+
+
+def test_its_noisy_ammeter_is_still_marked_in_time_though_the_noise_is_within_the_ripple():
+    fault = broken("share", "noise", 0.155, at=AT)
+    rig = on_lc_plant(STIFF, lambda _: 0, told=True, hum=(0.2, 120), peaks=True, fault=fault)
+    assert marks(rig.run(AT)) == set() and marks(rig.run(DUE)) == {0}
 
 
 def test_without_them_its_alias_passes_for_a_fault():

@@ -97,6 +97,13 @@ def test_the_sensors_read_what_it_returns():
     assert list(plant.peaks)[:6] == pytest.approx([1.01, 0.95, 0.9, 1.01, 1.005, 0.99])
 
 
+def test_its_lines_may_carry_a_converters_ripple_but_not_its_mere_move():
+    plant = pair(returning(SOUND._replace(lowest_a=[15.0, -10.0])))
+    for round, ripples in enumerate([(0.0, 0.0), (0.2, 0.1)]):
+        plant.step(round)
+        assert [plant.sample(node).line_ripple for node in (0, 1)] == pytest.approx(ripples)
+
+
 @pytest.mark.parametrize(
     ("outputs", "words"),
     [

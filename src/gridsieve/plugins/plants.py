@@ -100,6 +100,7 @@ class CustomModel(Model):
         flow = [one / self._a_per_kw for one in amperes]
         state.take_network(vec[float](voltage), vec[float](flow))
         at_floor, at_ceiling = self._flags(outputs, "at_floor"), self._flags(outputs, "at_ceiling")
+        self._show_peaks(outputs, voltage, share)
         for index, given in enumerate(share):
             floor, ceiling = now.min_share[index], now.max_share[index]
             low = at_floor[index] if at_floor else given <= floor + _AT_LIMIT
@@ -109,7 +110,6 @@ class CustomModel(Model):
             state.share[index], state.limits[index] = given, AT_FLOOR * low | AT_CEILING * high
         for index, followed in enumerate(state.followed):
             state.reference[index] = followed
-        self._show_peaks(outputs, voltage, share)
 
     def _show_peaks(self, outputs: Outputs, voltage: list[float], share: list[float]) -> None:
         peaks: list[float] = []
@@ -124,7 +124,16 @@ class CustomModel(Model):
             peaks += [0.0] * (len(voltage) - len(last))  # a bus without a converter has no share
         for index, peak in enumerate(peaks):
             self.state.peaks[index] = peak
-        self.state.take_ripple(vec[float]([0.0] * (2 * len(self._lines))))
+        ripple_kw, lines = max(self._ripple_a(share), 0.0) / self._a_per_kw, len(self._lines)
+        self.state.take_ripple(vec[float]([0.0] * lines + [ripple_kw] * lines))
+
+    def _ripple_a(self, share: list[float]) -> float:
+        """The most that a converter ranged beyond its move. Any line may have carried as much."""
+        peaks, buses, before = self.state.peaks, len(self._buses), self.state.share
+        return max(
+            (peaks[3 * buses + at] - peaks[2 * buses + at] - abs(share[at] - before[at])) * full
+            for at, full in enumerate(self._rated_a)
+        )
 
     def _voltages(self, outputs: Outputs, name: str) -> list[float]:
         volts = self._numbers(outputs, name, self._buses, self._most_v)

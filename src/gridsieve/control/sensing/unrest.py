@@ -12,13 +12,14 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from gridsieve.control.params import FAULT_SHARE, FAULT_VOLTAGE, NOISE_SIGMAS, clip
+from gridsieve.control.params import EASE_PER_ROUND, FAULT_SHARE, FAULT_VOLTAGE, NOISE_SIGMAS, clip
 from gridsieve.control.sample import Sample
 from gridsieve.control.site import Site
 
 # Samples may catch one value at its peaks and miss another's. journal/transients.md has how far.
 _LEAST_ANSWER: Final = 0.7  # of the droop
 _THROUGH_LINES: Final = 1.5  # times their currents' change
+_SURPRISES: Final = 2.0  # so that noise seldom passes for a sine, even for one sample
 # In the least faults that must be named:
 _CALM: Final = 1.0 / 3.0  # a move that needs no cause
 _MOST_MOVE: Final = 2.0  # that one sample counts for, so that a single step is no noise
@@ -39,11 +40,36 @@ class Ripple:
 
 
 @final
+class Hum:
+    """A stiff converter carries an inverter's ripple alone, so that only its ammeter shows it.
+
+    But a sine's alias is a sine, in which each change follows from the two before. Noise does not.
+    """
+
+    def __init__(self) -> None:
+        self._change = self._earlier = self._ripple = self._surprise = 0.0
+        self._product = self._square = 0.0  # running means, whose ratio gives the frequency
+
+    def unforeseen(self, ripple: float, change: float) -> float:
+        """What a sine within the ripple does not explain of the change across two samples."""
+        last, earlier = self._change, self._earlier
+        ratio = clip(self._product / self._square, -2.0, 2.0) if self._square else 0.0
+        surprise = abs(change + earlier - ratio * last)
+        whole = abs(change + last)
+        left = max(_SURPRISES * (surprise + self._surprise), whole - min(ripple, self._ripple))
+        self._product += EASE_PER_ROUND * ((change + earlier) * last - self._product)
+        self._square += EASE_PER_ROUND * (last * last - self._square)
+        self._change, self._earlier, self._ripple, self._surprise = change, last, ripple, surprise
+        return min(whole, left)
+
+
+@final
 class Unrest:
     def __init__(self, site: Site) -> None:
         # The changes since the sample before. That of the lines is the sum of their sizes.
         self.swing = self.rise = self.lines = self.move = 0.0
         self.voltage_ripple, self.share_ripple, self._line_ripple = Ripple(), Ripple(), Ripple()
+        self._hum = Hum()
         make, accuracy, slowest = site.make, site.make.accuracy, site.slowest
         delay = pi / 2.0 * slowest.answer_ms / site.round_ms  # in radians of a swing of 4 rounds
         self._least = _LEAST_ANSWER * make.droop * (1.0 - make.droop_error) / hypot(1.0, delay)
@@ -71,7 +97,8 @@ class Unrest:
 
     def take(self, sample: Sample) -> None:
         swing, rise = sample.voltage - self._voltage, sample.share - self._current
-        long_swing, long_rise = abs(swing + self.swing), abs(rise + self.rise)
+        long_swing = abs(swing + self.swing)
+        long_rise = self._hum.unforeseen(sample.share_ripple, rise)
         # A loop takes back its miss smoothly, and may need no change of the current for that.
         jolt = min(abs(swing), abs(swing - self.swing))
         lines = long_lines = 0.0
