@@ -1,7 +1,7 @@
 """The designs that lost to `screened`, and `screened` less one term each, as plug-ins.
 
     python experiments/law.py settle heavy --policy experiments/variants.py:ByBoard
-    gridsieve fuzz --seeds 1000 --policy experiments/variants.py:NoUrge
+    gridsieve fuzz --seeds 1000 --policy experiments/variants.py:NoBoost
 
 journal/small-law.md has the figures.
 """
@@ -101,7 +101,7 @@ class NoFarEnds(Screened):
 class Spelled(Screened):
     """The setpoint law written out, so that a subclass can switch a term off."""
 
-    urge, haste = params.URGE_PER_ROUND, 2.0
+    boost, haste = params.BOOST_PER_ROUND, 2.0
     impedance = blocked = collapse = bounds = True
 
     def steer(self, own, m):
@@ -109,7 +109,7 @@ class Spelled(Screened):
         move = params.PULL_PER_ROUND * grid.make(m.sender).gains.shares[m.sender] * share_error(m)
         error = 1 - m.est_voltage
         move += m.lift * params.LIFT_PER_ROUND * grid.droop * error
-        move += m.lift * self.urge * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
+        move += m.lift * self.boost * (error - clip(error, -params.SAG_VOLTAGE, params.SAG_VOLTAGE))
         for low, high in ((m.lowest_voltage, m.highest_voltage), (m.voltage, m.voltage)):
             least = shed * (grid.low_voltage + MARGIN / 2 - low)
             most = shed * (grid.high_voltage - MARGIN / 2 - high)
@@ -136,8 +136,8 @@ class NoHaste(Spelled):
     haste = 1.0
 
 
-class NoUrge(Spelled):
-    urge = 0.0
+class NoBoost(Spelled):
+    boost = 0.0
 
 
 class NoImpedance(Spelled):

@@ -1,7 +1,7 @@
 # The law, clause by clause
 
 [The manual](../docs/controller.md) gives the law as a user needs it. This is every clause with its reason. The entries on the
-controller in [the index](README.md) say which failure led to each. `PULL`, `LIFT`, `URGE`, `SHED` and `SAG` shorten names in
+controller in [the index](README.md) say which failure led to each. `PULL`, `LIFT`, `BOOST`, `SHED` and `SAG` shorten names in
 [params.py](../src/gridsieve/control/params.py).
 
 ## Sensing
@@ -44,14 +44,14 @@ The voltage may also go toward nominal, as far as [no healthy majority could con
 
 ## The setpoint
 
-    Δu = PULL g e_s + lift (LIFT d e_v + URGE (e_v beyond SAG))        e_s = x_share − s,  e_v = 1 − x_voltage
+    Δu = PULL g e_s + lift (LIFT d e_v + BOOST (e_v beyond SAG))        e_s = x_share − s,  e_v = 1 − x_voltage
 
 `g` is `d`, or more behind long lines. `e_s` counts only as far as the safe interval, the lasting gap and the neighbors' pull bear
 it out. Otherwise all converters would lower their output together after a load step. The links bear out one more `REACH_SHARE` at most,
 `e_s` adds at most `STRIDE_SHARE` to the lift, and `e_v` counts beyond `SAG` only as far as the node's own bus is off that way.
 So no deceived converter outruns the others' filters. `lift` moves smoothly to 1 with over half of
 the island on the board, and else to 0: a minority's board may be all lies. It is also 0 while a node doubts its own sensors, on
-which its offset rests, and `e_s` then counts for about `REACH_SHARE` at most. A minority with sound sensors keeps the urge for the part of `e_v` that is
+which its offset rests, and `e_s` then counts for about `REACH_SHARE` at most. A minority with sound sensors keeps the boost for the part of `e_v` that is
 within `2 MARGIN` of the limits or beyond. With a noisy ammeter, the part of `e_s` that could
 be noise counts for less, so that the true share wanders by under `MARGIN / 6`.
 

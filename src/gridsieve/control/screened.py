@@ -6,7 +6,7 @@ from typing import Any
 from mypy_extensions import mypyc_attr
 
 from gridsieve.control.law.consensus import Estimator, average, average_share
-from gridsieve.control.law.pacing import Pacing
+from gridsieve.control.law.gain_schedule import GainSchedule
 from gridsieve.control.law.secondary import filtered, share_error, wanted_move
 from gridsieve.control.message import VOLTAGE, Message
 from gridsieve.control.own import Own
@@ -23,7 +23,7 @@ class Screened(Policy):
         self._grid = site.grid
         self._follow = site.make.gains.follow  # the same for every make
         self._estimator = Estimator(site)
-        self._pacing = Pacing(site)
+        self._schedule = GainSchedule(site)
         self._bounds = Bounds(site)
         self._steers_by_the_law = type(self).steer is Screened.steer
         self._has_programs = any(site.grid.programmed)
@@ -39,11 +39,11 @@ class Screened(Policy):
     def prepare(self, own: Own, message: Message) -> None:
         if own.joined_at == own.round:  # its own samples from before may be a hijacked node's
             self._estimator = Estimator(self.site)
-            self._pacing = Pacing(self.site)
+            self._schedule = GainSchedule(self.site)
             self._bounds = Bounds(self.site)
         message.input_voltage, message.input_share = own.steady_voltage, own.steady_share
         self._estimator.fill(own.board, message)
-        self._pacing.adjust(own, message)
+        self._schedule.adjust(own, message)
         self._bounds.fill(own.board, message)
 
     def rule(self, message: Message) -> tuple[float, float]:

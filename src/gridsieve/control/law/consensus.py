@@ -68,7 +68,7 @@ class Estimator:
         share, round = message.share, message.round
         ease = 1.0 if self._round == NEVER else EASE_PER_ROUND
         self._round = round
-        offset = board.profile.mean_offset + board.leeway
+        offset = board.profile.mean_offset + board.voltage_reduction
         self._mean_offset += max(ease, OFFSET_PER_ROUND) * (offset - self._mean_offset)
         self._lasting_gap += ease * (board.median_gap - self._lasting_gap)
         # Its offsets rest on its own samples, and a doubt of those lasts as long as a reading.
@@ -88,7 +88,7 @@ class Estimator:
         message.input_voltage += self._mean_offset
         if restores:
             self._temper_far_ends(message)
-            self._urge_sooner(
+            self._boost_sooner(
                 message, here + board.profile.low_offset, here + board.profile.high_offset
             )
         # A share that stands still, or that the filter sets, says nothing of the others'.
@@ -151,8 +151,8 @@ class Estimator:
         message.lowest_voltage = max(message.lowest_voltage, min(lowest - rise, voltage))
         message.highest_voltage = min(message.highest_voltage, max(highest + fall, voltage))
 
-    def _urge_sooner(self, message: Message, lowest: float, highest: float) -> None:
-        """A bus may need the mean within one margin of nominal, and the urge ends at two.
+    def _boost_sooner(self, message: Message, lowest: float, highest: float) -> None:
+        """A bus may need the mean within one margin of nominal, and the boost ends at two.
 
         So while one is at a limit, the mean's error counts twice, beyond what liars can feign.
         """

@@ -9,7 +9,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve.control.law.leeway import leeway, shift_for_the_frozen
+from gridsieve.control.law.reduction import shift_for_the_frozen, voltage_reduction
 from gridsieve.control.params import (
     LINK_ROUNDS,
     NEVER,
@@ -41,7 +41,7 @@ class Board:
         self.vouching = Vouching(site.grid, site.index, self.entries)
         self.majority = False  # over half of the island is counted
         self.uneven = False  # it is, and their shares differ by more than news
-        self.leeway = 0.0  # by which the mean should be under nominal
+        self.voltage_reduction = 0.0  # by which the mean should be under nominal
         self.median_gap = 0.0  # of the shares, each less this node's at its date
         self.median_share = 0.0
         self.common_voltage = 1.0  # which connected nodes can all report
@@ -148,14 +148,14 @@ class Board:
         self.majority = 2 * voltages.count > size
         self.uneven = self.majority and shares.high(0) - shares.low(0) > NEWS_SHARE
         self.profile.refresh(voltages.median(), self._offsets.median())
-        self.leeway = 0.0
+        self.voltage_reduction = 0.0
         if self.majority:
             grid, profile, shift = self._grid, self.profile, 0.0
             if self._frozen:
                 shift = shift_for_the_frozen(
                     grid, self.entries, profile.mean_offset, self.median_share
                 )
-            self.leeway = leeway(grid, profile, shift)
+            self.voltage_reduction = voltage_reduction(grid, profile, shift)
         self.vouching.reset(voltages.count - self._fewest_healthy)
 
     def _widen(self, minority: i64) -> None:

@@ -12,6 +12,7 @@ from gridsieve.control.law.secondary import is_limited
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.own import Own
 from gridsieve.control.params import (
+    BOOST_PER_ROUND,
     LASTING_PER_ROUND,
     MARGIN,
     NEVER,
@@ -20,7 +21,6 @@ from gridsieve.control.params import (
     STRIDE_SHARE,
     TIMELY_ROUNDS,
     UNSEEN_SHARE,
-    URGE_PER_ROUND,
     clip,
 )
 from gridsieve.control.site import Site
@@ -29,7 +29,7 @@ _MOST_HASTE: Final = 3.0  # of the lift: the loop then has a damping ratio of 1/
 
 
 @final
-class Pacing:
+class GainSchedule:
     def __init__(self, site: Site) -> None:
         self._grid, self._gains, self._accuracy = site.grid, site.make.gains, site.make.accuracy
         self._gauge = Gauge(site.make)
@@ -88,7 +88,7 @@ class Pacing:
             message.discount = max(message.discount, 1.0 - message.lift)
 
     def _pace_the_lift(self, own: Own, message: Message) -> None:
-        """Short of a sag, which has its own urge, the lift keeps pace with what it serves.
+        """Short of a sag, which has its own boost, the lift keeps pace with what it serves.
 
         Nodes differ a little on the mean, which parts their shares by the ratio of the two gains.
         So a small error is discounted as the share's is, and haste is for a bus near a limit.
@@ -109,7 +109,7 @@ class Pacing:
         part = error / (MARGIN / 2.0)
         pace *= clip(part * part, 1.0 - self._gains.noise_discount(message.sender, 0.0), 1.0)
         # Far from its converter a node steers once in each round trip, and makes up for the rest.
-        message.lift *= min(pace * float(waited), URGE_PER_ROUND / self._gains.lift)
+        message.lift *= min(pace * float(waited), BOOST_PER_ROUND / self._gains.lift)
 
 
 def _narrow(message: Message, down: float, up: float) -> None:

@@ -12,7 +12,7 @@ from gridsieve.control.site import Grid
 _LEADS_UNDER_DROOP: Final = 0.03  # its lift is the most that readings a turn old can steer
 
 
-def leeway(grid: Grid, profile: Profile, shift: float) -> float:
+def voltage_reduction(grid: Grid, profile: Profile, shift: float) -> float:
     """A filter that holds a bus inside the limits parts the shares, so the mean yields first.
 
     Only an undisputed voltage inside the limits can ask for that, and for half of its tolerance.
