@@ -27,6 +27,19 @@ def test_wall_time_to_isolation_shows_a_slowdown_and_lateness(run, slowdown, wal
     assert (verdict.isolation_rounds.max, verdict.isolation_ms.max) == (3, wall_ms)
 
 
+def test_a_wait_during_an_isolation_counts_once(run):
+    """Each of the three rounds takes 30 ms."""
+    paces = [
+        {"round": 0, "seconds": 0, "slowdown": 1},
+        {"round": 450, "seconds": 4.5, "slowdown": 3},
+    ]
+    run.info(engine="live", waited=True, paces=paces)
+    run.set("verdicts", ISOLATION, round=453, synced_round=453)
+    run.set("rounds", "round >= 0", late_ms=2.0)
+    run.set("rounds", "round == 453", late_ms=62.0)
+    assert run.judge().isolation_ms.max == pytest.approx(90)
+
+
 def test_suspicion_is_not_enough(run):
     run.set("verdicts", ISOLATION, verdict="suspect")
     fails(run, "caught", CLAUSE)

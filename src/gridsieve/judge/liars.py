@@ -276,12 +276,14 @@ class Liars(Progressing):
         return max([wait.start, *(back for back, _ in spells if back <= (wait.met or 0))])
 
     def _wall_ms(self, start: int, wait: Wait) -> float:
-        case = self._setting.case
-        began, ended = (
-            hosts.seconds_at(case.run, round, case.settings.round_ms)
-            for round in (start, wait.met or 0)
-        )
+        """Where time waits, a row's lateness includes the lag that the paces tell of."""
+        case, end = self._setting.case, wait.met or 0
         fell_behind = self._late_ms.get(wait, np.nan) - self._lag_ms.get(start, np.nan)
+        if case.run.waited and np.isfinite(fell_behind):
+            return (end - start) * case.settings.round_ms + fell_behind
+        began, ended = (
+            hosts.seconds_at(case.run, at, case.settings.round_ms) for at in (start, end)
+        )
         return 1000 * (ended - began) + (fell_behind if np.isfinite(fell_behind) else 0.0)
 
     def _in_reach(self, hijack: Hijack, told: Told) -> bool:
