@@ -12,6 +12,19 @@ In each round, the plant reads the CPU clocks of such a node's processes and the
 | Compare each node's CPU time with the length of its rounds. | A thread that spins for ever gets just under one round in each. |
 | Name code that is running whenever a round ends, and do not wait. | On full cores, that names a thread that needs a tenth of a round. |
 
-A process whose parent has exited is no longer below the controller, and is not seen. Strict time is as before: it is real time if the rounds kept the wall clock.
+## Orphans, and strict time
 
-The tests are `TestWhatCodeLeavesRunning` and `test_code_that_is_slow_only_in_the_background_is_named_too`.
+That fix left two ways open. A process whose parent had exited was no longer below the controller, and in strict time nobody looked.
+
+The parent of the fork servers now adopts all orphans and reaps them. A controller puts its process id into `RLIMIT_LOCKS`, which descendants inherit and Linux no longer enforces, so each orphan shows whose it is.
+In strict time, a node's fork server keeps the same account just before each round's end. It follows work that goes on ten times in a round until that rests. So a thread that needs 0.8 of every round is not named.
+
+| other option | why not |
+|---|---|
+| The controller adopts its own orphans. | It cannot tell them from the user's children. It would steal their exit status, or heap up zombies. |
+| Know a family by its process group or session. | A daemon leaves both. A group changes who gets Ctrl-Z, and a session how Linux shares the cores. |
+| The plant looks in strict time too. | With `--spread` it is on another host, and on a rig it waits for the rig. |
+
+Work that a process outside the node does for it, such as a server's, counts only while the code waits for it.
+
+The tests are `TestWhatCodeLeavesRunning` and `tests/engine/live/test_live_background.py`.

@@ -87,10 +87,11 @@ class Turnout:
             or self.lost > _MOST_LOST * (self.due + self.stalled)
         ):
             return False
+        if run.slow_code or overrunning(run):
+            return False
         if run.waited:
             unknown = self.thinned and run.paces  # it has lagged, perhaps in those rounds
-            slow = run.slow_code or overrunning(run) or unknown
-            return self.latest_ms <= MOST_BEHIND_ROUNDS * round_ms and not slow
+            return self.latest_ms <= MOST_BEHIND_ROUNDS * round_ms and not unknown
         return run.slowdown <= 1
 
     def lateness(self) -> Lateness:
@@ -199,7 +200,8 @@ class Attendance:
         turnout.count(zip(used.tolist(), counts[used].tolist(), strict=True))
 
     def close(self) -> None:
-        overruns = self._setting.case.run.overruns
+        run = self._setting.case.run
+        overruns = run.overruns if run.waited else {}  # in strict time, the rows tell what was late
         self.turnout.overrun += sum(overruns.get(name, 0) for name in self._setting.graph.names)
 
     def problems(self) -> list[str]:

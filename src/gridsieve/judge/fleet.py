@@ -170,7 +170,7 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
     notes += cells.notes(times)
     if run.slow_code:
         first, others = run.slow_code[0], [one.node for one in run.slow_code[1:]]
-        also = f" Time also waited for the code of {_some(others)}." if others else ""
+        also = f" The code of {_some(others)} was slow too." if others else ""
         notes.append(f"In round {first.round}, {first.words()}.{also}")
     if often := overrunning(run):
         also = f" The code of {_some(often[1:])} was too slow as well." if often[1:] else ""

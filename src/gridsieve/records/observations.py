@@ -104,11 +104,11 @@ class FullSocket(Lasting, frozen=True):
     node: str
 
 
-# A plant process sees these.
+# A plant process sees these. In strict time, a fork server sees the first two.
 
 
 class Overrun(OfNode, frozen=True):
-    """Time has waited for a controller whose own time was longer than the round."""
+    """A controller's own time was longer than the round."""
 
     excess_ms: float = 0.0
 
@@ -118,10 +118,10 @@ class Finished(OfNode, frozen=True):
 
 
 class SlowCode(OfNode, frozen=True):
-    """Time has waited for a controller's own code: for over 10 rounds at once, or for too long."""
+    """A controller's own code took over 10 rounds at once, or has used up time's patience."""
 
     own_ms: float  # in this round; or on average in those that it overran, if no longer awaited
-    awaited: bool  # whether time still waits for it
+    awaited: bool  # False once time that waits has given up on it
 
     def words(self) -> str:
         took = f"{self.node} took {self.own_ms:.0f} ms of its own for a round"

@@ -1,10 +1,10 @@
 """How controllers and plants share the cores, and what an overload costs them."""
 
+import ast
 import os
 import socket
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,9 +22,9 @@ from gridsieve.engine.live.processes.affinity import (
     FULL_ROUNDS,
     MOST_YIELDS,
     ROUNDS_PER_YIELD,
+    STORE_PRIORITY,
     Affinity,
     Overload,
-    put_first,
     stand_aside,
     step_in,
 )
@@ -42,6 +42,26 @@ TWO_THREADS = """
 import sys, threading
 threading.Thread(target=sys.stdin.read).start()
 print(flush=True)
+"""
+STORES_THREAD = """
+import os, resource, sys
+from gridsieve._native.disk import DiskThread
+from gridsieve.engine.live.processes.affinity import STORE_PRIORITY, put_first
+allowed, strict = map(int, sys.argv[1:])
+usual = os.nice(max(0, -os.nice(0)))
+if not allowed:
+    resource.setrlimit(resource.RLIMIT_NICE, (0, 0))
+    os.seteuid(os.geteuid() or 65534)
+thread = DiskThread()
+at = thread.native_id()
+put_first(at, min(os.sched_getaffinity(0)), bool(strict))
+steps = usual - os.getpriority(os.PRIO_PROCESS, at)
+assert os.nice(0) == usual
+try:
+    may_raise = os.nice(-STORE_PRIORITY) < usual
+except PermissionError:
+    may_raise = False
+print((may_raise, steps, os.sched_getaffinity(at), os.sched_getscheduler(at)))
 """
 # In the run's own session, so that the kernel gives neither a share of its own.
 HOG = "while kill -0 $PPID; do [ -e busy ] || sleep 0.05; done"
@@ -105,19 +125,12 @@ def test_a_host_is_overloaded_at_its_start_and_while_every_core_is_behind():
 
 @pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize("allowed", [False, True])
-def test_where_a_stores_thread_runs(home, away, allowed, strict, monkeypatch):
-    def set_priority(*_):
-        if not allowed:
-            raise PermissionError
-
-    def play():
-        put_first(threading.get_native_id(), min(home[0]), strict)
-        return os.sched_getaffinity(0), os.sched_getscheduler(0)
-
-    monkeypatch.setattr(os, "setpriority", set_priority)
-    with ThreadPoolExecutor(1) as thread:
-        seen = thread.submit(play).result()
-    assert seen == (home if allowed else (home[0], os.SCHED_OTHER) if strict else away)
+def test_where_and_how_soon_a_stores_thread_runs(home, away, allowed, strict):
+    arguments = [sys.executable, "-c", STORES_THREAD, str(int(allowed)), str(int(strict))]
+    may_raise, steps, *place = ast.literal_eval(subprocess.check_output(arguments, text=True))
+    assert allowed or not may_raise
+    assert steps == (STORE_PRIORITY if may_raise else 0)
+    assert tuple(place) == (home if may_raise else (home[0], os.SCHED_OTHER) if strict else away)
 
 
 @pytest.mark.parametrize(("pinned", "strict"), [(True, True), (True, False), (False, True)])

@@ -303,23 +303,6 @@ def test_code_that_is_slow_once_is_waited_for_and_named(start, write, tmp_path, 
 
 
 @pytest.mark.serial
-@pytest.mark.parametrize(
-    "code",
-    [
-        "__import__('threading').Thread(target=burn, args=[0.6]).start()",
-        "os.fork() or os._exit(burn(0.6) or 0)",
-    ],
-    ids=["thread", "child"],
-)
-def test_code_that_is_slow_only_in_the_background_is_named_too(start, write, tmp_path, code):
-    write(scenario(100))
-    run = start("out", *policy(tmp_path, f"if me == '{A}' and round == 40: {code}"))
-    run.ends(0)
-    assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]
-    assert is_whole(run, 100) and not run.summary["real_time"]
-
-
-@pytest.mark.serial
 @pytest.mark.parametrize("how", ["time.sleep", "burn"])
 def test_code_that_overruns_one_round_in_eight_is_named_and_not_real_time(
     start, write, tmp_path, how

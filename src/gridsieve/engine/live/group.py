@@ -11,12 +11,12 @@ from gridsieve import plugins
 from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.orders import Move, Order
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes import clock, forkserver, status
+from gridsieve.engine.live.processes import ancestor, clock, status
 from gridsieve.engine.live.processes.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
-from gridsieve.engine.live.processes.forkserver import Child, Holds, Plan
 from gridsieve.engine.live.processes.keytables import KeyTables
+from gridsieve.engine.live.processes.plan import Child, Holds, Plan
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.engine.live.processes.status import DONE, STAGE, WRITTEN, StatusPages
 from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, Shared
@@ -83,10 +83,13 @@ class ProcessGroup:
                 offset = told.tell()
                 extent = told.write(pickle.dumps(config)), offset
                 program = programs.of_node(part.scenario, name)
-                children.append(Child(name, own.fileno(), extent, config.phase, program))
+                customized = program is not None
                 if isinstance(config, ControllerConfig):
+                    customized |= ":" in config.kit.scenario.control.policy
                     events = [one for one in config.kit.events() if one.kind.target == "process"]
                     holds.append(Holds(config.island, config.kit.place, events))
+                child = Child(name, own.fileno(), extent, config.phase, program, customized)
+                children.append(child)
             self._names = [child.name for child in children]
             timeouts = [child.program.timeout_s for child in children if child.program]
             self._ending_s = ENDING_S + max(timeouts, default=0.0)
@@ -180,9 +183,9 @@ class ProcessGroup:
 def _start_server(plan: Plan, planned: int, forked: bool) -> Fork | subprocess.Popen[bytes]:
     """A small, fresh interpreter, unless a class of the caller's needs all that the caller has."""
     if forked:
-        return Fork(partial(forkserver.main_in_fork, os.getpid(), planned))
+        return Fork(partial(ancestor.main_in_fork, os.getpid(), planned))
     return subprocess.Popen(
-        [*python(forkserver.__name__), str(os.getpid()), str(planned)],
+        [*python(ancestor.__name__), str(os.getpid()), str(planned)],
         stdin=subprocess.DEVNULL,
         stdout=2,  # what a plug-in prints must not spoil --json
         pass_fds=[planned, *plan.descriptors()],

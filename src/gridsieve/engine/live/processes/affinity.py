@@ -67,14 +67,10 @@ class Affinity:
                 self._move(True)
 
     def _move(self, home: bool) -> None:
-        if self._core is None:
-            return
-        with suppress(OSError):  # the cores have been taken from the run
-            pinned = home and self._core != ANYWHERE
-            os.sched_setaffinity(0, {self._core} if pinned else self._anywhere)
-            if self._usual:
-                policy = os.SCHED_BATCH if home else os.SCHED_OTHER
-                os.sched_setscheduler(0, policy, os.sched_param(0))
+        if self._core is not None:
+            cores = {self._core} if home and self._core != ANYWHERE else self._anywhere
+            policy = os.SCHED_BATCH if home else os.SCHED_OTHER
+            _place(0, cores, policy if self._usual else None)
 
 
 def put_first(thread: int, core: int | None, strict: bool) -> None:
@@ -85,18 +81,11 @@ def put_first(thread: int, core: int | None, strict: bool) -> None:
     """
     if os.sched_getscheduler(thread) != os.SCHED_OTHER:
         return
-    home = None if core == ANYWHERE else core
-    try:
-        os.setpriority(os.PRIO_PROCESS, thread, os.nice(0) - STORE_PRIORITY)
-        raised = True
-    except OSError:
+    raised = _raise_priority(thread, STORE_PRIORITY)
+    if not raised:
         set_slice(thread, STORE_SLICE_NS)
-        raised = False
-    if home is not None and (raised or strict):
-        with suppress(OSError):
-            os.sched_setaffinity(thread, {home})
-            if raised:
-                os.sched_setscheduler(thread, os.SCHED_BATCH, os.sched_param(0))
+    if core is not None and core != ANYWHERE and (raised or strict):
+        _place(thread, {core}, os.SCHED_BATCH if raised else None)
 
 
 def stand_aside(pid: int) -> bool:
@@ -105,14 +94,10 @@ def stand_aside(pid: int) -> bool:
     Freeing its memory takes as long as 30 of its rounds. But there may be no such time, and its
     restart waits for its end. So this is done only where ``step_in`` is allowed to undo it.
     """
-    if os.sched_getscheduler(pid) != os.SCHED_BATCH:  # it is not on a crowded core
-        return False
-    try:
-        os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, pid) - 1)
-    except OSError:
-        return False
-    _set_policy(pid, os.SCHED_IDLE)
-    return True
+    is_crowded = os.sched_getscheduler(pid) == os.SCHED_BATCH
+    if aside := is_crowded and _raise_priority(pid, 1):
+        _set_policy(pid, os.SCHED_IDLE)
+    return aside
 
 
 def step_in(pid: int) -> None:
@@ -122,9 +107,23 @@ def step_in(pid: int) -> None:
 def _set_policy(pid: int, policy: int) -> None:
     """Of every thread, on any core."""
     for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-        with suppress(OSError):  # it has ended
-            os.sched_setaffinity(thread, os.sched_getaffinity(0))
+        _place(thread, os.sched_getaffinity(0), policy)
+
+
+def _place(thread: int, cores: set[int], policy: int | None) -> None:
+    with suppress(OSError):  # it has ended, or the cores have been taken from the run
+        os.sched_setaffinity(thread, cores)
+        if policy is not None:
             os.sched_setscheduler(thread, policy, os.sched_param(0))
+
+
+def _raise_priority(thread: int, steps: int) -> bool:
+    """False where that is not allowed."""
+    try:
+        os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) - steps)
+    except OSError:
+        return False
+    return True
 
 
 @final

@@ -1,5 +1,6 @@
 """What the kernel says of a child or a socket, and a child's first steps."""
 
+import ctypes
 import os
 import resource
 import socket
@@ -10,6 +11,9 @@ from contextlib import suppress
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
 _SO_MEMINFO, _DROPS = 55, struct.Struct("32xI")  # the ninth of its counts
+_PR_SET_CHILD_SUBREAPER = 36
+_RLIMIT_LOCKS = 10  # a limit that is inherited, and that Linux no longer enforces
+_ADOPTERS: list[int] = []  # of this process's ancestors
 
 
 def cpu_seconds(pid: int) -> float:
@@ -32,19 +36,47 @@ def state(pid: int) -> str:
     return _stat(f"/proc/{pid}")[0].decode()
 
 
+def adopt_orphans() -> None:
+    """Become the parent of any later descendant whose own parent exits."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    _ADOPTERS.append(os.getpid())
+
+
+def found_family() -> None:
+    """Mark all later descendants with this process's id, by which ``family`` knows its orphans.
+
+    If it adopted them itself, it could not reap them without taking a user's children too.
+    """
+    with suppress(OSError, ValueError):
+        resource.setrlimit(_RLIMIT_LOCKS, (os.getpid(), resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
 def family(pid: int) -> dict[int, bool]:
-    """A process and those below it, and whether any thread of each has a core or waits for one."""
+    """A process and its descendants, and whether any thread of each has a core or waits for one."""
+    return _tree(pid, {one for at in _ADOPTERS for one in children(at, at) if _founder(one) == pid})
+
+
+def _tree(pid: int, below: set[int]) -> dict[int, bool]:
     found = {pid: False}
     for thread in list(os.scandir(f"/proc/{pid}/task")):
-        found[pid] |= _stat(thread.path)[0] == b"R"
-        for child in children(pid, int(thread.name)):
-            found |= family(child)
+        with suppress(OSError):  # it has just ended
+            found[pid] |= _stat(thread.path)[0] == b"R"
+        below |= children(pid, int(thread.name))
+    for child in below:
+        with suppress(OSError):
+            found |= _tree(child, set())
     return found
 
 
 def threads(pid: int) -> set[int]:
     """Of a process and of those below it."""
     return {int(name) for one in family(pid) for name in os.listdir(f"/proc/{one}/task")}
+
+
+def _founder(pid: int) -> int:
+    with suppress(OSError):
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0]
+    return 0
 
 
 def children(pid: int, thread: int) -> set[int]:

@@ -6,13 +6,14 @@ while a thread or a process that it started still wants a core.
 
 import time
 from collections import deque
+from contextlib import suppress
 
 from gridsieve.engine.live.processes import kernel
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 BUDGET_S = 1.0  # by which a controller's own time may exceed its rounds' length,
 BUDGET_ROUNDS = 1000  # within so many rounds
-_QUIET = 0.25  # of a round: code that has used less CPU time is not worth a look at its threads
+QUIET = 0.25  # of a round: code that has used less CPU time is not worth a look at its threads
 
 
 class OwnTime:
@@ -62,7 +63,7 @@ class Background:
     def goes_on(self, period: float) -> bool:
         """Call this once in each round, when the controller has ended that."""
         self.seconds, self._unsearched = 0.0, self._unsearched - 1
-        is_quiet = self._count(list(self._cpu_s)) and self.seconds < _QUIET * period
+        is_quiet = self._count(list(self._cpu_s)) and self.seconds < QUIET * period
         is_known = self._cpu_s.keys() >= kernel.children(self.pid, self.pid)
         return not (is_quiet and is_known and self._unsearched > 0) and self.look()
 
@@ -71,21 +72,22 @@ class Background:
         self._unsearched = 0
         try:
             family = kernel.family(self.pid)
-        except OSError:  # one has just ended
+        except OSError:  # the controller has just ended
             return False
         if family.keys() == self._cpu_s.keys():
             self._unsearched = TIMELY_ROUNDS // 2  # so none can work for that long unseen
-        return self._count(list(family)) and any(family.values())
+        self._count(list(family))
+        return any(family.values())
 
     def _count(self, family: list[int]) -> bool:
         """False if one has ended. What they spent before the first count was their start-up."""
-        try:
-            before, self._cpu_s = self._cpu_s, {pid: kernel.cpu_seconds(pid) for pid in family}
-        except OSError:
-            return False
+        before, self._cpu_s = self._cpu_s, {}
+        for pid in family:
+            with suppress(OSError):
+                self._cpu_s[pid] = kernel.cpu_seconds(pid)
         if before:
             self.seconds += sum(now - before.get(pid, 0.0) for pid, now in self._cpu_s.items())
-        return True
+        return len(self._cpu_s) == len(family)
 
 
 class Budget:

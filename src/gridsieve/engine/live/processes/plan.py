@@ -1,0 +1,41 @@
+"""What the launcher hands to a host's fork servers."""
+
+from typing import NamedTuple
+
+from gridsieve.engine.live.processes.keytables import KeyTables
+from gridsieve.engine.live.processes.worker import Shared
+from gridsieve.scenario.model import Event, Program, Scenario
+
+
+class Child(NamedTuple):
+    name: str
+    socket: int
+    config: tuple[int, int]  # size and offset in the file of configs
+    phase: float
+    program: Program | None
+    customized: bool  # a user's policy or program steers it
+
+
+class Holds(NamedTuple):
+    """A controller's crashes and pauses."""
+
+    island: int
+    place: int
+    events: list[Event]
+
+
+class Plan(NamedTuple):
+    scenarios: list[Scenario]  # one for each policy, without islands or events
+    import_path: list[str]
+    children: list[Child]  # by worker number
+    holds: list[Holds]  # of the first so many, which are the controllers
+    seed: int
+    servers: int
+    shared: Shared
+    end_gate: int
+    configs: int
+    key_tables: KeyTables
+
+    def descriptors(self) -> list[int]:
+        own = [self.end_gate, self.configs, self.key_tables.descriptor]
+        return [*own, *self.shared.descriptors(), *(child.socket for child in self.children)]

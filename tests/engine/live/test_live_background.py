@@ -1,0 +1,90 @@
+"""Work that a user's code leaves running counts as its own, in either kind of time."""
+
+import math
+import os
+
+import pytest
+from live_rigs import scenario
+from test_live_waiting import A, is_whole, policy
+
+from gridsieve.engine.live.processes import kernel, status
+from gridsieve.engine.live.processes.backgrounds import BackgroundWatch
+from gridsieve.records.observations import ByKind, Overrun, SlowCode
+from gridsieve.system.processes import memory_file
+
+ONCE = "os.getenv('BEGUN') or os.environ.update(BEGUN='1') or {}"  # it may skip any one round
+WAYS = {
+    "thread": "__import__('threading').Thread(target=burn, args=[0.6]).start()",
+    "child": "os.fork() or os._exit(burn(0.6) or 0)",
+    "daemon": "os.waitpid(os.fork() or os._exit(os.setsid() or os.fork() or burn(0.6) or 0), 0)",
+}
+
+
+def watched(monkeypatch, bursts, speed=1.0, worker=10, state="S"):
+    """What is told in 60 strict rounds of 1 s, if a process wants a core in these spans."""
+    descriptor = memory_file("page", status.PAGE)
+    pages, told, now = status.StatusPages(descriptor, 0, 1), [], 0.0
+    os.close(descriptor)
+    pages.set(0, status.PID, 9.0)
+
+    def cpu_seconds(pid):
+        return speed * (pid == worker) * sum(max(0, min(now, end) - at) for at, end in bursts)
+
+    def family(_):
+        return {9: False, 10: False} | {worker: any(at <= now < end for at, end in bursts)}
+
+    monkeypatch.setattr(kernel, "family", family)
+    monkeypatch.setattr(kernel, "cpu_seconds", cpu_seconds)
+    monkeypatch.setattr(kernel, "children", lambda *_: {10})
+    monkeypatch.setattr(kernel, "state", lambda _: state)
+    watch = BackgroundWatch(pages, {0: (A, 0.0)}, 1.0, told.append)
+    while (now := watch.due()) < 60:
+        watch.look(now)
+    watch.finish()
+    return ByKind(told)
+
+
+@pytest.mark.parametrize("worker", [9, 10], ids=["thread", "child"])
+class TestInStrictTime:
+    @pytest.mark.parametrize("end", [32, math.inf])
+    def test_work_of_over_ten_rounds_is_named(self, monkeypatch, worker, end):
+        (slow,) = watched(monkeypatch, [(20, end)], worker=worker)[SlowCode]
+        assert (slow.node, slow.own_ms) == (A, pytest.approx(1000 * (min(end, 60) - 20), abs=200))
+
+    def test_work_that_needs_more_than_its_round_is_an_overrun(self, monkeypatch, worker):
+        told = watched(monkeypatch, [(at, at + 1.25) for at in range(8, 56, 8)], worker=worker)
+        assert len(told[Overrun]) == 6 and not told[SlowCode]
+
+    @pytest.mark.parametrize("phase", [0.0, 0.3, 0.85])
+    def test_work_that_fits_each_round_is_none(self, monkeypatch, worker, phase):
+        bursts = [(at + phase, at + phase + 0.8) for at in range(60)]
+        told = watched(monkeypatch, bursts, worker=worker)
+        assert len(told[Overrun]) <= (phase > 0.75) and not told[SlowCode]  # a first rest may hide
+
+    def test_nor_is_work_that_only_lacks_a_core(self, monkeypatch, worker):
+        assert not watched(monkeypatch, [(10, 50)], 0.02, worker)[Overrun]
+
+
+def test_rounds_that_follow_each_other_on_a_full_core_are_no_background(monkeypatch):
+    told = watched(monkeypatch, [(10, 50)], 0.5, worker=9, state="R")
+    assert not told[Overrun] and not told[SlowCode]
+
+
+@pytest.mark.serial
+@pytest.mark.parametrize("way", WAYS)
+def test_time_waits_for_it_and_names_it(start, write, tmp_path, way):
+    write(scenario(100))
+    run = start("out", *policy(tmp_path, f"if me == '{A}' and round == 40: {WAYS[way]}"))
+    run.ends(0)
+    assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]
+    assert is_whole(run, 100) and not run.summary["real_time"]
+
+
+@pytest.mark.serial
+def test_strict_time_names_it_too(start, write, tmp_path):
+    write(scenario(200))
+    code = policy(tmp_path, f"if me == '{A}' and round >= 20: {ONCE.format(WAYS['daemon'])}")
+    run = start("out", "--slowdown", 1, *code)
+    run.ends(0)
+    assert [slow["node"] for slow in run.manifest["slow_code"]] == [A]
+    assert not run.summary["real_time"] and f"{A} took" in run.text
