@@ -17,7 +17,7 @@ from gridsieve.control.policy import Policy
 from gridsieve.control.sensing.sensors import droop_room
 from gridsieve.control.site import Grid, Site
 from gridsieve.control.trust.gate import Gate, admits, contains, issued_in
-from gridsieve.control.trust.sayings import Sayings
+from gridsieve.control.trust.replays import ReplayScreen
 from gridsieve.control.wire.frame import LARGEST_BODY
 from gridsieve.control.wire.keys import Keyring
 from gridsieve.control.wire.packet import Packet, encode_packet
@@ -107,12 +107,12 @@ class Screen:
         self._incarnation: i64 = -1
         voltage_slack, share_slack = policy.gate_slack()
         self._gate = Gate(keyring, voltage_slack, share_slack)
-        self._sayings = Sayings(site, self._gate)
+        self._replays = ReplayScreen(site, self._gate)
 
     def issue(self, message: Message) -> None:
         """Put this node's gate into its message. While it joins, it takes no estimates."""
         self._incarnation = message.incarnation
-        self._sayings.say(message)
+        self._replays.say(message)
         if message.flags & JOINING:
             message.gate = message.gate_stamp = 0
             return
@@ -121,7 +121,7 @@ class Screen:
 
     def forget(self, slot: i64) -> None:
         """The link has a new key."""
-        self._sayings.forget(slot)
+        self._replays.forget(slot)
 
     def check(self, slot: i64, packet: Packet) -> str:
         """The reason to isolate its sender, or nothing."""
@@ -138,7 +138,7 @@ class Screen:
             return WRONG_ROUND
         # Its quote may be of an earlier life, or one that a plug-in has edited.
         checkable = packet.echo == self._incarnation and self._policy.quotes_truly
-        if checkable and self._sayings.hear(slot, message):
+        if checkable and self._replays.hear(slot, message):
             return REPLAYED
         gate = self._gate
         if offers(packet) and not contains(gate.bounds, message.est_voltage, message.est_share):

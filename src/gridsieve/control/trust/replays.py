@@ -92,7 +92,7 @@ class Speaker:
 
 
 @final
-class Sayings:
+class ReplayScreen:
     """A sum of estimates stands for them."""
 
     def __init__(self, site: Site, gate: Gate) -> None:
