@@ -1,0 +1,8 @@
+# Two spikes and a loss make a node hold
+
+**Open.** A node's only link is 45 ms slow and loses 20%. A spike of 50 ms then makes its datagrams 11 rounds old, which is one too many to be timely.
+
+One spike of 8 rounds is within the node's grace. In the kept case two such spikes lie one round apart, and that round's datagram is lost. So nothing timely comes for 18 rounds, and the node holds, as `hold` asks of it.
+The judge counts a spike as a fault only by its own length, so it takes the link for connected, and finds `agreement` broken. No change was tried.
+
+The expected failure is `test_a_node_rides_out_the_spikes_on_its_only_link`.
