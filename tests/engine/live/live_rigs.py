@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from gridsieve.errors import InputError
 SECRET = "a secret for the tests alone"
 NAMES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 ENDLESS = 50_000
+LAST_SAMPLE_SERVES = 12  # rounds, at most, until a controller counts as without its plant
 
 
 def scenario(rounds: int, *events: dict, islands: int = 1, controllers: int = 4) -> str:
@@ -116,11 +118,35 @@ class Command:
         assert self.process.wait(120) in statuses, self.text
 
     def ends_soundly(self) -> None:
-        """With 0, unless a host was lost so early that an island is untested."""
+        """With 3 if a host was lost so early that an island is untested, and else with 0.
+
+        When it was lost is up to the scheduler, so that is read from the plant's rows.
+        """
         self.ends(0, 3)
+        last: dict[str, int] = {}
+        for row in self.rows("plant"):
+            island = row["node"].partition("/")[0]
+            last[island] = max(last.get(island, 0), row["round"])
+        due = {
+            3 * any(self._is_untested(island, round + late) for island, round in last.items())
+            for late in (0, LAST_SAMPLE_SERVES)
+        }
+        assert self.process.returncode in due, self.text
         reasons = self.summary["inconclusive"]
         assert bool(reasons) == bool(self.process.returncode), self.text
         assert all("was away for good" in one or "the outage of" in one for one in reasons), reasons
+
+    def _is_untested(self, island: str, lost: int) -> bool:
+        """By "A host that stays away" in docs/verify.md, if all events are lasting hijacks."""
+        rounds = self.manifest["rounds_run"]
+        isolated = {subject for _, subject in self.isolations()}
+        return rounds - lost > max(lost, 200) or any(
+            node.startswith(f"{island}/")
+            and event["at"] < rounds
+            and lost < min(event["at"] + (1 if node in isolated else 50), rounds)
+            for event in tomllib.loads((self.out / "scenario.toml").read_text())["event"]
+            for node in event["nodes"]
+        )
 
     def family(self) -> list[psutil.Process]:
         return psutil.Process(self.process.pid).children(recursive=True)

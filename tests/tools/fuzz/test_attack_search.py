@@ -23,9 +23,13 @@ def island(controllers=6, rounds=460, **keys):
     )
 
 
-@pytest.mark.parametrize("policy", ["trim", "threshold"])
-def test_it_breaks_a_baseline_and_the_written_file_breaks_it_again(shell, policy):
-    words = ["attack", "small.toml", "--rounds", 460, "--trials", 24, "--policy", policy]
+@pytest.mark.parametrize(
+    ("policy", "target"),
+    [("threshold", "small.toml"), ("trim", "walk --liars 3"), ("trim", "small.toml")],
+)
+def test_it_breaks_a_baseline_and_the_written_file_breaks_it_again(shell, policy, target):
+    """The first two searches succeed on nearly any seed, and the last on about one in three."""
+    words = ["attack", *target.split(), "--rounds", 460, "--trials", 24, "--policy", policy]
     found = json.loads(shell(*words, "--workers", 2, "--out", "found", "--json", expect=1).stdout)
     assert found == json.loads((shell.folder / "found/attack.json").read_text())
     assert found["without_liars"] == []
