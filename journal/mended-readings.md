@@ -45,15 +45,17 @@ A reading now counts only if it is from before the island came inside.
 
 The hops were counted through healthy nodes alone. But a liar in the row can replay what a healthy node would have sent. It cuts a row of eight into two short pieces, and neither end can tell.
 The judge then asked one end to leave after 45 rounds, and called the other `broken` after 67. For 88 rounds, both get just the inputs of worlds in which they must stay.
-So the hops through compromised nodes now count too. That is wider than the proof for a liar that has given itself away.
+So the hops through compromised nodes now count too.
+
+That was wider than the proof for a liar that has given itself away. A hop no longer counts if its healthy end has left the other out when the island comes inside. The judge reads that from the recorded marks, which can only shorten the time.
 
 ## A short piece that is cut off
 
-This is open, and `test_the_controller_has_left_them_by_then` is its xfail. A chain of four loses its only link to the majority as that is mended. It is due back in range after 45 rounds.
+A chain of four loses its only link to the majority as that is mended. It is due back in range after 45 rounds.
 All four begin to move after 108, when the majority's readings have run out, and are back after 155. The verdict is true.
+I tried chains of one, two and four with four sizes of repair. All twelve broke `range` with the cut, and none without.
 
-I looked for worlds that force the wait, and found none. No liar can make this chain seem longer, since its nodes know the links. Losses that its nodes cannot rule out add at most 13 rounds a hop, which is not enough.
-I found no small rule either. These were weighed on paper, and not built:
+These rules were weighed on paper, and not built:
 
 | rule | why not |
 |---|---|
@@ -61,4 +63,20 @@ I found no small rule either. These were weighed on paper, and not built:
 | Each node leaves once it has heard of the cut. | Neighbors hear up to 11 rounds apart, and the way is 0.13 long. A liar that falls silent looks like the cut, and `agreement` is then due. |
 | The last node signs the round of the cut, and all jump a fixed time after it. | A liar in that place releases its word just in time for its neighbor alone. Each hop would need its own deadline and signature, as in Dolev and Strong's broadcast. |
 
-The last might work, but it is a new protocol, for an island that has been outside the assumptions.
+Two searches found no worlds that force the wait, and I took the last rule for one that would work. Both counted a hop's delays and losses apart: at most 11 rounds for a spike, and 13 for losses.
+But a live node may skip 10 rounds at a time with no fault, and a controller does not know its engine. The two multiply. If the node beyond the link runs one round in 11, each lost message costs 11 rounds.
+
+`tests/judge/test_cut_worlds.py` runs that. The link loses 20% in both worlds, and in the second all are healthy and the island is quiet. The chain must then stay with the majority, which may not come to meet it.
+
+| messages lost in a row | the chain's far end has the same inputs for |
+|---|---|
+| 2 | 46 rounds, which is past the deadline |
+| 12, the most that the judge's terms allow for | 156 rounds |
+
+So no rule keeps both promises there. The second world is far-fetched, and on a link that loses nothing it forces only 21 rounds a hop.
+I therefore did not widen the exception. The estimate is out of range, and the verdict goes on saying so. `test_the_controller_has_left_them_by_then` stays an expected failure.
+
+## A lone node
+
+That argument fails for a piece of one, which owes nobody agreement. It followed the old readings just as long, for no reason. Now a node that trusts no neighbor keeps its report among its own recent samples. What it sends and steers by is unchanged.
+The judge gave it 12 rounds. One gap and one spike, with no loss, keep it in the dark for longer than the 20 of `hold`, so it now has those 20.

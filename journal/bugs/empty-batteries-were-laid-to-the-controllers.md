@@ -12,6 +12,6 @@ Each free converter is then at a limit of its own, so its bus had the cause `hel
 | Every bus is `held` if each free converter is at a limit. | Not built. That is so in any collapse, also in one that the controllers have made. |
 | **The same, if the flow with the others on their droop lines shows an overload** | 2 of the 15 are left, and are [the controller's](a-swell-outlasts-its-overload.md). [The collapse that the limits would just allow to end](a-collapse-lasts-at-the-converters-limits.md) still has no cause. |
 
-No promise's verdict changes. With full batteries `agreement` is still `broken` for the mean voltage, in 4 trials. That is true, although no controller could keep it.
+No promise's verdict changes. With full batteries `agreement` is still `broken` for the mean voltage, in 4 trials. That is true, although no controller could keep it. The expected failure is `test_a_driven_source_charges_all_batteries`.
 
 The test is `test_and_every_bus_if_a_driven_converter_leaves_all_others_at_such_a_limit`.

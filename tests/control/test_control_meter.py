@@ -2,6 +2,7 @@
 
 import pytest
 from control_rig import setting
+from test_control_rest import all_is_well, chain, event, written
 
 from gridsieve import commission
 from gridsieve.control.sample import Sample
@@ -101,3 +102,25 @@ def test_no_voltmeter_is_called_dead_while_exact_ammeters_see_a_dark_island_disc
     case = add_hardware(generate_wide(99300087))
     case.rounds, case.events = 740, fitting(case.events, 740)
     assert attempt(case).false_alarms == 0
+
+
+def reinstated_with_a_bias(at, *events):
+    """No link joins the meter to its far ends, so it knows only the voltages that they sign."""
+    bias = event(100, "sensor", "m", sensor="voltage", fault="bias", size=0.05)
+    events = (*events, bias, event(at, "reinstate", "m"))
+    lines, links = chain("apbca", 0.03), ["ab", "bc", "ca", "cm"]
+    island = {"links": links, "plain": [("p", 10)], "meters": [{"name": "m", "bus": "p"}]}
+    return written(dict.fromkeys("abc", 20), lines, *events, rounds=at + 60, **island)
+
+
+@pytest.mark.parametrize("at", [200, 220, 240, 260])
+def test_a_reinstated_meter_need_not_wait_for_its_far_ends_heartbeats(at):
+    lie = event(50, "hijack", "m", attack="offset", share=0.01, until=60)
+    assert all_is_well(reinstated_with_a_bias(at, lie)).promises["caught"] == "held"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its doubts could have been its malware's"
+)
+def test_a_faulty_meter_that_was_never_hijacked_stays_faulty_through_a_reinstatement():
+    all_is_well(reinstated_with_a_bias(200))

@@ -660,3 +660,41 @@ def test_a_wide_gap_to_a_full_disk_closes_in_time_at_a_small_droop():
     loads = dict.fromkeys("abcde", 28)
     tables = written(loads, chain("abcdea", 0.01), *events, rounds=700, droop=0.01)
     assert attempt(gridsieve.build(tables)).failures == []
+
+
+SLOW_LOOP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a current takes seconds to follow its setpoint"
+)
+
+
+@pytest.mark.parametrize("hertz", [15, pytest.param(10, marks=SLOW_LOOP)])
+def test_slow_voltage_loops_at_a_small_droop(hertz):
+    tables = written(dict.fromkeys("abcd", 25) | {"a": 15}, chain("abcda", 0.03), droop=0.01)
+    comes_to_rest(tables | {"converters": {"dynamics": True, "voltage_loop_hz": hertz}})
+
+
+LATE_AND_LOST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="ten late messages leave room for only three losses"
+)
+
+
+@pytest.mark.parametrize("spike_ms", [40, pytest.param(50, marks=LATE_AND_LOST)])
+def test_a_spike_on_a_nodes_only_link_which_is_slow_and_lossy(spike_ms):
+    link = event(0, "link", "a", delay_ms=45, loss=0.2)
+    network = {"spike_rate": 0.01, "spike_ms": spike_ms, "spike_rounds": 10}
+    tables = written(dict.fromkeys("ab", 20), chain("ab", 0.03), link)
+    comes_to_rest(tables | {"seed": 3, "network": network})
+
+
+NO_SINK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no converter can take the surplus"
+)
+
+
+@pytest.mark.parametrize("capacity_kwh", [10, pytest.param(0.01, marks=NO_SINK)])
+def test_a_driven_source_charges_all_batteries(capacity_kwh):
+    drive = event(0, "hijack", "a", attack="drive", options={"setpoint": 1.06})
+    tables = written(dict.fromkeys("abcd", 5), chain("abcda", 0.03), drive, rounds=300)
+    for bus in tables["island"][0]["buses"][1:]:
+        bus |= {"capacity_kwh": capacity_kwh, "initial_soc": 0.95}
+    assert attempt(gridsieve.build(tables)).promises["agreement"] == "held"

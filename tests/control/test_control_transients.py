@@ -413,3 +413,16 @@ def test_a_converter_carries_no_more_of_a_transient_to_its_limit_than_its_own_st
     sensors.sense(Sample(0, 0.975, 0.52, 1.0, 1.0, [0.0]))
     sensors.sense(Sample(1, 0.975, 0.0, 1.0, 1.0, [0.0], True, True))
     assert sensors.asked_share == pytest.approx(0.5 + 0.1 / 100, abs=1e-5)
+
+
+UNDAMPED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the gains count on a droop that acts within a round"
+)
+
+
+@pytest.mark.parametrize("filter_s", [1e-5, pytest.param(0.016, marks=UNDAMPED)])
+def test_stiff_converters_that_filter_their_droop_come_to_rest(filter_s):
+    stiff = {"droop": 0.1, "farads": 0.02, "voltage_hz": 50, "zero": 2, "current_hz": 2000}
+    design = Design(**stiff, droop_filter_s=filter_s, ohms=0.2, line_s=0.003)
+    rig = on_lc_plant(design, lambda _: np.zeros(4))
+    assert max(abs(rig.plant.share).max() for _ in rig.each(150)) < 0.6

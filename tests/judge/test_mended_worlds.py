@@ -131,6 +131,24 @@ def test_a_liar_that_splits_the_row_can_pass_for_one_of_its_hops(tmp_path):
     assert ("agreement", "share estimates apart") in broken(hijacked.judge())
 
 
+def test_but_not_once_it_has_given_itself_away(tmp_path):
+    """The piece of i/0 is then two hops wide, where the island is eight."""
+    heavy, due = nodes(6, 13), TURN + 3 * 11 + 1
+    fault = event(0, "sensor", *heavy, until=TURN, sensor="current", fault="bias", size=1e-12)
+    lie = event(TURN - 10, "hijack", "i/3", attack="offset", share=0.001)
+    repairs = fault, event(TURN, "load", *heavy, scale=1.0)
+    run = sided(tmp_path / "run", 6, *repairs, lie, rounds=due + 1)
+    shares = run.read("plant").query(f"round == {TURN - 1}").sensed_share
+    outside = "range", "share estimate outside the range"
+    run.set("rounds", f"round >= {TURN}", est_share=shares.min())
+    run.set("rounds", rows("i/0", due - 1), est_share=shares.max())
+    assert outside not in broken(run.judge())
+    run.set("rounds", rows("i/0", due), est_share=shares.max())
+    assert outside in broken(run.judge())
+    run.drop("verdicts", f"subject == 'i/3' and round >= {TURN - 10}")
+    assert outside not in broken(run.judge())
+
+
 def test_so_those_readings_count_but_none_beyond_them(worlds, tmp_path):
     run = worlds.mended.copy(tmp_path / "run")
     assert "mended_readings" in excuses(run, "range")

@@ -419,9 +419,7 @@ def test_after_that_it_may_follow_them_until_the_news_can_have_crossed_its_piece
 
 
 @pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a node remembers safe ends for as long as a reading lives",
+    strict=True, raises=AssertionError, reason="no rule can, as test_cut_worlds.py shows"
 )
 def test_the_controller_has_left_them_by_then(misled):
     assert misled.judge().promises["range"] == "held"

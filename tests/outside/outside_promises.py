@@ -42,12 +42,14 @@ def news(isle: Island, back: int) -> np.ndarray:
     return np.minimum(rounds, 60)
 
 
-def crossing(isle: Island, round: int) -> np.ndarray:
+def crossing(isle: Island, back: int, round: int) -> np.ndarray:
     """By node: the rounds that news may take into its piece and across it, at 11 for a hop."""
     bonds = isle.connects[round] & np.outer(isle.healthy[round], isle.healthy[round])
+    wary = (isle.holds[back] >= SUSPECT) & isle.healthy[back][:, None]
+    seeming = bonds | isle.connects[round] & ~wary & ~wary.T
     widths = [
         [hops[np.ix_(piece, piece)].max() for piece in hops < np.inf]
-        for hops in map(shortest_path, (bonds, isle.connects[round]))
+        for hops in map(shortest_path, (bonds, seeming))
     ]
     return 11 * (np.max(widths, axis=0) + 1) + tries((isle.loss[round] * bonds).max())
 
@@ -56,9 +58,9 @@ def mended(isle: Island, sensed: list[np.ndarray]) -> Iterator[np.ndarray]:
     """By round and node: the ends of what was read outside the assumptions, while they count."""
     rounds = np.arange(isle.rounds)[:, None]
     for _, back in spans(~isle.assumed_for_range):
-        counts, longest = np.zeros_like(isle.healthy), 0
+        counts, longest = np.zeros_like(isle.healthy), 20  # in which a lone node holds
         for round in range(back, min(back + SETTLE, isle.rounds)):
-            longest = np.maximum(longest, crossing(isle, round))
+            longest = np.maximum(longest, crossing(isle, back, round))
             counts[round] = round < back + longest
         for values in sensed:
             read = window(np.where(isle.honest & (rounds < back), values, np.nan))

@@ -3,7 +3,9 @@
 import json
 import shutil
 import tomllib
+from itertools import count
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +15,7 @@ import gridsieve
 from examples.batteries import Batteries
 from gridsieve import InputError, SimulatorError
 from gridsieve import scenario as scenarios
+from gridsieve.engine.live.processes import snapshots
 from gridsieve.engine.live.supervision import Supervision
 from gridsieve.engine.virtual import supervisor
 from gridsieve.judge import chunks
@@ -284,3 +287,35 @@ def test_slow_loops_that_nobody_stated_raise_no_false_alarm(tmp_path):
 
 def test_a_plant_on_which_the_fleet_cannot_agree_is_no_excuse(tmp_path):
     assert judged(Deaf, tmp_path / "o")["agreement"] == "broken"
+
+
+CAPACITOR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a capacitor's current looks like an unstated load"
+)
+
+
+@pytest.mark.parametrize(
+    "plant", [{"dynamics": True}, pytest.param({"plant": Wrapped}, marks=CAPACITOR)]
+)
+def test_a_grid_that_keeps_ringing_breaks_agreement(tmp_path, plant):
+    buses = [{"name": name, "rating_kw": 50, "load_kw": 5} for name in "ab"]
+    buses.append({"name": "drive", "load_kw": 30, "capacitance_mf": 1})
+    lines = [{"from": "a", "to": "b", "ohm": 0.03}]
+    lines.append({"from": "b", "to": "drive", "ohm": 0.05, "inductance_uh": 500})
+    island = {"name": "isle", "buses": buses, "lines": lines, "links": [["a", "b"]]} | plant
+    scenario = scenarios.from_dict({"rounds": 300, "island": [island]})
+    run = gridsieve.run(scenario, tmp_path / "o", engine="virtual")
+    assert run.verdict.promises["agreement"] == "broken"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a snapshot may cost more than a step"
+)
+def test_a_live_runs_last_snapshot_is_of_its_last_round(monkeypatch):
+    monkeypatch.setattr(snapshots, "time", SimpleNamespace(monotonic=count(0, 0.01).__next__))
+    told = []
+    scenario = gridsieve.load("case-a", overrides={"island.plant": Batteries})
+    model = snapshots.SavedModel(scenario, 0, None, told.append)
+    for round in range(5):
+        model.step(round)
+    assert told[-1].round == 4

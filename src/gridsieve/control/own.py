@@ -48,6 +48,9 @@ class Own:
         """Outward, in the order of ``grid.feeders``."""
         return [current * self._site.amperes for current in self.sample.lines]
 
+    def trusts_nobody(self) -> bool:
+        return not any(neighbor.trusted for neighbor in self.neighbors)
+
     def record(self, name: str, value: object, neighbor: Neighbor | None = None) -> None:
         """Add a row to the run's table of scores, about a neighbor or else this node."""
         subject = self._site.index if neighbor is None else neighbor.index

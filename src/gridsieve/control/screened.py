@@ -44,7 +44,7 @@ class Screened(Policy):
         message.input_voltage, message.input_share = own.steady_voltage, own.steady_share
         self._estimator.fill(own.board, message)
         self._schedule.adjust(own, message)
-        self._bounds.fill(own.board, message)
+        self._bounds.fill(own.board, message, alone=own.trusts_nobody())
 
     def rule(self, message: Message) -> tuple[float, float]:
         aim = message.input_voltage

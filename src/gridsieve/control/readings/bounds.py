@@ -2,6 +2,7 @@
 
 Its own samples are safe. Any other value is safe only as far as a survey of the board
 proves it. Where that leaves no voltage that all can report, it may also lean toward nominal.
+Such proof rests on the assumptions, so a node that has nobody to agree with does without it.
 """
 
 from math import isnan, nan
@@ -20,6 +21,7 @@ from gridsieve.control.params import (
     REACH_SHARE,
     READING_LIFE_ROUNDS,
     REPORT_PER_ROUND,
+    SAFE_BLOCKS,
     UNEASED_SHARE,
     WINDOW_BLOCKS,
     clip,
@@ -68,6 +70,7 @@ class Bounds:
         self._period = site.grid.survey_rounds
         self._surveyed: i64 = NEVER  # the period in which it was last taken
         self._voltages, self._shares = Hull(), Hull()  # what has been safe of late
+        self._own_voltages, self._own_shares = Hull(SAFE_BLOCKS), Hull(SAFE_BLOCKS)  # its samples
         self._reinstated: i64 = -1
         self._listens_since: i64 = 0  # when it joined, or a node was last reinstated
         self._stood = Hull(FLOOD_BLOCKS)  # what the board's widened interval has left out of late
@@ -75,7 +78,7 @@ class Bounds:
         self._ease = 1.0
         self._share = nan  # the last share estimate, eased
 
-    def fill(self, board: Board, message: Message) -> None:
+    def fill(self, board: Board, message: Message, alone: bool) -> None:
         round = message.round
         if board.reinstated != self._reinstated:  # liars may have been too many until now
             self._reinstated, self._voltages, self._shares = board.reinstated, Hull(), Hull()
@@ -84,6 +87,8 @@ class Bounds:
         oldest = round - READING_LIFE_ROUNDS
         self._voltages.widen(round, oldest, message.voltage, message.voltage)
         self._shares.widen(round, oldest, message.share, message.share)
+        self._own_voltages.widen(round, round, message.voltage, message.voltage)
+        self._own_shares.widen(round, round, message.share, message.share)
         if round // self._period != self._surveyed:
             self._surveyed = round // self._period
             self._take_survey(board, message)
@@ -98,8 +103,10 @@ class Bounds:
         self._low_voltage += self._ease * (low - self._low_voltage)
         self._high_voltage += self._ease * (high - self._high_voltage)
         self._ease = EASE_PER_ROUND
-        message.low_voltage, message.high_voltage = self._voltages.low, self._voltages.high
-        message.low_share, message.high_share = self._shares.low, self._shares.high
+        voltages = self._own_voltages if alone else self._voltages
+        shares = self._own_shares if alone else self._shares
+        message.low_voltage, message.high_voltage = voltages.low, voltages.high
+        message.low_share, message.high_share = shares.low, shares.high
         self._share = _eased(self._share, message.last_share)
 
     def in_range(self, message: Message) -> tuple[float, float]:

@@ -68,7 +68,7 @@ class Doubts:
         self.named_by_others = [False] * size  # even without its doubt of itself
         self.disputed = [False] * size  # it has an opponent along a line, who is not named
         self.opponents: dict[int, set[int]] = {}  # those that doubt it, or that it doubts
-        self.summoned_at: i64 = NEVER  # a far end's dispute calls for a reading of this date
+        self.summoned_at: i64 = NEVER  # a far end needs a reading of this date
         self._site, self._grid, self._me = site, site.grid, site.index
         self._sensors, self._keyring, self._isolation = sensors, keyring, isolation
         self._lines_to: list[list[tuple[int, Feeder]]] = [[] for _ in range(size)]  # with places
@@ -169,6 +169,8 @@ class Doubts:
             self._witnesses.clear()
         if self._meter is not None and (node == self._me or self._lines_to[node]):
             self._meter = MeterCheck(self._site, self._sensors)
+        if node >= self._grid.converters and self._is_wired[node]:
+            self.summoned_at = self._sensors.round + 1  # a meter has only its far ends to go by
         self._witnesses.pop(node, None)
         self._unheard.clear()
         self._mine_until = self._signed_until = NEVER

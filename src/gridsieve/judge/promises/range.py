@@ -7,7 +7,17 @@ from gridsieve.judge.chunks import Chunk
 from gridsieve.judge.ledger import Exceptions, finite
 from gridsieve.judge.promises.check import Check
 from gridsieve.judge.setting import Setting
-from gridsieve.judge.terms import DEGRADED, HOPS, MENDING, NOTICE, OK, SIGMAS, TIMELY, Array
+from gridsieve.judge.terms import (
+    DEGRADED,
+    HOPS,
+    LEFT_OUT,
+    MENDING,
+    NOTICE,
+    OK,
+    SIGMAS,
+    TIMELY,
+    Array,
+)
 from gridsieve.judge.timeline import tries
 from gridsieve.judge.verdict import Excursion
 from gridsieve.records.rounding import STEP
@@ -82,19 +92,20 @@ def _travel(setting: Setting, stretch: int) -> Array:
     return result
 
 
-def _crossing(setting: Setting, stretch: int) -> Array:
+def _crossing(setting: Setting, stretch: int, wary: Array) -> Array:
     """By node: the rounds until it can be sure that its whole piece has some news.
 
     A delay spike that is no fault may hold the news up on each hop, and on the one into the piece.
-    A compromised node may pass for a healthy one, so the piece may seem to go on through it.
+    A compromised node may pass for a healthy one, so the piece may seem to go on through it, but
+    not over the ``wary`` edges. A node needs as long as for `hold` to know that it is alone.
     """
     timeline, graph = setting.timeline, setting.graph
     bonds, across = timeline.bonds[stretch], np.zeros(graph.size, int)
-    for usable in (bonds, timeline.connects[stretch]):
+    for usable in (bonds, bonds | timeline.connects[stretch] & ~wary & ~wary[graph.back]):
         (piece,) = graph.pieces(usable[None])
         across = across.clip((graph.eccentricity(usable) * (piece[:, None] == piece)).max(axis=1))
     resent = tries((timeline.loss[stretch] * bonds).max(initial=0))
-    result: Array = (across + 1) * (TIMELY + 1) + resent
+    result: Array = np.maximum((across + 1) * (TIMELY + 1) + resent, NOTICE)
     return result
 
 
@@ -207,7 +218,9 @@ class Range(Check):
         inside, rounds = _inside(self.setting)[chunk.stretch], chunk.rounds[:, None]
         for came in chunk.rounds[1:][inside[1:] & ~inside[:-1]]:
             since = self.timeline.during(came, min(came + WINDOW, chunk.stop - 1))
-            crossings = [_crossing(self.setting, at) for at in range(since.start, since.stop)]
+            row = came - chunk.first
+            wary = (chunk.held[row] & LEFT_OUT != 0) & chunk.healthy[row, self.graph.observer]
+            crossings = [_crossing(self.setting, at, wary) for at in range(since.start, since.stop)]
             longest = np.maximum.accumulate(crossings)
             lasts = rounds < came + longest.take(chunk.stretch - since.start, axis=0, mode="clip")
             counts = chunk.healthy & (rounds >= came)
