@@ -13,6 +13,7 @@ from gridsieve.scenario.attacks import ATTACKS
 from gridsieve.scenario.waveform import SHAPES
 from gridsieve.tools import attack
 from gridsieve.tools.attack import climb
+from gridsieve.tools.attack.campaign import FoundAttack
 from gridsieve.tools.attack.plans import AttackPlan, Space, Target
 from gridsieve.tools.fuzz.trial import Extremes, Failure, Trial, attempt
 
@@ -133,3 +134,11 @@ def test_a_node_that_is_down_for_good_is_never_chosen_to_lie():
     target = Target(island(16, event=[{"at": 5, "do": "crash", "nodes": down}]), None, None)
     assert target.gangs
     assert not {node for gang in target.gangs for node in gang} & set(down)
+
+
+def test_a_man_in_the_middle_that_was_found_can_be_put_on_its_scenario():
+    tap = {"at": 100, "do": "intercept", "links": [["isle/0", "isle/1"]], "share": 0.1}
+    (event,) = island(4, event=[tap]).events
+    harmless = {"failures": [], "caused": [], "harm": 0.0, "inside": True}
+    found = FoundAttack(hijack=event, extremes=Extremes(), peace=Extremes(), **harmless)
+    assert found.on(island(4)).events == [event]

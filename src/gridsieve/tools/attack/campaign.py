@@ -48,7 +48,7 @@ class FoundAttack(Struct, kw_only=True):
 
     def on(self, scenario: Scenario) -> Scenario:
         """The attacked island of the scenario that was searched, under this attack."""
-        (peace,) = peaceful(scenario, None, self.hijack.nodes[0])
+        (peace,) = peaceful(scenario, None, self.hijack.named[0])
         return attacked(peace, self.hijack, self.cycle)
 
 
