@@ -7,7 +7,7 @@ Host 0 was needed for any verdict, and its work for the verdict, the live page a
 Once a host has waited `--wait` in vain, it asks those before it. If none answers, it concludes with the judges that are still running. Otherwise it waits on, so a fast cell no longer exits before a slow one ends.
 Its parts are not marked as collected, so host 0 can still come back for them. That is also why it waits so long: a replacement for host 0 is promised that time.
 
-I first let half of the hosts do this. Two hosts that were cut apart then gave `broken` and `held` for one run. It now takes over half. A host 0 that is only cut off still gives a verdict of its own.
+I first let half of the hosts do this. Two hosts that were cut apart then gave `broken` and `held` for one run. It now takes over half. A host 0 that is only cut off still gives a verdict of its own, and [the two cannot contradict each other](bugs/two-verdicts-after-a-partition.md).
 
 ## What changed
 

@@ -24,6 +24,7 @@ class Verdicts:
     conclusion: Conclusion | None = None
     sealed: bool = False  # the folder was finished from that conclusion
     stood_in: Path | None = None  # the run folder, if this host has taken the place of host 0
+    rival: Callable[[], bool] = bool  # finds out whether another host may give a verdict too
 
     def on(self, folder: Path) -> Verdict | None:
         """The verdict that the hosts gave, if it is the one on the finished folder."""

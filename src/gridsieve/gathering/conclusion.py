@@ -77,6 +77,7 @@ def conclude(
     scenario: Scenario | None,
     running: Mapping[Path, Judge],
     parts: Sequence[Path] = (),
+    rival: Callable[[], bool] = bool,
 ) -> Conclusion:
     """``running`` has the judges by their hosts' folders. A lost host's folder may be here too."""
     places, mark = sources.locate(folder, parts)
@@ -98,6 +99,7 @@ def conclude(
         course = Course(
             scenario or shared.planned(files), found.history, sources.lost_restarts(found)
         )
+        course.contest(rival)
         assigned = _assign(course, held).items()
         closing = Closings(found, course)
         closings = {judge: closing.of(numbers) for judge, numbers in assigned}

@@ -1,7 +1,7 @@
 """How a run went, as far as its logs' outlines tell. Every island is gathered against this."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
 
@@ -62,6 +62,10 @@ class Course:
             self._plant_hosts |= dict.fromkeys(host.islands, index)
             for island in host.touched():
                 self._hosts[island].append(index)
+
+    def contest(self, rival: Callable[[], bool]) -> None:
+        """If the end of a log is lacking, ask whether another host may give a verdict too."""
+        self.info.contested = not all(host.final for host in self.info.hosts) and rival()
 
     def rounds(self, number: int) -> int:
         return self.info.island_rounds.get(self._name(number), self.info.rounds_run)

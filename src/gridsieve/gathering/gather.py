@@ -49,6 +49,7 @@ def gather(
     workers: int | None = None,
     sync: bool = True,
     note: Callable[[str], object] = str,
+    rival: Callable[[], bool] = bool,
 ) -> RunInfo:
     """Finish ``folder`` from its own logs and those of ``parts``, which are only read.
 
@@ -77,7 +78,7 @@ def gather(
     history.start = history.start or Start.as_announced(before or RunInfo(engine="live"))
 
     with drafts.begun(folder) as draft:
-        made = _make(draft, found, entries, before, scenario, workers, sync)
+        made = _make(draft, found, entries, before, scenario, workers, sync, rival)
         if made is None or drafts.holds_less(draft, {*altered, *made[2]}):
             _restore(found, entries, sync)
             if not kept.complete or restarts or manifest.problems(folder):
@@ -120,6 +121,7 @@ def _make(
     scenario: Scenario | None,
     workers: int | None,
     sync: bool,
+    rival: Callable[[], bool],
 ) -> tuple[RunInfo, dict[str, str], dict[str, str]] | None:
     """Write the records, unless the folder's own are known to rest on more.
 
@@ -137,6 +139,7 @@ def _make(
     if manifest.is_as_sealed(folder, "keys.json"):  # a log may have lost the segment with its keys
         history.keys.fill(saved_keys(folder))
     course = Course(scenario, history, lost_restarts(found))
+    course.contest(rival)
     whole = course.info.complete or history.is_whole_but_for_restarts
     if before is not None and before.complete and not whole:
         return None

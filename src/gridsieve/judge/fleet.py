@@ -44,6 +44,10 @@ _REASONS = 20
 _NAMES = 8
 _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _ABSENT = "the rows of {} are still in their hosts' logs. `gridsieve gather` adds them"
+_CONTESTED = (
+    "the last records of {} are not here, and another host may have given a verdict with them. "
+    "`gridsieve gather --hosts` settles it, once all hosts answer or are known to be lost"
+)
 _GAP = "missing rows or an error"
 _SLOW_WAY = "the way between hosts to its plant, which needs a larger --slowdown,"
 _RIG = (
@@ -132,6 +136,8 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
         problems.append(f"the rounds ended before these injected events began: {_some(unbegun)}")
     if run.absent:
         problems.append(_ABSENT.format(_some(run.absent)))
+    if run.contested:
+        problems.append(_CONTESTED.format(_some([one.name for one in run.hosts if not one.final])))
     ran = {*by_name, *run.absent}
     not_run = [] if damage else [one.name for one in scenario.islands if one.name not in ran]
     if not_run and (outcomes or not problems):

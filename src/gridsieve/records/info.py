@@ -92,6 +92,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
     unbegun: list[tuple[int, str, str]] = []  # injected for after an island's end: at, do, island
     unlisted_round: int | None = None  # from this on, some hosts ran other events than are listed
     every_event: bool = False  # whatever is gone, a whole log has each event that was obeyed
+    contested: bool = False  # another host may have given a verdict, on records that these lack
     hosts: list[HostRecord] = []
 
     def cell_of(self, host: int) -> Cell:

@@ -31,7 +31,7 @@ def test_the_next_host_gives_the_verdict_and_host_0_can_still_come_back(part, wr
     hosts[2].ends(0)
     assert "host 1 (127.0.0.2) has given the verdict" in hosts[2].text
     assert hosts[1].summary == json.loads(as_json(judge.judge(hosts[1].out)))
-    assert hosts[1].summary["hosts_lost"] == ["127.0.0.1"]
+    assert hosts[1].summary["hosts_lost"] == ["127.0.0.1"] and hosts[1].manifest["contested"]
     assert "judging the records" not in hosts[1].text and not (hosts[2].out / "run.json").exists()
     for host, status in zip([part(index, 3) for index in range(3)], (1, 0, 0), strict=True):
         host.ends(status)

@@ -10,6 +10,7 @@ from gridsieve.engine.cluster.backup import fetch
 from gridsieve.engine.cluster.client import RETRY_S, Caller, Client, Refusal, words
 from gridsieve.engine.cluster.loop import Job, Loop, Work, each
 from gridsieve.engine.cluster.messages import (
+    Claim,
     Done,
     Farewell,
     List,
@@ -73,6 +74,20 @@ class Collector:
         """
         self._with_each(self._others, lambda host: self._awaited[host].wait(), interrupts)
         return sorted(self._ended)
+
+    def wins_vote(self, own: Callable[[int], Work[bool]]) -> bool:
+        """After ``await_ends``. Host 0 needs half of all hosts, and any other more than that."""
+        here, votes = self._caller.hosts.here, list[Done]()
+
+        async def ask(host: int) -> None:
+            client = Client(self._caller, host)
+            if vote := await client.insist(lambda: client.ask(Claim(), Done), _twice_more()):
+                votes.append(vote)
+
+        if not self._loop.run(own(here)):
+            return False
+        self._with_each(self._ended, ask, Interrupts())
+        return 2 * (1 + len(votes)) + (here == 0) > 1 + len(self._others)
 
     def collect(self, interrupts: Interrupts, logs: bool = True) -> None:
         """Fetch the ``logs``, each as soon as its host has ended, and then release the hosts.

@@ -152,6 +152,13 @@ class Stay(_Tagged):
     """The asker still needs the host."""
 
 
+class Claim(_Tagged):
+    """For the host's vote that the asker gives the verdict. It is refused if the other side has it.
+
+    Host 0 is one side, and all who would stand in for it are the other.
+    """
+
+
 class Release(_Tagged):
     """The asker has synced its copy of the logs."""
 
@@ -179,7 +186,7 @@ class Refused(_Tagged):
 
 
 _OfTheStart = Hello | Status | Meet | Abandon
-_OfTheEnd = Judging | Stay | Release | Farewell | Relieve
+_OfTheEnd = Judging | Stay | Claim | Release | Farewell | Relieve
 Request = _OfTheStart | List | Get | Tail | Look | Put | Listen | Obey | _OfTheEnd
 _OfTheLog = Listing | Frames | Glances | Stored
 Answer = Welcome | Meeting | _OfTheLog | News | Obey | Judging | Done | Refused

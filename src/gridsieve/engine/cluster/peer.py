@@ -329,7 +329,7 @@ class Cluster(Peers):
             self._collector.close()
             self._collector = None
             return None
-        if 2 * (1 + len(ended)) <= len(self._hosts.names) or not self._take_out():
+        if not self._collector.wins_vote(self._server.votes_for) or not self._take_out():
             self._collector.collect(self._interrupts, logs=False)
             raise SimulatorError(self._not_collected())
         self._note(f"{self._hosts.label(0)} stays away, so this host gives the verdict")
@@ -340,6 +340,12 @@ class Cluster(Peers):
         if self._interrupts.interrupted:
             raise SimulatorError(self._not_collected())
         return self._loop.run(asking.first_in_line(self._caller))
+
+    def has_rival(self) -> bool:
+        """A stand-in cannot tell a dead host 0 from one that is cut off, and judges by itself."""
+        if self._part.host or self._collector is None:
+            return True
+        return not self._collector.wins_vote(self._server.votes_for)
 
     def collect(self, logs: bool) -> None:
         if self._collector is not None:

@@ -14,6 +14,7 @@ from gridsieve.engine.cluster.client import RETRY_S, Caller
 from gridsieve.engine.cluster.loop import Loop, Tasks, until
 from gridsieve.engine.cluster.messages import (
     Answer,
+    Claim,
     Done,
     Farewell,
     Frames,
@@ -66,6 +67,7 @@ class Server:
         self.relieved_by: dict[int, Relieve] = {}
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
         self._is_dismissed = False
+        self._is_for_host_0: bool | None = None
         self._collected = 0.0  # when somebody last asked for records, on the monotonic clock
         self._needed = 0.0  # when somebody last showed that it will
         self._looking_up: set[int] = set()
@@ -85,6 +87,12 @@ class Server:
     def await_farewell(self, interrupts: Interrupts) -> bool:
         self._serve_until(lambda: self._is_dismissed, interrupts)
         return self._is_dismissed
+
+    async def votes_for(self, host: int) -> bool:
+        """The answer to a ``Claim``. The first one settles the side."""
+        if self._is_for_host_0 is None:
+            self._is_for_host_0 = host == 0
+        return self._is_for_host_0 == (host == 0)
 
     def close(self) -> None:
         self._job.close()
@@ -211,7 +219,9 @@ class Server:
                 return Refused("it judges nothing")
             case Judging() if self.judge is not None:
                 return Judging(await asyncio.to_thread(self.judge, request.body))
-            case Stay() | Release() | Farewell() | Relieve():
+            case Claim() if not await self.votes_for(hello.host):
+                return Refused("another host gives the verdict")
+            case Stay() | Claim() | Release() | Farewell() | Relieve():
                 return Done()
         answer = await self._answer_other(hello, request)
         if isinstance(answer, Welcome):

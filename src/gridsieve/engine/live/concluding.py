@@ -28,7 +28,7 @@ def give_verdict(
     Whatever goes wrong here, the logs can still be gathered, and judged after that.
     """
     try:
-        found = verdicts.conclusion = conclude(out, scenario, judges, parts)
+        found = verdicts.conclusion = conclude(out, scenario, judges, parts, verdicts.rival)
         verdicts.tell(found.verdict)
         if any(info.complete for info in found.sources.gathered):  # its tables never shrink
             verdicts.islands = None

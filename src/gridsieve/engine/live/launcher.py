@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 from gridsieve.engine.live.concluding import give_verdict
@@ -58,7 +59,7 @@ def gathering(out: Path, verdicts: Verdicts, parts: Sequence[Path] = ()) -> Iter
     def make_tables() -> None:
         if verdicts.islands is None or not ((info := saved_info(out)) and info.absent):
             planned = verdicts.conclusion.course.planned if verdicts.conclusion else None
-            gather(out, parts, scenario=planned, workers=verdicts.workers)
+            gather(out, parts, scenario=planned, workers=verdicts.workers, rival=verdicts.rival)
 
     with folders.running(out):
         try:
@@ -105,6 +106,7 @@ class Launcher:
                 self._peers.follow(self._part.judged_with())
             leaving = running is not None and supervision.record(running, startup.lag)
             ended = self._peers.finish(leaving)
+            self._verdicts.rival = cache(self._peers.has_rival)
             try:
                 supervision.share_the_rest()
                 held.sync()

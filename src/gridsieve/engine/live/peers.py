@@ -100,6 +100,10 @@ class Peers:
         """
         return []
 
+    def has_rival(self) -> bool:
+        """After ``finish``: whether another host may give a verdict too. If not, none ever will."""
+        return False
+
     def collect(self, logs: bool) -> None:
         """After ``finish``: fetch the other hosts' ``logs`` or not, and release those hosts."""
 

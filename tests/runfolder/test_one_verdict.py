@@ -1,0 +1,108 @@
+"""However the hosts are cut apart, no run gets both `held` and `broken`."""
+
+import math
+from contextlib import ExitStack, closing
+
+import pytest
+from follow_rigs import frames_of
+from log_rigs import save
+from machine_share import free_port
+
+from gridsieve import judge
+from gridsieve import scenario as scenarios
+from gridsieve.engine.cluster.client import Caller
+from gridsieve.engine.cluster.collector import Collector
+from gridsieve.engine.cluster.hosts import Hosts
+from gridsieve.engine.cluster.loop import Loop
+from gridsieve.engine.cluster.messages import Refused, Welcome
+from gridsieve.engine.cluster.server import Server
+from gridsieve.engine.live.concluding import give_verdict
+from gridsieve.engine.live.hostlog import HostLog
+from gridsieve.engine.live.launcher import gathering
+from gridsieve.engine.verdicts import Verdicts
+from gridsieve.gathering.gather import gather
+from gridsieve.records import log
+from gridsieve.records.mark import Mark
+from gridsieve.records.segment import Host
+from gridsieve.system.interrupts import Interrupts
+
+ISLANDS = [{"name": f"isle-{at}", "controllers": 4, "degree": 3} for at in range(3)]
+PLAN = scenarios.from_dict({"rounds": 400, "island": ISLANDS})
+
+
+@pytest.fixture(scope="module")
+def segments(tmp_path_factory):
+    """Of three hosts, with an island each."""
+    found = list(map(log.decode, frames_of(PLAN, tmp_path_factory.mktemp("run"))))
+    for start in (one.start for one in found if one.start):
+        start.engine, start.mark = "live", None
+        start.hosts = [Host(f"h{at}", one.nodes, [one.name]) for at, one in enumerate(PLAN.islands)]
+    return found
+
+
+def verdict_of(side, cut, rival, segments, out, islands=None):
+    """By the hosts on one side, which have the others' logs up to the cut."""
+    save(out, [one for one in segments if one.key.host in side or one.rounds <= cut])
+    verdicts = Verdicts(workers=1, islands=islands)
+    verdicts.rival = lambda: rival
+    with gathering(out, verdicts):
+        give_verdict(out, PLAN, {}, verdicts, pytest.fail)
+    return verdicts.on(out)
+
+
+@pytest.mark.parametrize(("side", "lacking"), [({0}, "h1, h2"), ({1, 2}, "h0")])
+def test_no_side_holds_a_run_whose_end_only_the_other_has(segments, tmp_path, side, lacking):
+    verdict = verdict_of(side, 300, True, segments, tmp_path)
+    assert verdict.status == "inconclusive" and verdict == judge.judge(tmp_path)
+    assert [f"records of {lacking} are not" in line for line in verdict.inconclusive] == [True]
+    gather(tmp_path, sync=False)
+    assert judge.judge(tmp_path).status == "held"
+
+
+def test_nor_does_it_without_the_long_tables(segments, tmp_path):
+    assert verdict_of({0}, 300, True, segments, tmp_path, islands=[]).status == "inconclusive"
+
+
+@pytest.mark.parametrize(("cut", "rival"), [(400, True), (300, False)])
+def test_a_side_that_has_every_end_or_no_rival_holds_it(segments, tmp_path, cut, rival):
+    verdict = verdict_of({0, 1}, cut, rival, segments, tmp_path)
+    assert verdict.status == "held" and verdict == judge.judge(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("count", "claims"),  # in turn: who claims, which hosts it reaches, and whether it wins
+    [
+        (2, [(1, [], False), (0, [], True)]),
+        (3, [(0, [], False), (1, [2], True)]),
+        (3, [(0, [2], True), (1, [2], False)]),
+        (3, [(0, [1], True), (1, [2], False)]),
+        (3, [(1, [2], True), (0, [1, 2], False)]),
+        (4, [(1, [2], False), (0, [3], True)]),
+        (5, [(1, [2, 3], True), (2, [3, 4], True), (0, [3, 4], False)]),
+    ],
+)
+def test_host_0_and_a_stand_in_never_both_win_the_vote(tmp_path, count, claims):
+    names, port, ways = [f"127.0.0.{1 + at}" for at in range(count)], free_port(), set()
+
+    def answering(here):
+        async def answer(hello, request):
+            return Welcome(position=math.inf) if (hello.host, here) in ways else Refused("cut off")
+
+        return answer
+
+    with ExitStack() as exits:
+        loop = exits.enter_context(closing(Loop()))
+        held = exits.enter_context(closing(HostLog(tmp_path, 0)))
+        callers = [
+            Caller(Hosts(names, at, port=port), names, b"secret", "digest", Mark(run="a run"))
+            for at in range(count)
+        ]
+        servers = [
+            exits.enter_context(closing(Server(loop, caller, held, answering(at))))
+            for at, caller in enumerate(callers)
+        ]
+        for host, reached, wins in claims:
+            ways |= {(host, other) for other in reached}
+            with closing(Collector(loop, callers[host], held, lambda: None, True)) as collector:
+                assert collector.await_ends(Interrupts()) == reached
+                assert collector.wins_vote(servers[host].votes_for) == wins
