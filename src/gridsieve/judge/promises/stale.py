@@ -105,8 +105,9 @@ class Stale(Check):
         # Promise 6 gives a node that was compromised 200 rounds to be trusted again.
         innocent = ~windows.lately(~chunk.healthy, QUIET)
         alarms = (blamed != 0) & innocent[:, graph.subject]
-        alarms &= ~windows.lately(timeline.altered[chunk.stretch], QUIET)  # those are true ones
-        inside = self.setting.inside_for_alarms[chunk.stretch][:, None]
+        inside, silent = self.setting.inside_for_alarms[chunk.stretch][:, None], chunk.silence > 0
+        # An altered message is a true ground, unless none has come.
+        alarms &= ~windows.lately(timeline.altered[chunk.stretch], QUIET) | (inside & silent)
         self.false_alarms += int((alarms & inside & chunk.healthy[:, graph.observer]).sum())
 
         def describe(row: int, edge: int) -> tuple[str, str, str]:
@@ -119,7 +120,7 @@ class Stale(Check):
         # whatever else is amiss, a sound sensor is not faulty, and silence is no ground for doubt.
         clean = innocent.all(axis=1) & timeline.sound[chunk.stretch].all(axis=1)
         clean &= (chunk.rounds >= QUIET) & (chunk.loads.stir <= CALM)
-        faulty, silent = blamed == FAULTY, chunk.silence > 0
+        faulty = blamed == FAULTY
         # Outside the assumptions, far ends can make a node doubt its own sensor, and its message
         # that says so may arrive after they have returned.
         misled = ~inside & (~timeline.sound[chunk.stretch] @ self.setting.grid.far_ends > 0)
