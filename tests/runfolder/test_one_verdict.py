@@ -105,4 +105,4 @@ def test_host_0_and_a_stand_in_never_both_win_the_vote(tmp_path, count, claims):
             ways |= {(host, other) for other in reached}
             with closing(Collector(loop, callers[host], held, lambda: None, True)) as collector:
                 assert collector.await_ends(Interrupts()) == reached
-                assert collector.wins_vote(servers[host].votes_for) == wins
+                assert collector.wins_vote(servers[host]) == wins

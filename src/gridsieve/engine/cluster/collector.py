@@ -22,6 +22,7 @@ from gridsieve.engine.cluster.messages import (
     Stay,
     Welcome,
 )
+from gridsieve.engine.cluster.server import Server
 from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.orderbook import Offer
 from gridsieve.records.orders import Stop
@@ -75,16 +76,16 @@ class Collector:
         self._with_each(self._others, lambda host: self._awaited[host].wait(), interrupts)
         return sorted(self._ended)
 
-    def wins_vote(self, own: Callable[[int], Work[bool]]) -> bool:
+    def wins_vote(self, own: Server) -> bool:
         """After ``await_ends``. Host 0 needs half of all hosts, and any other more than that."""
-        here, votes = self._caller.hosts.here, list[Done]()
+        here, votes = self._caller.hosts.here, set(own.left)
 
         async def ask(host: int) -> None:
             client = Client(self._caller, host)
-            if vote := await client.insist(lambda: client.ask(Claim(), Done), _twice_more()):
-                votes.append(vote)
+            if await client.insist(lambda: client.ask(Claim(), Done), _twice_more()):
+                votes.add(host)
 
-        if not self._loop.run(own(here)):
+        if not self._loop.run(own.votes_for(here)):
             return False
         self._with_each(self._ended, ask, Interrupts())
         return 2 * (1 + len(votes)) + (here == 0) > 1 + len(self._others)

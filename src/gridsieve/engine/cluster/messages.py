@@ -159,6 +159,10 @@ class Claim(_Tagged):
     """
 
 
+class Leave(_Tagged):
+    """To host 0, which has taken the asker's log. It has its vote until it calls again."""
+
+
 class Release(_Tagged):
     """The asker has synced its copy of the logs."""
 
@@ -186,7 +190,7 @@ class Refused(_Tagged):
 
 
 _OfTheStart = Hello | Status | Meet | Abandon
-_OfTheEnd = Judging | Stay | Claim | Release | Farewell | Relieve
+_OfTheEnd = Judging | Stay | Claim | Leave | Release | Farewell | Relieve
 Request = _OfTheStart | List | Get | Tail | Look | Put | Listen | Obey | _OfTheEnd
 _OfTheLog = Listing | Frames | Glances | Stored
 Answer = Welcome | Meeting | _OfTheLog | News | Obey | Judging | Done | Refused

@@ -30,6 +30,7 @@ from gridsieve.engine.cluster.messages import (
     Farewell,
     Glances,
     Hello,
+    Leave,
     Listen,
     Look,
     Meet,
@@ -130,6 +131,8 @@ class Cluster(Peers):
         turned_away = self._server.turned_away
         self._joining = Joining(self._outset(), roll_call, turned_away, time.monotonic())
         found = asking.find_run(self._loop, self._caller, self._joining, interrupts)
+        if saved is not None and saved.left and 0 not in self._heard_at_joining():
+            self._loop.run(self._server.votes_for(0))  # which may still count on that
         self._caller.mark = part.mark(found.nonce)
         copies.require_own(part.folder, self._caller.mark)
         self._terms, self._origin = found.terms, found.origin
@@ -329,7 +332,7 @@ class Cluster(Peers):
             self._collector.close()
             self._collector = None
             return None
-        if not self._collector.wins_vote(self._server.votes_for) or not self._take_out():
+        if not self._collector.wins_vote(self._server) or not self._take_out():
             self._collector.collect(self._interrupts, logs=False)
             raise SimulatorError(self._not_collected())
         self._note(f"{self._hosts.label(0)} stays away, so this host gives the verdict")
@@ -345,7 +348,7 @@ class Cluster(Peers):
         """A stand-in cannot tell a dead host 0 from one that is cut off, and judges by itself."""
         if self._part.host or self._collector is None:
             return True
-        return not self._collector.wins_vote(self._server.votes_for)
+        return not self._collector.wins_vote(self._server)
 
     def collect(self, logs: bool) -> None:
         if self._collector is not None:
@@ -373,6 +376,7 @@ class Cluster(Peers):
             with suppress(OSError), Client(self._caller, 0) as client:
                 if self._part.host:
                     await send_lacking(client, self._held, None, answered)
+                    await client.ask(Leave(), Done)
                 return True
             return False
 

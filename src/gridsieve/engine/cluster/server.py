@@ -21,6 +21,7 @@ from gridsieve.engine.cluster.messages import (
     Get,
     Hello,
     Judging,
+    Leave,
     List,
     Listen,
     Listing,
@@ -65,6 +66,7 @@ class Server:
         self.turned_away: dict[str, None] = {}
         self.released_by: dict[int, Release] = {}
         self.relieved_by: dict[int, Relieve] = {}
+        self.left: set[int] = set()
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
         self._is_dismissed = False
         self._is_for_host_0: bool | None = None
@@ -167,6 +169,10 @@ class Server:
                 self.released_by[hello.host] = request
             elif isinstance(request, Relieve):
                 self.relieved_by[hello.host] = request
+            elif isinstance(request, Leave):
+                self.left.add(hello.host)
+            elif isinstance(request, Status) and request.terms:
+                self.left.discard(hello.host)
             self._is_dismissed |= isinstance(request, Farewell) and hello.host == 0
             del request  # it may be large, and the next may be long in coming
             request = await channel.receive()
@@ -221,7 +227,7 @@ class Server:
                 return Judging(await asyncio.to_thread(self.judge, request.body))
             case Claim() if not await self.votes_for(hello.host):
                 return Refused("another host gives the verdict")
-            case Stay() | Claim() | Release() | Farewell() | Relieve():
+            case Stay() | Claim() | Leave() | Release() | Farewell() | Relieve():
                 return Done()
         answer = await self._answer_other(hello, request)
         if isinstance(answer, Welcome):
