@@ -18,7 +18,7 @@ Round 0 is due at one moment everywhere. So each host knows the round that the w
 | Where does a host rejoin? | [Since replaced](bugs/a-rejoin-skipped-the-attack.md): at the least of the wall clock's round, and the last logged round plus 1.25 times the time since. Time runs no faster, so no earlier start got further. | At the wall clock's round, a fleet at slowdown 3 would take the run to be over after a third of it. At the last logged round, two starts could have run the same rounds. |
 | Who witnesses lost rows? | A heartbeat carries its sender's round. Each segment repeats the newest that was heard of each start of each peer. | Logging each span that was heard makes calm logs grow with the run. A start that reached a round has run all before it, so one number is enough. |
 | When is a backup silent? | Monitors beat by the wall clock, and each beat says when the next is due. The last ones say "never". | In grid time, a slow or finished host looks dead, and each change of backup sends the whole log again. |
-| What does a cell of several hosts do? | It stays strict, at its own slowdown. | Both sides of a partition must go on, so their times would part, and one would have to jump at the heal. |
+| What does a cell of several hosts do? | [Since replaced](hosts-that-wait-for-each-other.md): it stays strict, at its own slowdown. | Both sides of a partition must go on, so their times would part, and one would have to jump at the heal. |
 
 Measured faults were masks with an entry for each round. They are now sets of spans, since the judge asks for them again and again during a run.
 

@@ -201,7 +201,7 @@ def test_a_sound_store_stands_against_its_damaged_twin(tmp_path, at, rotten, rec
 def offered(folder, segments, data, incarnation=0, **options):
     """Host 1's log, once it has added the store on its disk as it does for ``gather --hosts``."""
     path = put_store(save(folder, segments), "isle/b", data)
-    part = Saved("", Terms("a run", [], 0, [1]), "", 0, {"isle/b": (0, 1)}, incarnation=incarnation)
+    part = Saved("", Terms("a run", [], 0), "", 0, {"isle/b": (0, 1)}, incarnation=incarnation)
     with closing(HostLog(folder, 1)) as held:
         log_stores(held, folder, 1, part, **options)
     path.unlink()
@@ -280,7 +280,7 @@ def test_a_sealed_store_that_a_crash_event_has_set_back_since_is_not_lost(
 
 def test_no_flipped_bit_in_a_part_file_passes_for_other_terms(tmp_path):
     file = PartFile(tmp_path)
-    file.saved = Saved("", Terms("a run", [[7401]], 9, [2]), "boot", 1234.5, {"isle/b": (0, 1)})
+    file.saved = Saved("", Terms("a run", [[7401]], 9), "boot", 1234.5, {"isle/b": (0, 1)})
     file.change(incarnation=70)
     assert PartFile(tmp_path).saved == file.saved
     path = tmp_path / "records/part.json"

@@ -13,11 +13,14 @@ from gridsieve.gathering.outlines import Outlines
 from gridsieve.records.agenda import Agenda
 from gridsieve.records.info import Cell, HostRecord, Pace, PublicKeys, RunInfo
 from gridsieve.records.observations import (
+    Behind,
     ByKind,
     Heard,
+    MonitorGap,
     Observation,
     Offered,
     OrderPosted,
+    Overrun,
 )
 from gridsieve.records.orders import End, EventName, Injected
 from gridsieve.records.segment import (
@@ -327,7 +330,20 @@ class History:
 
     def _as_run(self, cell: Cell, scenario: Scenario) -> Cell:
         lives = [own for own in self.incarnations.values() if own.host in cell.hosts]
-        marks = [pace for own in lives for pace in own.paces]
-        seen = ByKind(one for own in lives for one in own.observations)
+        timed = _steadiest(lives) if cell.waited else lives
+        marks = [pace for own in timed for pace in own.paces]
+        lags = (one for own in timed for one in own.observations if isinstance(one, Behind))
+        slow = (one for own in lives for one in own.observations if isinstance(one, Overrun))
+        seen = ByKind([*lags, *slow])
         rounds = max((self._logged[host] for host in cell.hosts), default=0)
         return paces.as_run(cell, marks, seen, rounds, scenario.round_ms)
+
+
+def _steadiest(lives: list[Incarnation]) -> list[Incarnation]:
+    """Those of the host that ran the most rounds. Its clock speaks for a cell whose time waited."""
+    rounds = Counter[int]()
+    for own in lives:
+        gaps = (one.until - one.round for one in own.observations if isinstance(one, MonitorGap))
+        rounds[own.host] += own.rounds - own.first_round - sum(gaps)
+    host = max(rounds, key=rounds.__getitem__, default=None)
+    return [own for own in lives if own.host == host]

@@ -161,7 +161,7 @@ class LateStart(Lasting, frozen=True):
 class Behind(Seen, frozen=True):
     """Its time has waited, and is not close to the wall clock."""
 
-    host: int
+    host: int  # the one of its cell that has held it up most
     seconds: float
     node: str = ""  # the controller whose own time has held it back; else it lacked cores
 

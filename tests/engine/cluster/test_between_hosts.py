@@ -400,14 +400,14 @@ def test_a_host_that_is_frozen_over_a_stop_does_not_lengthen_the_run(three):
     assert first.summary["rounds_run"] == end and not first.faults("lost")
 
 
-def test_the_pace_leaves_a_round_for_the_way_to_a_plant(part, write, tmp_path):
+def test_strict_time_is_told_the_slowdown_that_the_way_to_a_plant_needs(part, write, tmp_path):
     write(scenario(60))
     (tmp_path / "sitecustomize.py").write_text("import time\n" + FAR_AWAY)
-    first = part(0, 2, "--spread", env={"PYTHONPATH": str(tmp_path)})
-    second = part(1, 2, "--spread")
-    for command in (first, second):
-        command.ends(0)
-    assert first.manifest["slowdown"] * 0.02 >= 0.1 / 2
+    first = part(0, 2, "--spread", *PACE, env={"PYTHONPATH": str(tmp_path)})
+    second = part(1, 2, "--spread", *PACE)
+    second.says("started")
+    needed = second.text.partition("the way to a plant on another host needs --slowdown ")[2]
+    assert float(needed.split()[0]) * 0.02 >= 0.1 / 2 and "the way" not in first.text
 
 
 def test_a_remote_python_may_lie_in_the_home_folder(start, write, tmp_path):

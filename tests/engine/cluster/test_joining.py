@@ -67,7 +67,7 @@ class Command:
             saved=saved,
             judged=machine.judged,
             boot=str(machine.offset),
-            period=lambda terms: PERIOD_S,
+            period=PERIOD_S,
             has_left=lambda terms, origin: False,
         )
         self.joining = Joining(outset, self.roll_call, [], machine.now())
@@ -128,7 +128,7 @@ class Command:
             if stage + 1 < STAGES:
                 return self.meet(stage + 1, self.world.now)
             epoch = self.world.met.setdefault(key, self.world.now) + self.machine.offset
-            return self.begin(Terms(self.found.nonce, self.ports, 1.0, 0.0), epoch)
+            return self.begin(Terms(self.found.nonce, self.ports, 1.0), epoch)
 
         key, request = (self.found.nonce, stage), Meet(stage, [self.world.random.random()])
         self.world.arrived.setdefault(key, set()).add(self.machine.index)

@@ -4,7 +4,7 @@ import signal
 from collections import defaultdict
 
 import pytest
-from live_rigs import ENDLESS, scenario, wait_for
+from live_rigs import ENDLESS, hijack, scenario, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.errors import InputError
@@ -52,8 +52,8 @@ class Logs:
                 self._lags_s[at] = behind.seconds
         return self._rounds[host]
 
-    def is_far_behind(self, host):
-        return self[host] and self._lags_s[host] > APART * 0.02
+    def is_far_behind(self, host, ran=True):
+        return self[host] >= ran and self._lags_s[host] > APART * 0.02
 
     def has_ended(self, host):
         return self[host] and host in self._ended
@@ -124,3 +124,42 @@ def test_a_host_that_was_behind_rejoins_as_far_behind(part, write):
     due = next(mark["seconds"] for mark in marks if mark["round"] == back) / 0.02
     assert due - back > APART - 1
     assert not first.faults("restart", node="isle-0/0")
+
+
+def test_a_cell_of_several_hosts_waits_as_one(part, write, held):
+    """For longer than it would wait for a host that does not answer."""
+    write(scenario(APART, hijack(50, "isle-0/0"), islands=2))
+    first, second = hosts = part(0, 2, "--spread"), part(1, 2, "--spread", env=held)
+    logs = Logs(first)
+    wait_for(lambda: logs.is_far_behind(0, ran=False))
+    assert "behind, held back by host 1 (127.0.0.2)" in first.text
+    second.signal_all(signal.SIGCONT)
+    for command in hosts:
+        command.ends(0)
+    assert [row["sample_age"] for row in first.rows("rounds")] == [0] * 8 * APART
+    assert not first.faults("silence") and first.summary["promises"]["caught"] == "held"
+    (cell,) = first.summary["cells"]
+    assert cell["waited"] and not cell["real_time"] and cell["held_back_by"].startswith("host 1")
+
+
+def test_it_goes_on_without_a_frozen_host_which_dates_no_verdict_before_its_lie(part, write):
+    write("open_ended = true\n" + scenario(ENDLESS, hijack(APART, "isle-0/0"), islands=2))
+    first, second = hosts = [part(index, 2, "--spread") for index in range(2)]
+    logs = Logs(first)
+    wait_for(lambda: logs[1])
+    second.signal_all(signal.SIGSTOP)
+    wait_for(lambda: logs[0] > APART + 20)
+    second.signal_all(signal.SIGCONT)
+    second.says("isle-0/0 isolated")
+    second.kill(first)
+    hosts[1] = part(1, 2, "--spread")
+    hosts[1].says("started")
+    back = operator.inject(first.out, {"do": "load", "island": "isle-1", "scale": 1.1}).event.at
+    wait_for(lambda: logs[1] > back)
+    operator.stop(first.out)
+    for command in hosts:
+        command.ends(0)
+    assert APART in first.covered("skipped", node="isle-0/1", detail="frozen")
+    assert min(row["round"] for row in first.rows("verdicts", verdict="hijacked")) >= APART
+    (restart,) = first.faults("restart", node="isle-0/1")
+    assert restart["until"] < back and first.rounds_of("isle-0/2") >= set(range(back))

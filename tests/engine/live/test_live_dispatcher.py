@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
-from gridsieve.engine.live.part import Part, Terms
+from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import clock
 from gridsieve.engine.live.timetable import Timetable
 from gridsieve.records.orders import Stop
@@ -20,12 +20,12 @@ from gridsieve.system.processes import memory_file
 MODEL = replace(scenarios.loads(scenario(9000, islands=2, controllers=8)), round_ms=3.6e6)
 
 
-def dispatcher(folder, host, slowdowns=(1, 1), **options):
+def dispatcher(folder, host, hosts=2, **options):
     """The wall clock is in the middle of round 5000."""
-    names = [f"127.0.0.{at + 1}" for at in range(len(slowdowns))]
+    names = [f"127.0.0.{at + 1}" for at in range(hosts)]
     part = Part(MODEL, folder, host=host, names=names, addresses=names, **options)
     own, epoch = Dispatcher(MODEL, host, len(names)), time.monotonic() - 5000.5 * 3600
-    own.timetable = Timetable(part, Terms("", [], 0.0, list(slowdowns)), epoch)
+    own.timetable = Timetable(part, 3600.0, epoch)
     return own
 
 
@@ -36,11 +36,29 @@ def test_a_cell_stops_with_the_others_or_as_soon_as_they_do(tmp_path, round, end
     assert own.end(round) == end
 
 
-def test_all_hosts_of_a_slowed_cell_stop_in_one_round_wherever_they_hear_of_it(tmp_path):
-    for host, round in (1, 1250), (3, 1255), (15, 1200):
-        own = dispatcher(tmp_path, host, [1, 4] * 8, spread=True)
+@pytest.mark.parametrize(("slowdown", "end"), [(1, 5051), (None, 1250)])
+def test_all_hosts_of_a_cell_stop_in_one_round_wherever_they_hear_of_it(tmp_path, slowdown, end):
+    ends = [MODEL.rounds]
+    for host, round in (15, 1200), (1, 1202), (3, 1235):
+        own = dispatcher(tmp_path, host, 16, spread=True, slowdown=slowdown)
         own.book.add_stop(Stop(5051, "asked"))
-        assert own.end(round) == 1263
+        own.end_with_mates(min(ends))
+        ends.append(own.end(round))
+    assert ends[1:] == [end] * 3
+
+
+def test_a_host_that_leaves_meanwhile_ends_no_other(tmp_path):
+    own = dispatcher(tmp_path, 1, spread=True)
+    own.book.add_stop(Stop(5051, "asked"))
+    own.end_with_mates(1201)
+    assert own.end(1200) == 1250
+
+
+@pytest.mark.parametrize(("spread", "at"), [(True, 1050), (False, 5051)])
+def test_a_silent_host_is_taken_to_be_with_its_cell_or_else_on_time(tmp_path, spread, at):
+    own = dispatcher(tmp_path, 0, 3, spread=spread)
+    event = '{do = "load", island = "isle-1", scale = 1.1}'
+    assert own._issue(event, lambda hosts: dict.fromkeys(hosts - {1}, 1000.0)).event.at == at
 
 
 @pytest.mark.parametrize(("island", "end"), [("isle-1", 5061), ("isle-0", 1050)])

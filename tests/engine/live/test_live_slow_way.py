@@ -49,3 +49,13 @@ def test_one_that_stays_wrong_is_broken(behind):
 def test_one_that_is_right_holds(behind):
     run = behind("30", 260)
     assert (run.summary["status"], run.summary["promises"]["agreement"]) == ("held", "held")
+
+
+def test_by_default_each_round_waits_for_the_way_to_a_plant_and_back(part, write, mishaps):
+    write(scenario(40))
+    mishaps.slow_way.write_text("50")
+    first, second = (part(index, 2, "--spread", env=mishaps.env()) for index in range(2))
+    for command in (first, second):
+        command.ends(0)
+    assert first.manifest["slowdown"] * 0.02 >= 0.08
+    assert median(row["sample_age"] for row in first.rows("rounds", node="isle-0/1")) == 0

@@ -42,7 +42,7 @@ class Outset(NamedTuple):
     saved: Saved | None
     judged: bool  # it is then refused, unless another host is still in that run
     boot: str
-    period: Callable[[Terms], float]  # of the rounds in which hosts tell their position
+    period: float  # of a round
     has_left: Callable[[Terms, Out], bool]  # that run of that folder, and still has its part
 
 
@@ -144,7 +144,7 @@ class Joining:
                 continue
             # A run that is over has no use for a new host, unless it collects or is waited for.
             if position != math.inf or welcome.gathering or own.saved is not None or is_first:
-                epoch = moment - position * own.period(terms)
+                epoch = moment - position * own.period
                 runs.append(Found(terms.nonce, origin, terms, epoch))
         return runs
 

@@ -419,7 +419,7 @@ class Cluster(Peers):
             saved=past.file.saved,
             judged=past.judged,
             boot=parts.boot_id(),
-            period=lambda terms: part.period(next(iter(terms.slowdowns), 1.0)),
+            period=part.period(),
             has_left=has_left,
         )
 

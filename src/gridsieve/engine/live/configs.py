@@ -24,8 +24,9 @@ from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.monitor_worker import LinkEndConfig, MonitorConfig
 from gridsieve.engine.live.processes.plant_worker import LeftOff, PlantConfig
 from gridsieve.engine.live.processes.spool import Spool
-from gridsieve.engine.live.processes.worker import Address, LinkConfig
+from gridsieve.engine.live.processes.worker import Address, Hold, LinkConfig
 from gridsieve.engine.node import outfit
+from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
 from gridsieve.records.info import PublicKeys
 from gridsieve.scenario.model import Event, Scenario
@@ -50,6 +51,7 @@ class Configs:
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
         self._cores = self._deal()
+        self._holds = self._make_holds() if part.waits else {}
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
         here = {one.island for one in self._controllers}
@@ -141,7 +143,7 @@ class Configs:
             warm_up_keys=self._warm_up_keys[one.island][one.place],
             order_key=self._order_key(one),
             island=one.island,
-            hold=self._hold(self._layout.plants[one.plant]),
+            hold=self._holds[one.plant].number if self._holds else None,
             phase=self._layout.plants[one.plant].phase,
             core=self._cores[one.worker] if self._cores else None,
             delay_rounds=self.delays[one.worker],
@@ -155,7 +157,8 @@ class Configs:
         return PlantConfig(
             parts={number: self._islands[number] for number in plant.islands},
             left_off={n: left for n, left in self._left_off.items() if n in plant.islands},
-            hold=self._hold(plant),
+            hold=self._holds.get(served[0].plant),
+            monitor=self._layout.monitors[plant.host],
             phase=plant.phase,
             workers=[one.worker if one.host == plant.host else -1 for one in served],
             links=[
@@ -174,6 +177,7 @@ class Configs:
 
     def _monitor(self) -> MonitorConfig:
         part, layout = self._part, self._layout
+        far = [hold for at, hold in self._holds.items() if layout.plants[at].host != part.host]
         return MonitorConfig(
             host=part.host,
             address=part.addresses[part.host],
@@ -192,10 +196,20 @@ class Configs:
             backups=layout.backups(part.host),
             heartbeat_key=part.key(self._nonce, "heartbeats"),
             cores=self._cores,
+            far_holds=far if part.waits and len(layout.cell(part.host)) > 1 else None,
+            phases={plant.worker: plant.phase for plant in layout.plants_on(part.host)},
         )
 
-    def _hold(self, plant: PlantProcess) -> int | None:
-        return plant.worker - len(self._controllers) if self._part.waits else None
+    def _make_holds(self) -> dict[int, Hold]:
+        """By the index of the plant process."""
+        plants = enumerate(self._layout.plants_for(self._part.host))
+        holds = {at: Hold(number, self._layout.plants[at].phase, {}, []) for number, at in plants}
+        for one in self._controllers:
+            part, node = self._islands[one.island], self._part.nodes[one.island][one.place]
+            holds[one.plant].nodes[one.worker] = node
+            if ":" in part.control.policy or of_node(part, node) is not None:
+                holds[one.plant].customized.append(one.worker)
+        return holds
 
     def _lines(self, one: Placement) -> int:
         island = self._part.scenario.islands[one.island]
@@ -206,7 +220,8 @@ class Configs:
         return self._part.key(self._nonce, f"orders {one.island} {one.place}")
 
     def _address(self, host: int, worker: int) -> Address:
-        return Address(host, self._part.addresses[host], self._ports[host][worker])
+        seat = self._layout.cell(host).index(host)
+        return Address(host, self._part.addresses[host], self._ports[host][worker], seat)
 
     def _link(self, number: int, host: int, worker: int) -> LinkConfig:
         return LinkConfig(

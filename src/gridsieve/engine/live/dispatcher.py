@@ -14,7 +14,7 @@ from gridsieve.engine.live.injection import Checker
 from gridsieve.engine.live.operator import Confirmed
 from gridsieve.engine.live.orderbook import OrderBook
 from gridsieve.engine.live.orders import Move, Numbering, Order
-from gridsieve.engine.live.processes.loops import PLANT_LEAD
+from gridsieve.engine.live.processes.clock import PLANT_LEAD
 from gridsieve.engine.live.recorder import Recorder
 from gridsieve.engine.live.timetable import LEAD_ROUNDS, Timetable
 from gridsieve.errors import InputError
@@ -22,6 +22,7 @@ from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted
 from gridsieve.records.orders import End, Injected, Numbered, Stop
 from gridsieve.scenario.model import Scenario
+from gridsieve.system.rounds import TIMELY_ROUNDS
 from gridsieve.system.watched import Watched
 
 CONFIRMING_S = 3.0  # long enough for a connection to be made at the second try
@@ -51,6 +52,7 @@ class Dispatcher:
         self._last_starts = [0] * hosts  # of the known events in each host's cell
         self._placed = 0  # how many of the book's events those allow for
         self._incarnation = -1  # until the workers start
+        self._mates_end = 0
         self._alone = hosts == 1
         self._checker = Checker(scenario)
         self._numbering = Numbering(scenario.events)
@@ -119,9 +121,9 @@ class Dispatcher:
             self._running = None
 
     def position(self) -> float | None:
-        """The round that the wall clock has due on host 0, once the workers here have started."""
+        """The round that the wall clock has due, once the workers here have started."""
         with self.changed:
-            return self._time().due(0) if self._incarnation >= 0 else None
+            return self._time().due() if self._incarnation >= 0 else None
 
     def round(self) -> float | None:
         """The round that it is in this host's cell, likewise. It is infinite after the last."""
@@ -138,11 +140,18 @@ class Dispatcher:
         with self.changed:
             if self.book.stop is None:
                 return self._rounds
-            timetable, host = self._time(), self._host
-            end = timetable.end(host, self.book.stop)
-            if host in timetable.waiting and end > timetable.ahead(host, round) + LEAD_ROUNDS:
-                end = timetable.ahead(host, round)
+            timetable, end = self._time(), self.book.stop.round
+            if timetable.waits and end > timetable.ahead(round) + LEAD_ROUNDS:
+                end = timetable.ahead(round)
+            if self._mates_end > round + TIMELY_ROUNDS:  # else that host is leaving by itself
+                end = min(end, self._mates_end)
             return max(min(end, self._rounds), self._least_end())
+
+    def end_with_mates(self, end: int) -> None:
+        """Hosts of a cell that is behind hear of a stop in different rounds. The first decides."""
+        if self.book.stop is not None and end != self._mates_end:
+            with self.changing():
+                self._mates_end = end
 
     def inject(self, table: str, ask: Ask) -> Confirmed:
         """The event is inline TOML, without ``at``. It is confirmed once it is safe."""
@@ -164,7 +173,7 @@ class Dispatcher:
         """Returns the first round that this host's cell will not run."""
         with self.changing(own=True) as book:
             timetable = self._time()
-            book.add_stop(Stop(timetable.ahead(0, timetable.due(0)), end, failure, failed_round))
+            book.add_stop(Stop(timetable.ahead(timetable.due()), end, failure, failed_round))
         with self.changed:
             return self._running.group.clock.end if self._running else self.end(self._rounds)
 
@@ -194,23 +203,27 @@ class Dispatcher:
                     return book.add_event(event, self._incarnation)
 
     def _rounds_of(self, hosts: set[int], silent: set[int], ask: Ask) -> dict[int, float]:
-        """A host that does not answer joins the ``silent``, and may have kept up."""
+        """A host that does not answer joins the ``silent``. A whole cell may have kept up."""
         timetable = self._time()
-        asked = hosts & timetable.waiting - silent - {self._host}
+        asked = hosts - silent - {self._host} if timetable.waits else set()
         told: dict[int, float] = {}
         for _ in range(_TRIES):  # a host that is behind may well be slow to answer
             told |= ask(left) if (left := asked - told.keys()) else {}
         silent |= asked - told.keys()
         told[self._host] = self.round() or 0.0
-        return {host: told.get(host, timetable.due(host)) for host in hosts}
+        of_cell = {
+            mate: told[host]
+            for host in sorted(told, key=told.__getitem__)
+            for mate in timetable.cell(host)
+        }
+        return {host: told.get(host, of_cell.get(host, timetable.due())) for host in hosts}
 
     def _soonest(self, rounds: dict[int, float]) -> int:
-        timetable = self._time()
-        return max(timetable.ahead(host, min(at, self._rounds)) for host, at in rounds.items())
+        return self._time().ahead(min(max(rounds.values()), self._rounds))
 
     def _least_end(self) -> int:
         """It lets each known event begin, even one that was heard of after the stop."""
-        return min(self._last_start(self._time().together(self._host)) + 1, self._rounds)
+        return min(self._last_start(self._time().together) + 1, self._rounds)
 
     def _last_start(self, hosts: set[int]) -> int:
         """Of any known event in their cells."""

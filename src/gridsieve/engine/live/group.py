@@ -18,7 +18,14 @@ from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.plan import Child, Holds, Plan
 from gridsieve.engine.live.processes.spool import Spool
-from gridsieve.engine.live.processes.status import DONE, STAGE, WRITTEN, StatusPages
+from gridsieve.engine.live.processes.status import (
+    DONE,
+    LAGGARD,
+    MATES_END,
+    STAGE,
+    WRITTEN,
+    StatusPages,
+)
 from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, Shared
 from gridsieve.firmware import program as programs
 from gridsieve.system import threads
@@ -44,7 +51,8 @@ class ProcessGroup:
         count = len(sockets)
         servers = max(1, min(count // WORKERS_PER_SERVER, cores()))
         self._controllers = len(part.layout.controllers_on(part.host))
-        self._held = [plant.phase for plant in part.layout.plants_on(part.host) if part.waits]
+        plants = part.layout.plants_for(part.host) if part.waits else []
+        self._held = [part.layout.plants[number].phase for number in plants]
         self.spool = Spool(count + servers)
         self._gates = [os.eventfd(0) for _ in range(3)]
         self._warm_up_gate, self._start_gate, self._end_gate = self._gates
@@ -131,6 +139,15 @@ class ProcessGroup:
         """
         done = zip(map(int, self.pages.column(DONE)), self._names, strict=True)
         return min(list(done)[self._controllers :], key=lambda one: one[0])
+
+    def laggard(self) -> int | None:
+        """The other host of its cell that time is waiting for."""
+        host = int(self.pages.get(len(self._names) - 1, LAGGARD)) - 1
+        return host if host >= 0 else None
+
+    def mates_end(self) -> int:
+        """The first round that another host of its cell is not to run; 0 if none has said."""
+        return int(self.pages.get(len(self._names) - 1, MATES_END))
 
     def failure(self) -> str | None:
         status = self._server.poll()

@@ -1,6 +1,7 @@
 """How far time that waits is behind the wall clock, and what has held it back."""
 
 import math
+from collections import Counter
 
 from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.gathering.paces import Blame
@@ -21,8 +22,11 @@ class LagWatch:
         # Since it was last close to the wall clock:
         self._worst_s = 0.0
         self._blame = Blame(1000 * period)
+        self._laggards = Counter[int]()  # how often each host of the cell held time up
 
-    def marks(self, position: float, elapsed_s: float, end: float = math.inf) -> list[Pace]:
+    def marks(
+        self, position: float, elapsed_s: float, end: float = math.inf, skipped_to: float = 0.0
+    ) -> list[Pace]:
         """The marks to log, so that they tell the time of each round so far to within a few."""
         mark, before, round = self._mark, self._looked, max(0, math.floor(min(position, end)))
         if round == before.round < end:  # it stands still
@@ -32,7 +36,8 @@ class LagWatch:
         lag = elapsed_s / self._period - position
         caught_up = max(position - end, 0.0) * (1 - 1 / CATCH_UP)  # since the last round
         lag = lag + caught_up if lag >= 1.0 else 0.0
-        least = before.seconds / self._period + (round - before.round) / CATCH_UP - round
+        run = max(round - max(before.round, skipped_to), 1)
+        least = before.seconds / self._period + run / CATCH_UP - round
         lag = max(lag, least)  # however rough the looks, time has run no faster than it can
         seconds = (round + lag) * self._period
         self._looked, self._lag_s = Pace(round, seconds, 1.0), lag * self._period
@@ -47,14 +52,20 @@ class LagWatch:
     def charge(self, overrun: Overrun) -> None:
         self._blame.add(overrun)
 
+    def blame(self, laggard: int | None) -> None:
+        """Call this at even intervals, with the other host that time is waiting for."""
+        self._laggards[self._host if laggard is None else laggard] += 1
+
     def behind(self) -> Behind | None:
         """As of the last marks."""
         if self._lag_s <= CLOSE_ROUNDS * self._period:
             self._worst_s, self._blame = 0.0, Blame(1000 * self._period)
+            self._laggards.clear()
             return None
         self._worst_s = max(self._worst_s, self._lag_s)
         node = self._blame.culprit(self._worst_s)
-        return Behind(self._looked.round, self._host, round(self._lag_s, 3), node)
+        host = max(self._laggards, key=self._laggards.__getitem__, default=self._host)
+        return Behind(self._looked.round, host, round(self._lag_s, 3), node)
 
 
 class Laggards:

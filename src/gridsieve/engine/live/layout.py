@@ -76,6 +76,7 @@ class Layout:
             for host, local in enumerate(self._local)
         ]
         self.cells = cells_of(self._touched)
+        self._cells = {host: cell for cell in self.cells for host in cell}
 
     def _routes(self, plant: PlantProcess) -> Iterator[Route]:
         served = self.served_by(plant)
@@ -95,6 +96,11 @@ class Layout:
     def plants_on(self, host: int) -> list[PlantProcess]:
         return [plant for plant in self.plants if plant.host == host]
 
+    def plants_for(self, host: int) -> list[int]:
+        """The indexes of the plant processes that run on a host, or have a controller there."""
+        own = {number for number, plant in enumerate(self.plants) if plant.host == host}
+        return sorted(own | {one.plant for one in self._local[host]})
+
     def islands_on(self, host: int) -> list[int]:
         """The islands whose plants a host runs."""
         return sorted(island for plant in self.plants_on(host) for island in plant.islands)
@@ -110,7 +116,7 @@ class Layout:
 
     def cell(self, host: int) -> list[int]:
         """The hosts with which it shares its time, and itself."""
-        return next(cell for cell in self.cells if host in cell)
+        return self._cells[host]
 
 
 def deal_cores(controllers: int, cores: list[int], waits: bool = False) -> list[int]:

@@ -1,4 +1,4 @@
-"""Choose a fixed slowdown from the warm-up, for a run whose time does not wait."""
+"""The slowdown that strict time needs, by the warm-up. A rig gets it, and any other run is told."""
 
 import math
 

@@ -39,7 +39,6 @@ class Terms(msgspec.Struct):
     nonce: str  # names the run; its keys come from this and the secret
     ports: list[list[int]]  # by host and worker
     started_unix: float
-    slowdowns: list[float] = []  # by host; older releases have none
 
 
 @dataclass
@@ -66,13 +65,8 @@ class Part:
         self.networked = not all(ip_address(address).is_loopback for address in self.addresses)
         self.nodes = [island.nodes for island in self.scenario.islands]
         self.layout = Layout(list(map(len, self.nodes)), len(self.names), self.spread)
-        self.waits = self.waits_on(self.host)
+        self.waits = self.slowdown is None and self.scenario.rig is None  # else time is strict
         self._plug_ins = plugins.digests(plugins.specs(self.scenario))
-
-    def waits_on(self, host: int) -> bool:
-        """Whether its time waits for controllers. A rig does not, and nor do other hosts."""
-        is_fixed = self.slowdown is not None or self.scenario.rig is not None
-        return not is_fixed and len(self.layout.cell(host)) == 1
 
     @cached_property
     def text(self) -> str:
@@ -94,8 +88,9 @@ class Part:
             secret=self.key(nonce, "check value").hex()[:16] if nonce else "",
         )
 
-    def period(self, slowdown: float) -> float:
-        return self.scenario.round_ms * slowdown / 1000
+    def period(self, slowdown: float | None = None) -> float:
+        """A round's seconds. Only a rig's warm-up chooses a slowdown that was not given."""
+        return self.scenario.round_ms * (slowdown or self.slowdown or 1.0) / 1000
 
     def own_nodes(self) -> dict[str, tuple[int, int]]:
         """The island and place of each controller on this host."""

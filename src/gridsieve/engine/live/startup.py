@@ -66,7 +66,7 @@ class Startup:
         self._part, self._peers, self._held = part, peers, held
         self._dispatcher, self._progress, self._interrupts = dispatcher, progress, interrupts
         self._nodes = part.own_nodes()
-        self.lag = LagWatch(part.period(1.0), part.host)
+        self.lag = LagWatch(part.period(), part.host)
 
     def start(self, exits: ExitStack, joined: Joined) -> Running | None:
         """Start every process, and set the clock going. None: the run is over."""
@@ -74,7 +74,7 @@ class Startup:
         exits.enter_context(self._dispatcher.saving(part.folder, log.run_id(joined.nonce).hex()))
         past = None
         if terms is not None:
-            self._dispatcher.timetable = Timetable(part, terms, joined.epoch)
+            self._dispatcher.timetable = Timetable(part, part.period(), joined.epoch)
             if (past := self._catch_up()) is None:
                 return None
             self._interrupts.until(self._dispatcher.is_saved, part.wait_s)
@@ -93,26 +93,23 @@ class Startup:
             start.keys.save(part.folder)
             _opening(start).save(part.folder)
         if terms is None or past is None:
-            slowdowns, epoch = self._warm_up(group)
-            terms = Terms(joined.nonce, ports, time.time() + epoch - time.monotonic(), slowdowns)
-            self._dispatcher.timetable = Timetable(part, terms, epoch)
+            slowdown, epoch = self._warm_up(group)
+            terms = Terms(joined.nonce, ports, time.time() + epoch - time.monotonic())
+            self._dispatcher.timetable = Timetable(part, part.period(slowdown), epoch)
             first = due = 0
         else:
             self._call_roll(group, WARM)
+            slowdown, past = part.slowdown or 1.0, self._with_cells_lag(past)
             epoch, due = joined.epoch, math.ceil(self._due(REJOINING_LEAD_S)) + 1
             first = past.first_round(due, found)
         self._interrupts.checks.clear()
 
-        slowdown = terms.slowdowns[part.host]
-        start.slowdown, start.started_unix = max(terms.slowdowns), terms.started_unix
-        start.cells = [
-            Cell(hosts, terms.slowdowns[hosts[0]], part.waits_on(hosts[0]))
-            for hosts in part.layout.cells
-        ]
+        start.slowdown, start.started_unix = slowdown, terms.started_unix
+        start.cells = [Cell(hosts, slowdown, part.waits) for hosts in part.layout.cells]
         key = SegmentKey(part.host, first, 0)
         recorder = Recorder(held, terms.nonce, key, start, plant_sizes(part.scenario))
         if first and part.waits:
-            self._resume_lag(recorder, Pace(first, max(due, first) * part.period(1.0), 1.0))
+            self._resume_lag(recorder, Pace(first, max(due, first) * part.period(), 1.0))
         recorder.add(*found)
         for node, delay in zip(self._nodes, configs.delays, strict=True):
             if delay:
@@ -176,8 +173,8 @@ class Startup:
             raise SimulatorError("a host was started twice during the roll call; start all again")
         return ports
 
-    def _warm_up(self, group: ProcessGroup) -> tuple[list[float], float]:
-        """By host, the slowdown that all of its cell can hold; and the time of round 0."""
+    def _warm_up(self, group: ProcessGroup) -> tuple[float, float]:
+        """Returns the slowdown, and the time of round 0."""
         part, scenario, cores = self._part, self._part.scenario, cgroups.cores()
         lead_s = _LEAD_S + (_NETWORK_LEAD_S if part.networked else 0.0)
         self._call_roll(group, FORKED)
@@ -186,21 +183,19 @@ class Startup:
         workers = counts[part.host] if part.networked else sum(counts)
         own = pacing.warm_up_round_s(workers, cores, part.networked and not part.waits)
         agreed, moment = self._agree(own)
-        # A host whose time waits shares no island, and has no slowdown to measure.
+        # Where time waits, there is no slowdown to measure, so no host needs another's traffic.
         period, due = (own, time.monotonic() + _LEAD_S) if part.waits else (agreed, moment + lead_s)
         group.warm_up(due + period, period, crowded=idle < cores - _BUSY_PROGRAM_CORES)
         busy_s = 0.0 if part.alone or part.waits else self._busy_s(group)
         self._call_roll(group, WARM)
         least, far = (1.0, 1.0) if part.waits else self._needs(group, busy_s)
-        met = self._peers.meet([part.slowdown or max(least, far)])
-        cells = map(part.layout.cell, range(len(part.names)))
-        slowdowns = [max(met.values[host][0] for host in cell) for cell in cells]
-        if slowdowns[part.host] < far and far > 1:
+        slowdown, moment = self._agree(part.slowdown or max(least, far))
+        if slowdown < far and far > 1:
             plant = "the rig" if scenario.rig else "a plant on another host"
             self._progress.note(f"the way to {plant} needs --slowdown {far:g}")
-        if slowdowns[part.host] < least:
+        if slowdown < least:
             self._progress.note(f"this machine may miss rounds: it needs --slowdown {least:g}")
-        return slowdowns, met.moment + lead_s + part.period(max(slowdowns))
+        return slowdown, moment + lead_s + part.period(slowdown)
 
     def _needs(self, group: ProcessGroup, busy_s: float) -> tuple[float, float]:
         """The least slowdown for this host's cores, and that for the way to its plants."""
@@ -251,12 +246,20 @@ class Startup:
 
     def _due(self, in_s: float = 0.0) -> float:
         """The round that the wall clock has due here. It is infinite if the run is over."""
-        timetable, host = self._dispatcher.timetable, self._part.host
+        timetable = self._dispatcher.timetable
         assert timetable is not None
-        return timetable.due(host) + in_s / timetable.period(host)
+        return timetable.due() + in_s / timetable.period
+
+    def _with_cells_lag(self, past: Past) -> Past:
+        """The other hosts of its cell have gone on at their own pace."""
+        part, due = self._part, self._due()
+        mates = set(part.layout.cell(part.host)) - {part.host}
+        told = self._peers.rounds(mates) if mates and part.waits else {}
+        rounds = [round for round in told.values() if round < math.inf]
+        return past._replace(lag=max(0.0, due - max(rounds))) if rounds else past
 
     def _resume_lag(self, recorder: Recorder, mark: Pace) -> None:
-        self.lag = LagWatch(self._part.period(1.0), self._part.host, mark)
+        self.lag = LagWatch(self._part.period(), self._part.host, mark)
         recorder.add_pace(mark)
         if behind := self.lag.behind():
             recorder.add(behind)
@@ -270,5 +273,6 @@ class Startup:
             return None
         part = self._part
         segments = map(log.decode, self._peers.earlier_log(self._held, part.host))
-        past = Past.read(segments, len(part.layout.islands_on(part.host)), part.period(1.0))
+        past = Past.read(segments, len(part.layout.islands_on(part.host)), part.period())
+        past = self._with_cells_lag(past)
         return past if past.reached(due) <= part.scenario.rounds else None

@@ -62,8 +62,8 @@ class Supervision:
         self._logged = math.inf if part.alone else 0  # rounds; one machine has no backup to await
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._injections = 0  # that have been shown
-        self._lag = LagWatch(part.period(1.0))
-        self._laggards = Laggards(part.names, part.period(1.0))
+        self._lag = LagWatch(part.period())
+        self._laggards = Laggards(part.names, part.period())
         self._lag_words = ""  # as they were last shown
         self._slowest = 0  # the rounds that every cell has done, as far as is known here
         self._sound = 0  # the rounds that are known to have been run before any failure
@@ -125,7 +125,9 @@ class Supervision:
             time.sleep(max(0.0, min(TICK_S, cut_due - time.monotonic())))
             looked, now, (slowest, name) = now, time.monotonic(), group.slowest()
             due = done + 1 if may_hang else int(group.clock.end)
-            if slowest != done:
+            self._dispatcher.end_with_mates(group.mates_end())
+            self._lag.blame(laggard := group.laggard())
+            if slowest != done or laggard is not None:  # that host watches its own plants
                 done, overdue_s = slowest, 0.0
             elif part.waits or group.clock.position() > due:
                 overdue_s += min(now - looked, SEGMENT_S)  # a freeze stops the launcher too
@@ -157,7 +159,7 @@ class Supervision:
     def _await_others(self, rounds: int) -> None:
         """Go on showing the run, for as long as a cell that is behind is heard of."""
         part = self._part
-        heard = dict.fromkeys(filter(part.waits_on, range(1, len(part.names))), -math.inf)
+        heard = dict.fromkeys(range(1, len(part.names)) if part.waits else [], -math.inf)
         while heard:
             told, now = self._peers.rounds(set(heard)), time.monotonic()
             heard |= {host: now if round < math.inf else -math.inf for host, round in told.items()}
@@ -189,7 +191,7 @@ class Supervision:
         clock = running.group.clock
         if self._part.waits:
             elapsed_s = time.monotonic() - clock.epoch  # first, or a freeze here would pass for lag
-            for pace in self._lag.marks(clock.position(), elapsed_s, float(clock.end)):
+            for pace in self._lag.marks(clock.position(), elapsed_s, float(clock.end), clock.floor):
                 running.recorder.add_pace(pace)
             if behind := self._lag.behind():
                 running.recorder.add(behind)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 import time
+from collections.abc import Iterator
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -67,11 +68,18 @@ class Barrier:
 
     def await_controllers(self, round: i64) -> None:
         """Until the plants may take the step of this round."""
+        for rest_s in self.rests(round):
+            time.sleep(rest_s)
+
+    def rests(self, round: i64) -> Iterator[float]:
+        """The same wait for a caller that has other work: the seconds before each next look."""
+        if self._clock.has_skipped(float(round) + self._phase):
+            return
         late = [worker for worker in self._budgets if self._holds_up(worker, round)]
         times, period, waited, look_at = self._times, self._clock.period, 0.0, _LOOK
         while late:
             rest = min(max(_SHARE * len(late), POLL_ROUNDS), _LOOK)
-            time.sleep(rest * period)
+            yield rest * period
             waited += rest
             late = [worker for worker in late if self._holds_up(worker, round)]
             if waited >= look_at:
@@ -79,7 +87,9 @@ class Barrier:
                 late = [worker for worker in late if self._is_worth(worker, round, long)]
             if self._long.open:
                 self._long.review()
-        spent = self._await_backgrounds(round)
+        spent: dict[int, float] = {}
+        if self._backgrounds:
+            yield from self._await_backgrounds(round, spent)
         for worker, own in times.items():
             spent[worker] = max(own.seconds, spent.get(worker, 0.0))
         for worker in self._budgets:
@@ -95,26 +105,29 @@ class Barrier:
 
     def release(self, round: i64) -> None:
         """The samples of this round are in the controllers' pages."""
-        self._clock.lift(self._hold, float(round + 1) + self._phase)
+        limit = float(round + 1) + self._phase
+        if not self._clock.has_skipped(limit):
+            self._clock.lift(self._hold, limit)
 
     def finish(self, end: i64) -> None:
         self.await_controllers(end)
+        self.open()
+
+    def open(self) -> None:
         self._clock.lift(self._hold, math.inf)
 
-    def _await_backgrounds(self, round: i64) -> dict[int, float]:
-        """Returns the own time of each worker that had left something running."""
+    def _await_backgrounds(self, round: i64, spent: dict[int, float]) -> Iterator[float]:
+        """``spent`` gets the own time of each worker that had left something running."""
         period = self._clock.period
-        spent: dict[int, float] = {}
         busy = [worker for worker in self._backgrounds if self._works_on(worker, round)]
         while busy:
-            time.sleep(POLL_ROUNDS * period)
+            yield POLL_ROUNDS * period
             for worker in busy.copy():
                 own = self._backgrounds[worker]
                 goes_on = own.look() and self._pages.get(worker, EXPECTED) < math.inf
                 spent[worker] = own.seconds
                 if not (goes_on and self._budgets[worker].covers(round - 1, own.seconds - period)):
                     busy.remove(worker)
-        return spent
 
     def _works_on(self, worker: int, round: i64) -> bool:
         pid = int(self._pages.get(worker, PID))

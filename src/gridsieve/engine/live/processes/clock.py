@@ -1,7 +1,7 @@
 """Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-The launcher sets it going. After that only the monitor changes the epoch and the pinning, and
-only the launcher the rest. Controllers cannot write to it.
+The launcher sets it going. After that only the launcher changes the end and the orders, and
+only the monitor the rest. Controllers cannot write to it.
 
 Strict time follows the wall clock. Time that waits is also kept back by a *hold* of each plant
 process, which lets it go on to just before the next round of that plant's controllers. Each hold
@@ -28,7 +28,9 @@ _ORDERS: Final = 5
 _ROAMING: Final = 6
 _OVERLOADED: Final = 7
 _WAITS: Final = 8
-_CELLS: Final = 9
+_SHUNNED: Final = 9
+_FLOOR: Final = 10
+_CELLS: Final = 11
 SIZE: Final = 8 * _CELLS
 # The cells of each hold, which follow those.
 _LIMIT: Final = 0  # the position that time may reach; the next cell is for waking
@@ -37,6 +39,7 @@ _OFFSET: Final = 3  # nor may it pass this, plus CATCH_UP times the wall clock's
 _HOLD_CELLS: Final = 4
 HOLD_SIZE: Final = 8 * _HOLD_CELLS
 
+PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 CATCH_UP: Final = 1.25  # times the pace. Any faster, a real disk's syncs would take many rounds.
 POLL_ROUNDS: Final = 0.05  # between two looks of the few processes that wait for all the holds
 _JUST_BEFORE: Final = 1e-6  # of a round
@@ -74,6 +77,8 @@ class SharedClock:
         self.roaming: i64 = 0  # the round until which no controller is to be pinned
         self.overloaded: i64 = 0  # the round until which no core has room for a late one
         self.waits = False  # whether the holds count
+        self.shunned: i64 = 0  # a bit for the seat of each host to which nothing is to be sent
+        self.floor = -math.inf  # the position to which time has skipped, whatever the holds say
         self.alone = False  # no other thread has work, so a sleep may keep the interpreter's lock
         self.reached = 0.0  # the position at which the last wait ended
         self.woke = 0.0  # and when that was
@@ -105,6 +110,18 @@ class SharedClock:
     def set_overloaded(self, round: int) -> None:
         self._store(_OVERLOADED, round)
 
+    def shun(self, seats: i64) -> None:
+        if seats != self.shunned:
+            self._store(_SHUNNED, seats)
+
+    def skip_to(self, position: float) -> None:
+        self._shared[_FLOOR] = position
+        self.read()
+
+    def has_skipped(self, position: float) -> bool:
+        self.read()
+        return position <= self.floor
+
     def hold_at(self, positions: list[float], first: int = 0, due: float = 0.0) -> None:
         """Have time wait. These are when each plant process's controllers are first due.
 
@@ -119,8 +136,9 @@ class SharedClock:
     def lift(self, plant: int, position: float) -> None:
         """Let time go on from a plant process's hold, until just before this position."""
         hold, now = self._hold(plant), self.now()
-        offset = hold[_LIMIT] - CATCH_UP * (now - self.epoch) / self.period
-        hold[_LIFTED_AT], hold[_OFFSET] = now, min(hold[_OFFSET], offset)
+        offset = max(hold[_LIMIT], self.floor) - CATCH_UP * (now - self.epoch) / self.period
+        offset = offset if hold[_LIMIT] < self.floor else min(hold[_OFFSET], offset)
+        hold[_LIFTED_AT], hold[_OFFSET] = now, offset
         memory.lift(hold, position - _JUST_BEFORE)
 
     def _hold(self, plant: int) -> Any:
@@ -173,11 +191,14 @@ class SharedClock:
             elif not self._has_own:
                 due = max(due, self._time[0] + (round - self.reached) / CATCH_UP * self.period)
 
-    def next_beat(self) -> i64:
-        """Sleep until the wall clock has its next round due, however far time is behind."""
-        beat: i64 = math.floor((self.now() - self.epoch) / self.period) + 1
-        self._sleep(self.epoch + float(beat) * self.period)
-        return beat
+    def wall(self) -> float:
+        """The position that the wall clock has due, however far time is behind."""
+        return (self.now() - self.epoch) / self.period
+
+    def await_tick(self, ticks: i64) -> None:
+        """Sleep until the next of so many in each round of the wall clock."""
+        tick = math.floor(self.wall() * float(ticks)) + 1
+        self._sleep(self.epoch + (tick / float(ticks) + _JUST_BEFORE) * self.period)
 
     def sleep(self, rounds: float) -> None:
         self.wait(self.position() + rounds)
@@ -196,13 +217,15 @@ class SharedClock:
                 self.first, self.end = i64(cells[_FIRST]), i64(cells[_END])
                 self.orders, self.roaming = i64(cells[_ORDERS]), i64(cells[_ROAMING])
                 self.overloaded, self.waits = i64(cells[_OVERLOADED]), cells[_WAITS] != 0.0
+                self.shunned = i64(cells[_SHUNNED])
+                self.floor = cells[_FLOOR] if cells[_FLOOR] > 0.0 else -math.inf
                 return
 
     def _position_after(self, due: float) -> float:
         now = self._sleep(due)  # first, or a stall in between would pass for rounds
         self.read()
         wall = (now - self.epoch) / self.period
-        return self._held_back(wall) if self.waits else wall
+        return max(self._held_back(wall), self.floor) if self.waits else wall
 
     def _last_hold_below(self, position: float) -> i64:
         """That is likely to be lifted last, so one sleep does for all. -1 if there is none."""

@@ -21,6 +21,7 @@ from gridsieve.engine.live.processes import footprint, kernel
 from gridsieve.engine.live.processes.affinity import put_first
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.drill import drill
+from gridsieve.engine.live.processes.lockstep import Outlet
 from gridsieve.engine.live.processes.loops import ControllerLoop
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import Area, Ring, SpooledRoundLog
@@ -67,7 +68,7 @@ class ControllerConfig(NamedTuple):
     warm_up_keys: Keys
     order_key: bytes
     island: int
-    hold: int | None  # the number of its plant process on this host, where time waits
+    hold: int | None  # the number of its plant process's, where time waits
     phase: float
     core: int | None
     delay_rounds: int  # from the host's first round to its own
@@ -118,6 +119,8 @@ class ControllerConfig(NamedTuple):
             dropped,
             strict,
         )
+        if kit.far_slots and not strict:
+            loop.send = Outlet(port.send, clock, [one.seat for one in self.addresses]).send
         gc.collect()
         if birth.restart is not None:  # so far it has touched neither its disk nor its socket
             Keyring(kit.keys, kit.neighbors)  # whose key exchanges are kept

@@ -2,7 +2,10 @@
 
 Heartbeats choose the backup, and tell a machine that it has been replaced. Within a cell they
 carry the time, and are the witness of what the real network did. Between cells they only witness
-how far a host has got. They decide no fault: what was heard or missed is only logged.
+how far a host has got.
+
+Where a cell's time waits, its rounds are not beats. A heartbeat then also goes out as each round
+begins, and that one alone stands for the round.
 """
 
 from __future__ import annotations
@@ -17,6 +20,7 @@ from typing import Final, final
 
 from mypy_extensions import i64
 
+from gridsieve.engine.live.processes.mates import WORD, Mates
 from gridsieve.engine.live.processes.observer import RETELL_ROUNDS, Observer
 from gridsieve.errors import Superseded
 from gridsieve.records.observations import Heard, MissedBeats
@@ -25,7 +29,7 @@ OVERDUE_ROUNDS: Final = 5  # after which a heartbeat counts as missed
 SILENT_ROUNDS: Final = 30  # after which a host is passed over as the backup
 LINK: Final = -2  # where a plant link has its number
 # LINK, the sender, its incarnation and beat; the same of the receiver, as last heard; the
-# sender's time, and the seconds until its next beat; its address.
+# sender's time, and the seconds until its next beat; its address. A mate's ``WORD`` may follow.
 _BODY: Final = struct.Struct("<7q2d4s")
 _TAG: Final = 12
 
@@ -38,6 +42,7 @@ class _Peer:
         self.incarnation: i64 = 0
         self.shares_time = False
         self.newest: i64 = 0  # its latest beat that was heard here
+        self.echo = -math.inf  # this host's latest beat that was heard there
         self.next_due = float(first)  # in this host's beats: when it is to echo a later one
         self.reached: i64 = 0  # the rounds that it has begun, until that is told
         self.timely: set[int] = set()
@@ -74,14 +79,19 @@ class Heartbeats:
         self._reviewed = self._retell_at = first
         self._beat = first  # the last that was sent
         self._period = 0.0
+        self._mates: Mates | None = None
+        self._begun = first  # the rounds that its heartbeats have stood for
 
-    def share_time(self, hosts: list[int]) -> None:
+    def share_time(self, hosts: list[int], mates: Mates | None = None) -> None:
+        """With ``mates``, that time waits."""
+        self._mates = mates
         for peer in self._peers.values():
             peer.shares_time = peer.host in hosts
 
     def beat(self, beat: i64, position: float, period: float, end: i64) -> list[tuple[int, bytes]]:
         """A host whose rounds have ended sends no more, but still serves as a backup."""
         rest_s = math.inf if position >= float(end - OVERDUE_ROUNDS) else period
+        since, self._begun = self._begun, max(self._begun, math.floor(position) + 1)
         outgoing = []
         for peer in self._peers.values():
             if not self._period:
@@ -89,6 +99,8 @@ class Heartbeats:
             theirs = peer.host, peer.incarnation, peer.newest
             ours = self._host, self._first, beat
             body = _BODY.pack(LINK, *ours, *theirs, position, rest_s, self._address)
+            if self._mates is not None and peer.shares_time:
+                body += self._mates.word(peer.host, since, self._begun)
             datagram = body + self._tag(body)
             outgoing.append((peer.slot, datagram))
             if peer.has_a_double:
@@ -98,11 +110,11 @@ class Heartbeats:
         return outgoing
 
     def hear(self, datagram: bytes) -> float:
-        """The time at which it was sent; minus infinity if it is no heartbeat of this cell."""
+        """When it was sent, by the wall clock; minus infinity if it is none of this cell."""
         body = datagram[:-_TAG]
-        if len(body) != _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
+        if len(body) < _BODY.size or not compare_digest(self._tag(body), datagram[-_TAG:]):
             return -math.inf
-        fields = _BODY.unpack(body)
+        fields = _BODY.unpack_from(body)
         _, sender, incarnation, beat, receiver, known_as, echo, position, rest_s, ip = fields
         peer = self._peers.get(sender)
         if peer is None or receiver != self._host:
@@ -122,9 +134,12 @@ class Heartbeats:
         if not peer.shares_time:
             peer.reached = max(peer.reached, math.floor(position) + 1)
             return -math.inf
-        if beat >= self._reviewed:
-            peer.timely.add(beat)
-        return float(position)
+        rounds = range(beat, beat + 1)
+        if self._mates is not None:
+            rounds = self._mates.hear(sender, body[-WORD.size :], position, echo > peer.echo)
+            peer.echo = max(peer.echo, float(echo))
+        peer.timely.update([round for round in rounds if round >= self._reviewed])
+        return float(max(position, beat))
 
     def review(self, now: i64, last: bool) -> None:
         """Log the heartbeats that are overdue. The socket has been emptied in the round ``now``.

@@ -24,7 +24,8 @@ from gridsieve.control.wire.frame import WORD_BYTES, Frame
 from gridsieve.engine.live.processes import footprint, wires
 from gridsieve.engine.live.processes.affinity import Affinity
 from gridsieve.engine.live.processes.barrier import Barrier
-from gridsieve.engine.live.processes.clock import CATCH_UP, SharedClock
+from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
+from gridsieve.engine.live.processes.lockstep import FarControllers
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import Ring
 from gridsieve.engine.live.processes.status import (
@@ -47,7 +48,6 @@ from gridsieve.records.observations import FullSocket
 from gridsieve.records.raw import plant_row
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
-PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 _SHORTEST_ROUND: Final = (1.0 - PLANT_LEAD) / CATCH_UP  # of a period, while time catches up
 _IN_GOOD_TIME: Final = 0.1  # of a round: those that wake together take about so long
 _LATE_PER_STRIDE: Final = 0.1
@@ -55,7 +55,7 @@ _BACKLOG: Final = 128  # the most datagrams worth reading after a gap that is a 
 _FLOOD: Final = 4096  # datagrams in a round; any more wait for the next
 _SPARE_FRAMES: Final = 2  # for a delayed datagram, and to show that the socket is empty
 _CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7 is still timely
-_NAP: Final = 0.1  # of a round, between two looks at a pause or a sync
+_NAP: Final = 0.1  # of a round, between two looks at a pause, a sync or a plant link
 _SURVEY_ROUNDS: Final = 4096  # between two looks at which objects a round uses
 _FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
 
@@ -116,7 +116,7 @@ class ControllerLoop:
         self._name = name
         self._port = port
         self._land = port.land
-        self._send = port.send
+        self.send: wires.Send = port.send
         self._phase = phase
         self._survey_at: i64 = _FIRST_SURVEY + os.getpid() % _FIRST_SURVEY
         self._lines: i64 = lines
@@ -193,7 +193,7 @@ class ControllerLoop:
             else:
                 self._step_in_place(node, round, sample)
             try:
-                self._send(node.datagrams, frames)
+                self.send(node.datagrams, frames)
             except OSError as error:
                 self._observer.unsent(round, error)
             period, now = clock.period, clock.now()
@@ -344,8 +344,13 @@ class PlantLoop:
         ]
         self.on_rig = False  # which is then the one plant
         self.barrier: Barrier | None = None  # where time waits
+        self.far: FarControllers | None = None  # and does so for other hosts
+        self.send: wires.Send = port.send
         self._read_at: i64 = -1 - TIMELY_ROUNDS
         self._places = {int(link.number): place for place, (link, _) in enumerate(links)}
+
+    def links(self) -> list[PlantLink]:
+        return [link for link, _ in self._links]
 
     def run(self, logs: list[Ring], obey: Obey, first: i64, end: i64) -> int:
         """Step through the rounds from ``first`` up to ``end``, and return their number."""
@@ -360,6 +365,8 @@ class PlantLoop:
                 return round - first
             if self.barrier is not None:
                 self.barrier.await_controllers(round)
+            if self.far is not None and datagrams is not None:
+                datagrams = self._await_setpoints(self.far, datagrams, round)
             if clock.orders != obeyed:
                 obeyed = clock.orders
                 obey(obeyed, round)
@@ -375,6 +382,14 @@ class PlantLoop:
                 self.barrier.release(round)
             pages.set(self._worker, DONE, float(round + 1))
         return end - first
+
+    def _await_setpoints(self, far: FarControllers, taken: list[bytes], round: i64) -> list[bytes]:
+        """Returns the last datagrams. They may have come just before word that none will follow."""
+        self._take_commands(taken + self._port.receive(), round)
+        while far.hold_up(round):
+            sleep(_NAP * self._clock.period)
+            self._take_commands(self._port.receive(), round)
+        return self._port.receive()
 
     def _simulate(self, round: i64, due: float, logs: list[Ring]) -> None:
         for plant in self._plants:
@@ -428,6 +443,6 @@ class PlantLoop:
             _write_frames(words, terminals, round)
             outgoing.append((place, link.seal(round, memoryview(words).tobytes())))
         try:
-            self._port.send(outgoing)
+            self.send(outgoing, [])
         except OSError as error:
             self._observer.unsent(round, error)

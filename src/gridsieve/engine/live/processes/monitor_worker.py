@@ -4,9 +4,13 @@ import math
 from typing import NamedTuple
 
 from gridsieve.engine.live.processes.affinity import Overload
+from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.heartbeats import Heartbeats
-from gridsieve.engine.live.processes.monitor import LinkEnd, Monitor
+from gridsieve.engine.live.processes.link_end import LinkEnd
+from gridsieve.engine.live.processes.lockstep import FarPlant, Lockstep, Outlet
+from gridsieve.engine.live.processes.mates import Mates
+from gridsieve.engine.live.processes.monitor import Monitor
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.status import (
     STAGE,
@@ -17,6 +21,7 @@ from gridsieve.engine.live.processes.wires import frame_size
 from gridsieve.engine.live.processes.worker import (
     Address,
     Birth,
+    Hold,
     LinkConfig,
     Shared,
     connect,
@@ -35,9 +40,9 @@ class LinkEndConfig(NamedTuple):
     workers: list[int]
     lines: list[int]
 
-    def end(self, incarnation: int | None) -> LinkEnd:
+    def end(self, slot: int, incarnation: int | None) -> LinkEnd:
         sizes = list(map(frame_size, self.lines))
-        return LinkEnd(self.link.link(incarnation), self.phase, self.workers, sizes)
+        return LinkEnd(self.link.link(incarnation), slot, self.phase, self.workers, sizes)
 
 
 class MonitorConfig(NamedTuple):
@@ -49,6 +54,8 @@ class MonitorConfig(NamedTuple):
     backups: list[int]
     heartbeat_key: bytes
     cores: list[int]  # of the controllers, by worker; none if they are not pinned
+    far_holds: list[Hold] | None  # of plants elsewhere, where time waits for other hosts
+    phases: dict[int, float]  # of the plant processes here, by worker number
     phase: float = 0.0
 
     def run(self, birth: Birth, shared: Shared) -> None:
@@ -60,9 +67,11 @@ class MonitorConfig(NamedTuple):
         observer = shared.observer(birth.worker)
 
         def monitor(observer: Observer, incarnation: int | None) -> Monitor:
-            ends = [config.end(incarnation) for config in self.ends]
+            ends = [config.end(slot, incarnation) for slot, config in enumerate(self.ends)]
             overload = Overload(self.cores, incarnation or 0)
-            return Monitor(clock, pages, birth.worker, port, observer, ends, overload)
+            return Monitor(
+                clock, pages, birth.worker, port.receive, port.send, observer, ends, overload
+            )
 
         if shared.warm_up:
             play_warm_up(
@@ -85,6 +94,27 @@ class MonitorConfig(NamedTuple):
             real.heartbeats = Heartbeats(
                 self.host, self.address, clock.first, slots, self.heartbeat_key, observer, aim
             )
-            real.heartbeats.share_time(self.cell)
+            if self.far_holds is not None:
+                barriers = {
+                    one.phase: one.barrier(clock, pages, observer) for one in self.far_holds
+                }
+                mates, far = self._far_plants(clock, real.ends, barriers)
+                real.lockstep = Lockstep(
+                    clock, pages, birth.worker, observer, mates, self.phases, far
+                )
+                real.send_setpoints = Outlet(port.send, clock, [one.seat for one in addresses]).send
+            real.heartbeats.share_time(self.cell, real.lockstep and real.lockstep.mates)
             real.backups, real.orders = self.backups, reader
         real.run(min(now, clock.first), NEVER)
+
+    def _far_plants(
+        self, clock: SharedClock, ends: list[LinkEnd], barriers: dict[float, Barrier]
+    ) -> tuple[Mates, list[FarPlant]]:
+        """No two plant processes have one phase."""
+        seats = {host: peer.seat for host, peer in self.peers.items() if host in self.cell}
+        mates = Mates(seats, clock.period)
+        homes = {end.phase: mates.by_host[end.link.far.host] for end in self.ends}
+        return mates, [
+            FarPlant(clock, homes[phase], [end for end in ends if end.phase == phase], barrier)
+            for phase, barrier in barriers.items()
+        ]

@@ -5,8 +5,8 @@ from functools import partial
 from typing import NamedTuple
 
 from gridsieve.engine.live.orders import OrderReader
-from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import SharedClock
+from gridsieve.engine.live.processes.lockstep import FarControllers, Outlet
 from gridsieve.engine.live.processes.loops import PlantLoop, Terminal
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.snapshots import SavedModel
@@ -18,6 +18,7 @@ from gridsieve.engine.live.processes.status import (
 )
 from gridsieve.engine.live.processes.worker import (
     Birth,
+    Hold,
     LinkConfig,
     Shared,
     calm,
@@ -28,7 +29,6 @@ from gridsieve.engine.live.processes.worker import (
     tell_read,
     wait_for,
 )
-from gridsieve.firmware.program import of_node
 from gridsieve.plant.grid import Plant
 from gridsieve.records import raw
 from gridsieve.scenario.model import Scenario
@@ -44,7 +44,8 @@ class LeftOff(NamedTuple):
 class PlantConfig(NamedTuple):
     parts: dict[int, Scenario]  # by island number
     left_off: dict[int, LeftOff]  # the same
-    hold: int | None  # its number on this host, where time waits
+    hold: Hold | None
+    monitor: int  # its host's, by worker number
     phase: float
     workers: list[int]  # by terminal number: its controller's worker number here, or -1
     links: list[tuple[LinkConfig, list[int]]]  # each with its terminals
@@ -87,10 +88,12 @@ class PlantConfig(NamedTuple):
         real = loop(list(plants.values()), clock.first)
         real.on_rig = any(part.rig for part in self.parts.values())
         if self.hold is not None:
-            homes = {node: part for part in self.parts.values() for node in part.islands[0].nodes}
-            nodes = dict(zip(self.workers, homes, strict=True))
-            customized = [at for at, node in nodes.items() if _is_customized(homes[node], node)]
-            real.barrier = Barrier(clock, pages, observer, self.hold, self.phase, nodes, customized)
+            real.barrier = self.hold.barrier(clock, pages, observer)
+        if self.hold is not None and self.links:
+            seats = [config.far.seat for config, _ in self.links]
+            monitor = StatusPages(shared.pages, self.monitor, 1)
+            real.far = FarControllers(clock, monitor, self.phase, real.links(), seats)
+            real.send = Outlet(port.send, clock, seats).send
         rounds = min(part.rounds for part in self.parts.values())
         stepped = real.run(rings, obey, clock.first, rounds)
         if real.barrier is not None:
@@ -128,8 +131,3 @@ class PlantConfig(NamedTuple):
                 for _, rank, event in order.events[island]:
                     plant.apply(rank, event)
             tell_read(observer, self.parts[island].islands[0].name, orders, round)
-
-
-def _is_customized(part: Scenario, node: str) -> bool:
-    """Whether a user's policy or program steers it."""
-    return ":" in part.control.policy or of_node(part, node) is not None

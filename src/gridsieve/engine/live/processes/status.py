@@ -31,6 +31,9 @@ OVERRUN: Final = 10  # its own seconds in a round that it overran, until its pla
 # Of the monitor, in place of those.
 BACKUP: Final = 10  # the host that is to keep a copy of the log
 BACKUP_INCARNATION: Final = 11
+LAGGARD: Final = 16  # the other host of its cell that holds time up, plus one
+MATES_END: Final = 17  # the first round that one of those is not to run; 0 if none has said
+ANSWERED: Final = 18  # and on, by seat: the position before which that host sends no more setpoints
 # A controller's fork server writes these.
 PID: Final = 12
 PAUSED: Final = 13  # 1 while an event has it paused

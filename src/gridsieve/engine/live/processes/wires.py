@@ -7,6 +7,7 @@ sample of the round that it is running.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from hashlib import blake2s
 from hmac import compare_digest
 from typing import TYPE_CHECKING, Final, final
@@ -26,6 +27,8 @@ _FIELDS: Final = (
 COMMAND_SIZE: Final = 16
 _HEADER: Final = 24  # the link's number, the round, and the sender's incarnation
 _TAG: Final = 12
+
+Send = Callable[[list[tuple[int, bytes]], list[memoryview]], None]  # as ``Port.send``
 
 
 def frame_size(lines: i64) -> i64:

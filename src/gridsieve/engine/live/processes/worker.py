@@ -16,6 +16,8 @@ from msgspec.structs import replace
 
 from gridsieve._native.udp import Port
 from gridsieve.engine.live.orders import Order, OrderReader
+from gridsieve.engine.live.processes.barrier import Barrier
+from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import Area, Ring
 from gridsieve.engine.live.processes.status import (
@@ -39,6 +41,19 @@ class Address(NamedTuple):
     host: int
     ip: str
     port: int
+    seat: int = 0  # its host's place in its cell
+
+
+class Hold(NamedTuple):
+    """Where time waits: those of a plant process's controllers that run on this host."""
+
+    number: int
+    phase: float
+    nodes: dict[int, str]  # by worker number
+    customized: list[int]  # the workers that a user's policy or program steers
+
+    def barrier(self, clock: SharedClock, pages: StatusPages, observer: Observer) -> Barrier:
+        return Barrier(clock, pages, observer, *self)
 
 
 class Shared(NamedTuple):

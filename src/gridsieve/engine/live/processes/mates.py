@@ -1,0 +1,138 @@
+"""Which of its *mates*, the other hosts of its cell, a host's time waits for. There is no I/O here.
+
+It waits for a mate, however slow, for as long as heartbeats pass both ways. After that it goes on
+alone and *shuns* the mate: it sends it nothing but heartbeats, until that has caught up. So no
+controller reads a datagram from far ahead of its own round, which would date its verdicts wrongly.
+
+When they hear each other again, the one that is behind skips the rounds for which its machine
+stood still. It runs any others, and the one that is ahead waits.
+"""
+
+from __future__ import annotations
+
+import math
+import struct
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from gridsieve.engine.live.processes.clock import CATCH_UP
+from gridsieve.system.rounds import TIMELY_ROUNDS
+
+PATIENCE_S: Final = 3.0  # a hypervisor takes a core for up to about half of that
+# How far a host may be ahead of a mate's last word. With the round that its controllers are then
+# allowed, that is within the skew of clocks that they and the judge put up with.
+WINDOW_ROUNDS: Final = 2.0
+# ``stepped``, ``answered`` and ``left_at``; the end; and the rounds that the heartbeat stands for.
+WORD: Final = struct.Struct("<3d3q")
+
+
+@final
+class Progress:
+    """Positions in the run, each a round plus the phase of a plant process."""
+
+    def __init__(self) -> None:
+        self.position = -math.inf
+        self.stepped = -math.inf  # its plants have sent all their samples before this
+        self.answered = -math.inf  # and it has sent all setpoints before this to other plants
+        self.end: i64 = 0
+
+    def owes(self) -> float:
+        """Its next deed. An answer comes between its step and the next."""
+        return min(self.stepped, self.answered + 0.5)
+
+
+@final
+class Mate:
+    def __init__(self, host: int, seat: i64) -> None:
+        self.host = host
+        self.seat = seat
+        self.heard = Progress()
+        self.is_awaited = True
+        self.unanswered: i64 = 0  # beats of this host
+        self.left_at = -math.inf  # how far time here has gone without it
+
+    def is_shunned(self) -> bool:
+        return not self.is_awaited or self.heard.position + WINDOW_ROUNDS < self.left_at
+
+    def stepped(self) -> float:
+        """A sample from before this is lost, if it has not come."""
+        return self.heard.stepped if self.is_awaited else math.inf
+
+    def answered(self) -> float:
+        """The same for a setpoint."""
+        return self.heard.answered if self.is_awaited else math.inf
+
+
+@final
+class Mates:
+    """``seats`` has each one's place in the cell, by host. The monitor keeps ``own`` up to date."""
+
+    def __init__(self, seats: dict[int, int], period: float) -> None:
+        self.by_host = {host: Mate(host, seat) for host, seat in seats.items()}
+        self.own = Progress()
+        self.floor = -math.inf  # the position that time here is to skip to
+        self._all = list(self.by_host.values())
+        self._patience: i64 = max(math.ceil(PATIENCE_S / period), TIMELY_ROUNDS)
+        self._excused = -math.inf  # where time could be, had this machine not stood still
+
+    def beat(self, frozen: float) -> None:
+        """Call this in each beat, with the beats for which the machine has just stood still."""
+        if frozen > float(self._patience):  # for less, they would have waited
+            self._excused = max(self._excused, self.own.position) + CATCH_UP * frozen
+        for mate in self._all:
+            mate.unanswered += 1
+            if mate.unanswered > self._patience:
+                mate.is_awaited = False
+
+    def word(self, host: int, since: i64, until: i64) -> bytes:
+        """For a heartbeat. One to a shunned mate stands for no round, so that logs a silence."""
+        mate, own = self.by_host[host], self.own
+        left_at = mate.left_at if mate.is_awaited else -math.inf
+        since = until if mate.is_shunned() else math.floor(max(float(since), self.floor))
+        return WORD.pack(own.stepped, own.answered, left_at, own.end, since, until)
+
+    def hear(self, host: int, word: bytes, position: float, answers: bool) -> range:
+        """Returns the rounds that it stands for. It ``answers`` if it echoes a new beat."""
+        stepped, answered, left_at, end, since, until = WORD.unpack(word)
+        mate, here = self.by_host[host], max(self.own.position, self.floor)
+        heard = mate.heard
+        heard.position, heard.end = max(heard.position, position), end
+        heard.stepped, heard.answered = max(heard.stepped, stepped), max(heard.answered, answered)
+        if answers:
+            mate.left_at = mate.left_at if mate.is_awaited else here
+            mate.unanswered, mate.is_awaited = 0, True
+        if min(left_at, self._excused) > here + TIMELY_ROUNDS:
+            self.floor = min(left_at, self._excused)
+            for other in self._all:
+                other.left_at = self.floor
+        return range(since, until)
+
+    def horizon(self) -> float:
+        """The position from which no controller here is to be given another round."""
+        least = math.inf
+        for mate in self._all:
+            if mate.is_awaited:
+                least = min(least, mate.heard.position)
+        return least + WINDOW_ROUNDS
+
+    def shunned(self) -> i64:
+        """A bit for each one's seat."""
+        seats: i64 = 0
+        for mate in self._all:
+            if mate.is_shunned():
+                seats |= 1 << mate.seat
+        return seats
+
+    def laggard(self) -> int:
+        """The host that holds time up; -1 if that is this one."""
+        host, least = -1, self.own.owes()
+        for mate in self._all:
+            if mate.is_awaited and mate.heard.owes() < least:
+                host, least = mate.host, mate.heard.owes()
+        return host
+
+    def end(self) -> int:
+        """The first round that one of them is not to run; 0 if none has said."""
+        ends = [int(mate.heard.end) for mate in self._all if mate.is_awaited and mate.heard.end]
+        return min(ends, default=0)
