@@ -221,7 +221,9 @@ class Table:
             raise self.place.error(cause) from None
         if self._row_word == "row":
             values = values.fill_null("")
-        return [cell and cell.strip() for cell in values.to_pylist()]
+        distinct = values.unique()  # a long log repeats its names and its times
+        texts = np.array([cell and cell.strip() for cell in distinct.to_pylist()], object)
+        return list(texts[pc.index_in(values, distinct).to_numpy()].tolist())
 
     def texts(self, column: int, rows: Sequence[int] | None = None) -> list[str]:
         """A column that may hold anything. Bytes, lists and records have no text."""

@@ -92,10 +92,10 @@ class Times:
         self._table, self._own, self._column, self._unused = table, own, own[0], unused
         self._zone, self._format, self._named = zone, profile.time_format, profile.time is not None
         parts = [
-            [table.whole(cell, row, column) for row, cell in enumerate(table.cells(column))]
+            [cell or table.whole(cell, row, column) for row, cell in enumerate(table.cells(column))]
             for column in own
         ]
-        self.texts = [" ".join(cells) for cells in zip(*parts, strict=True)]
+        self.texts = list(map(" ".join, zip(*parts, strict=True)))
         self.earliest = np.inf, ""  # of the times that were asked for, with its text
         first = "" if self._format else self.texts[0]
         counted = is_number(first) and not own[1:]

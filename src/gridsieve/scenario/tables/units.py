@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections.abc import Iterator
+from functools import lru_cache
 from typing import Literal, NamedTuple
 
 Quantity = Literal[
@@ -114,6 +115,7 @@ _LIKE_A_SYMBOL = re.compile(
 )
 
 
+@lru_cache
 def named(text: str) -> Unit | None:
     """The unit that a text is, as a whole."""
     words = _respelled(text).strip("()[] ")

@@ -22,6 +22,7 @@ from gridsieve.judge.terms import Array
 from gridsieve.scenario.model import Island, OwnSensors, Scenario, SensorSheet
 from gridsieve.scenario.rigs import lines_at
 from gridsieve.scenario.tables.cells import listed
+from gridsieve.system.workers import each
 from gridsieve.tools.grammar import counted
 from gridsieve.tools.screen.log import FLAGS, KEYS, RIPPLES, Log, Signal
 
@@ -60,16 +61,21 @@ def screen(
     notify: Callable[[str], None] = lambda text: None,
 ) -> Screening:
     """The scenario gives the grid and its data sheets. Its loads and events are not looked at."""
-    scenario, result = api.resolve(source), Screening()
+    scenario = api.resolve(source)
     try:
         log = Log(Path(table).expanduser(), scenario.islands, read, notify)
     except InputError as error:  # the readers' advice is worded for a profile's keys
         words = str(error).replace("give the profile", "give")
         names_a_key = any(key in words.partition("give")[2] for key in KEYS)
         raise InputError(words + "\nGive such a key as --read KEY=VALUE." * names_a_key) from None
-    for island in scenario.islands:
-        _IslandScreen(scenario, island, log).run(result)
-    return result
+    parts = list(each(lambda island: _IslandScreen(scenario, island, log).run(), scenario.islands))
+    return Screening(
+        findings=[finding for part in parts for finding in part.findings],
+        droop_samples=sum(part.droop_samples for part in parts),
+        line_samples=sum(part.line_samples for part in parts),
+        unchecked=[node for part in parts for node in part.unchecked],
+        unchecked_currents=[node for part in parts for node in part.unchecked_currents],
+    )
 
 
 def describe(result: Screening) -> str:
@@ -97,7 +103,7 @@ def describe(result: Screening) -> str:
 class _IslandScreen:
     def __init__(self, scenario: Scenario, island: Island, log: Log) -> None:
         self._island, self._log, self._names = island, log, island.nodes
-        ours = {key: series for key, series in log.series.items() if key.node in self._names}
+        self._series = ours = log.series[island.name]
         self._seconds, firsts = np.unique(
             np.concatenate([[], *(series.seconds for series in ours.values())]), return_index=True
         )
@@ -128,8 +134,8 @@ class _IslandScreen:
                 sheet.resolution_a += amperes
         self._sites = commission.sites(scenario, island)
 
-    def run(self, result: Screening) -> None:
-        sites, names = self._sites, self._names
+    def run(self) -> Screening:
+        sites, names, result = self._sites, self._names, Screening()
         voltages = [self._values(Signal(name, "voltage")) for name in names]
         failed: dict[tuple[int, str], dict[int, set[int]]] = defaultdict(dict)
         checked = set()
@@ -160,6 +166,7 @@ class _IslandScreen:
             result.findings += self._spells(node, test, others_at)
         result.unchecked_currents += [names[node] for node in bare if node in checked]
         result.unchecked += [name for node, name in enumerate(names) if node not in checked]
+        return result
 
     def _around(self, times: Iterable[int]) -> Array:
         """By time: whether a controller's mark would last between it and one of these."""
@@ -171,7 +178,7 @@ class _IslandScreen:
     def _values(self, signal: Signal) -> Array:
         """At each of the island's times. A value is never held: the grid may have moved since."""
         values = np.full(len(self._seconds), np.nan)
-        if series := self._log.series.get(signal):
+        if series := self._series.get(signal):
             values[self._seconds.searchsorted(series.seconds)] = series.values
         return values
 

@@ -96,13 +96,14 @@ class Log:
             table, own, profile, times.zone(profile, place), self._used, unused
         )
 
-        self.series: dict[Signal, Series] = {}
+        self.series: dict[str, dict[Signal, Series]] = {island.name: {} for island in islands}
         self._logged = {at: self._numbers(at, found) for at, found in matches.items()}
         for whose, rows in self._groups(ends):
             ordered, seconds = self._times.in_order(rows)
+            places = np.array(ordered)
             for at, found in matches.items():
                 names = whose or _LINE.split(found["whose"] or "", maxsplit=1)
-                self._add(names, at, found, np.array(ordered), seconds)
+                self._add(names, at, found, places, seconds)
         self._check_volts()
 
     def time(self, row: int) -> str:
@@ -160,14 +161,14 @@ class Log:
             signal = signal._replace(to=place.choose("far end", self._full(names[1]), far))
             if signal.what != "current":
                 raise place.error(f"a line has a current, and no {what}")
-        if signal in self.series:
+        if signal in (found := self.series[island.name]):
             raise place.error(f"another column has the {what} of {node} too")
         base = island.volts
         if what in _USUAL_UNITS:
             base = 1000 * island.base_kw[island.nodes.index(node)] / island.volts
         size = base if what in FLAGS else self._unit(at, heading, base)
         per_unit = values * (size / base)
-        self.series[signal] = Series(rows, seconds[known], per_unit, size * _last_digit(values))
+        found[signal] = Series(rows, seconds[known], per_unit, size * _last_digit(values))
 
     def _unit_text(self, at: int, heading: re.Match[str]) -> str:
         text = (self._table.units.get(at) or heading["unit"]).strip(" _,/()[]").removeprefix("in ")
@@ -188,8 +189,9 @@ class Log:
         )
 
     def _check_volts(self) -> None:
+        logged = [pair for island in self.series.values() for pair in island.items()]
         for what in ("voltage", "setpoint"):
-            found = [series.values for signal, series in self.series.items() if signal.what == what]
+            found = [series.values for signal, series in logged if signal.what == what]
             usual = float(np.median(np.concatenate(found))) if found else 1.0
             if not _PLAUSIBLE[0] < usual < _PLAUSIBLE[1]:
                 raise self._table.place.error(
@@ -208,7 +210,8 @@ def _fit(cells: list[str]) -> float:
 
 
 def _last_digit(values: Array) -> float:
+    room = 1e-12 * np.abs(values)
     for decimals in range(_MOST_DECIMALS):
-        if np.allclose(values, values.round(decimals), rtol=1e-12, atol=0):
+        if (np.abs(values - values.round(decimals)) <= room).all():
             return float(10.0**-decimals)
     return 0.0
