@@ -485,11 +485,11 @@ def test_hosts_on_one_machine_leave_room_for_each_other(start, write, tmp_path):
     """Each needs under half of the one core. What both burn takes a slowdown of 1.44 by itself."""
     write(scenario(40, islands=2).replace("round_ms = 20", "round_ms = 10"))
     burn = "end = time.thread_time() + 0.0003\n        while time.thread_time() < end: pass"
-    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread"
+    hosts = "--hosts", ",".join(NAMES[:2]), "--port", free_port(), "--spread", "--slowdown", 1
     pin = partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
     run = start("out", *hosts, *policy(tmp_path, round=burn), preexec_fn=pin)
     run.ends(0, 3)  # other programs may crowd that core
-    assert run.manifest["slowdown"] > 1.44
+    assert float(run.text.partition("it needs --slowdown ")[2].split()[0]) > 1.44
 
 
 def test_the_log_goes_on_while_progress_cannot_be_shown(tmp_path):
