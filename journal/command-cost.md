@@ -46,12 +46,28 @@ That file had differed from one export to the next. Its verdicts' dictionary rep
 - **No garbage collection during imports or at exit** changed nothing measurable in `init` or a small `verify`. Imports are 0.2 s, and 0.35 s with NumPy and Arrow.
 - **Turning off huge pages in workers** gained nothing beyond the change of allocator.
 
+## For 0.4.0
+
+On 1,600 controllers and 1,000 rounds, the dearest commands that take one run were `screen` and `compare`. Four cores of a busy machine, old and new in turn, three runs each:
+
+| change | wall seconds | CPU seconds |
+|---|---|---|
+| `screen` makes one string for each distinct cell of a column, keeps the signals by island, parses a unit once, and tests the islands side by side | 17–23 → 7.5–9.6 | 17–23 → 11–14 |
+| the same, on one core, which leaves out the last of those (one run) | 10.1 | 10.0 |
+| `compare` does not repeat a virtual run that bears this build's mark and has no plug-in or program | 20–22 → 11.6–11.7 | 54–59 → 31–32 |
+
+`screen` printed the same, and its peak memory fell from 2.1 to 1.7 GB. The guess that it only lacked workers was wrong: over half of its time was reading five million rows,
+and each island searched all signals of the fleet for its own. Reading is still on one core.
+
+A user's code may read files that no mark covers, so its runs are still repeated.
+
+`report` takes a third more CPU than at 9cd4876. A tenth of it is the search that says whether an island's links are robust, which `range` now needs.
+
 ## What is left
 
 - **`attack` waits for its shrinking,** which tries one simpler plan after another on one core. So 10 trials take nearly as long as 100.
   The chain of plans is known in advance and could be tried side by side, at the price of wasted runs.
-- **A third of `attack`'s rounds is malware,** which decodes and encodes each datagram in interpreted code. In `fuzz` it is a fifth.
 - **`study` repeats runs:** 217 of 1,134 in one study, half of them the peace. Sharing them between workers would hold each site's rows for each seed in memory.
-- **`export` spells numbers.** Over half of it is Arrow's CSV writer and the kernel's taking 830 MB.
+- **`export --csv` spells numbers.** Over half of it is Arrow's CSV writer and the kernel's taking 830 MB. Without `--csv`, a folder of 43 MB gives 54 MB.
 - **`check` is mostly its rehearsals.** They are now judged from their logs, without tables. With that and a cheaper round, 100 islands of 16 took 5.7 to 6.9 s on four cores, from 6.0 to 9.9, with the same JSON. 9cd4876 took 7.6 to 8.6.
   The rounds themselves are the largest part of the rest, so it would have to try fewer of them to be several times quicker.

@@ -8,6 +8,7 @@ from msgspec import structs
 from report_rigs import HIJACK, LIAR, copy, edit_table, island, run
 
 import gridsieve
+from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.engine.progress import Silent
 from gridsieve.runfolder import manifest
@@ -144,6 +145,20 @@ def test_a_change_of_the_controllers_is_not_blamed_on_the_attack(tmp_path):
     plug_in.write_text(plug_in.read_text().replace("0.0", "0.001"))
     after = gridsieve.compare(stored, out=tmp_path / "after", workers=1)
     assert after.voltage.round >= LIE["at"] and "both sides were run again" in after.words[0]
+
+
+def test_a_run_that_this_build_alone_made_is_not_repeated(attacked, tmp_path, monkeypatch):
+    made, simulate = [], api.run
+
+    def counted(scenario, out, **options):
+        made.append(out.name)
+        return simulate(scenario, out, **options)
+
+    monkeypatch.setattr(api, "run", counted)
+    found = gridsieve.compare(attacked, out=tmp_path / "stored")
+    assert made == ["unattacked"] and not found.notes
+    anew = gridsieve.compare(attacked.scenario, out=tmp_path / "anew")
+    assert found.islands == anew.islands
 
 
 def test_a_run_of_the_first_release_is_not_set_against_todays_law(tmp_path):

@@ -66,6 +66,9 @@ class Twins(NamedTuple):
             return [made(self.attacked, FOLDERS[0]), twin], [_CLASS.format(stored.folder)]
         if live and _has_todays_mark(stored):
             return [stored, twin], [_LIVE, *[_PROGRAM] * bool(self.attacked.programs)]
+        users_code = plugins.specs(self.attacked) or self.attacked.programs
+        if not users_code and _has_todays_mark(stored):
+            return [stored, twin], []
         again = made(self.attacked, FOLDERS[0])
         if not live and not any(
             island.size for island, _ in each(shifts.measure, shifts.paired(stored, again), workers)
@@ -82,4 +85,4 @@ def _has_todays_mark(run: api.Run) -> bool:
     mark = hosts.read(run.folder, []).mark
     load_plug_ins(run.scenario)  # one may add to the import path
     today = Mark(version=build(), plug_ins=plugins.digests(plugins.specs(run.scenario)))
-    return mark is not None and difference(today, mark) is None
+    return mark is not None and bool(mark.version) and difference(today, mark) is None
