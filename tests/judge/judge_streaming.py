@@ -37,6 +37,7 @@ def as_of(case, watermark):
             for fault in case.faults
             if fault.start < watermark
         ],
+        syncs=case.syncs[case.syncs["start"] < watermark],
         problems=[],
         unrun=set(),
     )

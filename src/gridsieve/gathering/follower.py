@@ -122,6 +122,9 @@ class Follower:
         ]
         self._passes = {number: self._passes[number] for number in self._passes.keys() & numbers}
         while numbers:
+            if not self._all_go_on(numbers, course) and self._logs.unfolded() is not outlines:
+                history = History(outlines := self._logs.outlines)
+                course = self._course = Course(self._scenario, history, earlier=course)
             for group in self._groups(numbers, course):
                 settled = _settled(course, group[0].number)
                 if down.issuperset(course.hosts(group[0].number)):  # or the close would take long
@@ -135,6 +138,8 @@ class Follower:
                         yield one.checkpoint()
             numbers = [number for number in numbers if _is_spoiled(self._passes[number])]
         self._logs.forget()
+        islands, passes = self._scenario.islands, self._passes.items()
+        self._logs.fold({node: one.horizon for at, one in passes for node in islands[at].nodes})
         if self._scenario.disk_budget_gb:
             yield from self._thinner.obey(outlines.telling)
             own = {
@@ -162,7 +167,7 @@ class Follower:
 
     def outlines(self, spans: list[KeySpan]) -> Outlines:
         """Of some of the spans that it holds. Their starts lack the fleet, as all have the same."""
-        return self._logs.outlines.within(spans).with_fleet(Start(engine=""))
+        return self._logs.unfolded().within(spans).with_fleet(Start(engine=""))
 
     def frames(self, spans: list[KeySpan]) -> list[bytes]:
         return [entry.frame() for entry in self._logs.locate(spans)]
@@ -204,6 +209,13 @@ class Follower:
         for number in done:  # in a worker, this leaves them open for another closing
             del self._passes[number]
         return list(done.values())
+
+    def _all_go_on(self, numbers: list[int], course: Course) -> bool:
+        """Whether each has a pass whose facts still stand, so that it needs none that is folded."""
+        passes = [self._passes[number] for number in numbers if number in self._passes]
+        for one in passes:
+            one.learn(course)
+        return len(passes) == len(numbers) and not any(one.stale for one in passes)
 
     def _groups(self, numbers: list[int], course: Course) -> Iterable[list[JudgePass]]:
         """These islands' passes, new if need be. Those that lack the same segments are together."""

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from operator import attrgetter
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridsieve.gathering.checkpoints import Checkpoint, digest
@@ -18,8 +19,8 @@ from gridsieve.gathering.measured import Measured
 from gridsieve.gathering.outlines import lacking
 from gridsieve.judge import blocks, measured
 from gridsieve.judge.case import Case, case_hits
-from gridsieve.judge.island import IslandJudge
-from gridsieve.judge.terms import NEVER
+from gridsieve.judge.island import LOOK_AHEAD, IslandJudge
+from gridsieve.judge.terms import NEVER, Array
 from gridsieve.records.faults import Fault
 from gridsieve.records.observations import Judged
 from gridsieve.records.segment import SegmentKey, to_spans
@@ -50,6 +51,7 @@ class JudgePass(Pass):
     ) -> None:
         super().__init__(number, course)
         self.revised = False
+        self.horizon = 0  # of its course's slow syncs, it has those that end before this round
         self._origin, self._resumed_at = origin, origin.taken if origin else 0
         self._watermark = 0
         self._checkpoint_due = CHECKPOINT_ROUNDS
@@ -74,6 +76,7 @@ class JudgePass(Pass):
 
     def learn(self, course: Course) -> None:
         super().learn(course)
+        self.horizon = 0
         self.stale |= course.rounds(self.number) < self._resumed_at
 
     def refutes(self, checkpoint: Checkpoint) -> bool:
@@ -129,9 +132,11 @@ class JudgePass(Pass):
         if round < self._resumed_at or watermark < self._watermark + stride:
             return
         if round > self._known_rounds:
-            self._known, self._known_rounds = self._case_so_far(), round
+            earlier, self._known = self._known.syncs, self._case_so_far()
+            self._known.add_syncs(_not_retold(earlier, self._known.syncs))
+            self._known_rounds = self.horizon = round
         if self._still_holds():
-            self._watermark = watermark
+            self._watermark = max(_before_open_syncs(self._known.syncs, watermark), self._watermark)
             case, first = self._known.before(self._watermark), self.judge.judged
             if (facts := digest(case)) == self._facts and not self.resuming:
                 case = self.judge.setting.case
@@ -215,6 +220,19 @@ class JudgePass(Pass):
         case.keys = {node: bytes.fromhex(keys[node]) for node in case.island.nodes if node in keys}
         case.leaves_out, case.stores = self._leaves_out, self._stores
         return case
+
+
+def _not_retold(earlier: Array, told: Array) -> Array:
+    """Those of the earlier syncs that have been folded since."""
+    old, new = (one["start"].astype(np.int64) << 32 | one["node"] for one in (earlier, told))
+    result: Array = earlier[~np.isin(old, new) & (earlier["until"] < NEVER)]
+    return result
+
+
+def _before_open_syncs(syncs: Array, watermark: int) -> int:
+    """It waits a little for their lengths, as each would revise the pass."""
+    begun = syncs["start"][syncs["until"] == NEVER]
+    return int(begun[begun > watermark - LOOK_AHEAD].min(initial=watermark))
 
 
 def fault_spans(faults: Iterable[Fault]) -> list[measured.FaultSpan]:

@@ -1,12 +1,13 @@
 """The segments in a folder's growing logs, and the checkpoints among them."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from gridsieve.errors import SimulatorError
 from gridsieve.gathering import checkpoints
 from gridsieve.gathering.checkpoints import Checkpoint
+from gridsieve.gathering.folded import Folded
 from gridsieve.gathering.outlines import Outlines, joined, lacking
 from gridsieve.records import log
 from gridsieve.records.segment import (
@@ -29,6 +30,7 @@ class Logs:
         self.lasts: dict[int, Segment] = {}  # by host, the outline of its last with rounds
         self.filling: set[int] = set()  # hosts whose segments came out of order in the last update
         self._outlines = [Outlines()]  # to be united
+        self._folded = Folded()
         self._spans: list[KeySpan] = []
         self.files: dict[str, bytes] = {}  # every start has them, and they can be megabytes long
         self._folder, self._only = folder, only
@@ -40,9 +42,18 @@ class Logs:
 
     @property
     def outlines(self) -> Outlines:
+        """But for what is folded."""
         if len(self._outlines) > 1:
             self._outlines = [Outlines.union(*self._outlines)]
         return self._outlines[0]
+
+    def fold(self, horizons: Mapping[str, int]) -> None:
+        self._outlines = [self._folded.take_from(self.outlines, horizons)]
+
+    def unfolded(self) -> Outlines:
+        if self._folded:
+            self._outlines = [self._folded.give_back(self.outlines)]
+        return self.outlines
 
     def update(self) -> set[int]:
         """Returns the hosts of the new segments."""

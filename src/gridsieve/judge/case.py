@@ -9,13 +9,15 @@ from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridsieve import scenario as scenarios
 from gridsieve.judge import hosts, stores, tables
+from gridsieve.judge.disks import DELAY
 from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.tables import Group, whole
-from gridsieve.judge.terms import NEVER
+from gridsieve.judge.terms import NEVER, Array
 from gridsieve.legacy.folders import Unrecorded, unrecorded
 from gridsieve.records.info import RunInfo
 from gridsieve.scenario.model import Event, Island, Scenario
@@ -51,7 +53,8 @@ class Case:
     numbers: list[int] = field(default_factory=list)  # of its events, in the whole scenario
     groups: dict[str, list[Group]] = field(default_factory=dict)  # by table, if the run has it
     keys: dict[str, bytes] = field(default_factory=dict)
-    faults: list[FaultSpan] = field(default_factory=list)
+    faults: list[FaultSpan] = field(default_factory=list)  # but for the next
+    syncs: Array = field(default_factory=lambda: np.empty(0, DELAY))  # measured as slow; sorted
     hits: list[CaseHit] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # lost rows; events that never happened
     unrun: set[int] = field(default_factory=set)  # events with no row for a node, for any reason
@@ -68,10 +71,32 @@ class Case:
 
     def add(self, hits: list[CaseHit], faults: list[FaultSpan]) -> None:
         """All that happened to the island."""
-        self.hits, self.faults = hits, faults
+        self.hits, self.faults, syncs = hits, [], []
+        index = {name: at for at, name in enumerate(self.island.nodes)}
+        for one in faults:
+            if (
+                one == FaultSpan("slow_sync", *one[1:4])
+                and one.node in index
+                and 0 <= one.start < NEVER
+            ):
+                syncs.append((one.start, one.until, index[one.node], one.until - one.start))
+            else:
+                self.faults.append(one)
+        self.add_syncs(np.array(syncs, DELAY))
         every = sorted([*hits, *_unlogged(self)], key=lambda hit: hit[:3])
         self.hits = [hit for hit in every if hit.start < self.rounds]
         self.unrun |= {hit.number for hit in every if hit.start >= self.rounds}
+
+    def add_syncs(self, syncs: Array) -> None:
+        if len(syncs):
+            syncs = np.concatenate([self.syncs, syncs])
+            syncs = syncs[np.lexsort((syncs["node"], syncs["until"], syncs["start"]))]
+            self.syncs = syncs[np.append(True, syncs[1:] != syncs[:-1])]
+
+    def every_fault(self) -> list[FaultSpan]:
+        nodes, syncs = self.island.nodes, self.syncs.tolist()
+        slow = (FaultSpan("slow_sync", start, until, nodes[at]) for start, until, at, _ in syncs)
+        return [*self.faults, *slow]
 
     def before(self, round: int) -> "Case":
         """Without what begins or ends from this round on. A slow sync's length is its size."""
@@ -95,18 +120,16 @@ class Case:
                 for hit in self.hits
                 if hit.start < round
             ],
-            faults=[
-                fault if fault.kind == "slow_sync" else lasting(fault)
-                for fault in self.faults
-                if fault.start < round
-            ],
+            faults=[lasting(fault) for fault in self.faults if fault.start < round],
+            syncs=self.syncs[: self.syncs["start"].searchsorted(round)],
         )
 
     @property
     def facts(self) -> tuple[object, ...]:
         """What can change in the course of a run, and bears on how a round is judged."""
         takes_readings = self.leaves_out or self.settings.control.policy == "screened"
-        return self.settings.events, self.numbers, self.hits, self.faults, takes_readings
+        faults = self.faults, self.syncs.tobytes()
+        return self.settings.events, self.numbers, self.hits, faults, takes_readings
 
     def store(self, node: str) -> bytes | None:
         """The image of a node's store, if there is one."""

@@ -45,7 +45,7 @@ class Causes:
         self._share = chunk.share[rows]
         timeline = chunk.setting.timeline
         beside = ~windows.lately(timeline.piece_size[chunk.stretch] == 1, PHYSICS - 1)
-        able = chunk.healthy & chunk.running & timeline.can_commit[chunk.stretch]
+        able = chunk.healthy & chunk.running & chunk.syncs.can_commit
         able &= self._grid.is_converter
         self.free = (able & (beside | (chunk.status == OK)))[rows]
         self._free_kw = self.free * self._grid.rating_kw

@@ -14,6 +14,7 @@ import numpy as np
 from gridsieve.judge import blocks, limits, readings, windows
 from gridsieve.judge.blocks import Block
 from gridsieve.judge.custom_loads import CustomLoads
+from gridsieve.judge.disks import Syncs
 from gridsieve.judge.grid import Loads, equipped
 from gridsieve.judge.rig_loads import Readings, RigLoads
 from gridsieve.judge.setting import Setting
@@ -56,6 +57,7 @@ class Chunk:
         self.honest = setting.timeline.honest[self.stretch]
         self.healthy = setting.timeline.healthy[self.stretch]
         self.running = setting.timeline.running[self.stretch]
+        self.syncs = Syncs(setting.faults.disks, self.rounds)
         self.surplus = 0  # rows that repeat another, or have no known status
 
         size = setting.graph.size

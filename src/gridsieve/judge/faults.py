@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridsieve.judge.case import Case, CaseHit
+from gridsieve.judge.disks import DELAY, Disks
 from gridsieve.judge.graph import Graph
 from gridsieve.judge.measured import LATE_ORDER, FaultSpan
 from gridsieve.judge.stores import wiped_between
@@ -56,8 +57,7 @@ class Faults:
       queued                      measured by an older release: it was away, waiting for a core
       unrecorded                  measured: it was dead, or its records are gone
       thinned                     its rows were given up, so it counts as away and plantless
-      disk                        ``amount`` is a sync's rounds
-      sync                        the same at most, with what a real one takes unmeasured
+      disk                        by an event: ``amount`` is a sync's rounds
     On edges:
       cut, loss, delay            by an event
       altered                     by a man in the middle
@@ -73,7 +73,7 @@ class Faults:
         self._graph = graph
         self._marks = {0}
         self._kills = [one for one in case.faults if one.kind in ("restart", "lost")]
-        self._slow: list[Effect] = []  # the delays of ``disk`` events
+        self._told: list[Effect] = []  # the slow syncs that were told by hand
         spans: dict[int, list[CaseHit]] = defaultdict(list)  # the hits of each cut or link event
         self._orders: list[list[CaseHit]] = [[] for _ in graph.names]
         self._add_reinstatements()
@@ -91,13 +91,11 @@ class Faults:
                 self._add_measured(fault, graph.index[fault.node])
         self.restarts.sort()
         # Start-up, and each start or end of something that ends the quiet.
-        self.marks = np.array(sorted(max(mark, 0) for mark in self._marks if mark < case.rounds))
+        long = case.syncs[case.syncs["rounds"] > TIMELY]
+        marks = np.concatenate([[*self._marks], long["start"], long["until"]])
+        self.marks = np.unique(marks[marks < case.rounds].clip(0))
+        self.disks = self._disks()
         del self._marks
-
-    def forget_disks(self) -> None:
-        """Once a timeline has them: a slow disk makes two effects of each sync."""
-        for what in ("disk", "sync"):
-            self.effects.pop(what, None)
 
     def cleaned(self, node: int, hijack: CaseHit) -> int:
         """The round of the reinstatement that undoes a hijack: the first that was due after it."""
@@ -163,10 +161,8 @@ class Faults:
                 slow = (event.delay_ms or _SLOW_DISK_MS) / self._case.settings.round_ms
                 until += math.ceil(slow)  # a write outlasts it
                 self._add("disk", start, until, node, slow)
-                self._slow.append(Effect(start, until, node, slow))
                 if slow > SLOWEST_SYNC:  # the node may not move until then
                     self._marks.add(until)
-                self._add("sync", start, until, node, slow + UNSEEN_SYNC * self._case.live)
 
     def _add_links(self, hits: list[CaseHit]) -> None:
         graph, event = self._graph, hits[0].event
@@ -222,30 +218,46 @@ class Faults:
                 for what in ("away", "plantless", "thinned"):
                     self._add(what, start, until, node)
             case "slow_sync":
-                sync_rounds += self._delay_ordered(node, start)
-                self._add("disk", start, until, node, sync_rounds)
-                unseen = 1 + self._untold(fault, node)  # it began between two looks
-                self._add("sync", start, until + unseen - 1, node, sync_rounds + unseen)
+                self._told.append(Effect(start, min(until, NEVER), node, sync_rounds))
             case "silence" | "long_spike":
                 peer = self._graph.index.get(fault.peer, node)
                 if (edge := int(self._graph.edge[node, peer])) >= 0:
                     self._add("unfit", start, until, edge)
 
-    def _delay_ordered(self, node: int, round: int) -> float:
-        """The rounds for which a ``disk`` event held a write before the real disk got it.
+    def _disks(self) -> Disks:
+        ordered, unseen = np.array(self.effects["disk"], DELAY), UNSEEN_SYNC * self._case.live
+        syncs = np.concatenate([self._case.syncs, np.array(self._told, DELAY)])
+        known = np.concatenate([syncs, ordered])
+        possible, count = known.copy(), len(syncs)
+        possible["rounds"][count:] += unseen
+        if count:
+            untold = self._untold(syncs)
+            known["rounds"][:count] += self._delay_ordered(syncs)
+            possible["rounds"][:count] = known["rounds"][:count] + (1 + untold)  # between two looks
+            possible["until"][:count] += untold
+        return Disks(known, possible, float(unseen), self._graph.size)
+
+    def _delay_ordered(self, syncs: Array) -> Array:
+        """The rounds for which a ``disk`` event held each write before the real disk got it.
 
         A node sees its sync only in the next round that it runs.
         """
-        own = (one for one in self._slow if one.where == node)
-        return max(
-            (one.amount for one in own if one.start <= round <= one.until + TIMELY), default=0
-        )
+        found, began = np.zeros(len(syncs)), syncs["start"]
+        for start, until, node, rounds in self.effects["disk"]:
+            held = (syncs["node"] == node) & (start <= began) & (began <= until + TIMELY)
+            np.maximum(found, rounds, out=found, where=held & (rounds < math.inf))
+        return found
 
-    def _untold(self, sync: FaultSpan, node: int) -> int:
-        """How much longer it may have lasted, if its process ended before it could tell."""
-        ends = [self._case.rounds, *(one.start for one in self._kills if one.node == sync.node)]
-        ends += [one.start for one in self.effects["stopped"] if one.where == node]
-        return max((end - sync.until for end in ends if 0 < end - sync.until <= TIMELY), default=0)
+    def _untold(self, syncs: Array) -> Array:
+        """How much longer each may have lasted, if its process ended before it could tell."""
+        case, index = self._case, self._graph.index
+        ends = [(one.start, index.get(one.node, -1)) for one in self._kills]
+        ends += [(one.start, int(one.where)) for one in self.effects["stopped"]]
+        found = np.zeros(len(syncs), np.int32)
+        for end, node in (*ends, (case.rounds, syncs["node"])):
+            left = end - syncs["until"]
+            np.maximum(found, left, out=found, where=(syncs["node"] == node) & (left <= TIMELY))
+        return found
 
     def _may_have_been_wiped(self, outage: FaultSpan) -> bool:
         """By a crash that was due to end in its host's last moments, of which no log tells."""

@@ -245,8 +245,8 @@ class Liars(Progressing):
 
     def _written(self, edge: int, since: int, limit: int) -> int:
         """The round after a neighbor has had this long on a sound disk."""
-        timeline, observer = self._setting.timeline, self._setting.graph.observer[edge]
-        start = timeline.first_spell(timeline.disk[:, observer] == 0, since, limit)
+        disk = self._setting.timeline.disk(self._setting.graph.observer[edge])
+        start = disk.first_spell(disk.known == 0, since, limit)
         return NEVER if start is None else start + limit + 1
 
     def _plainly_told(self, node: int, event: Event) -> set[int]:

@@ -24,7 +24,6 @@ class Setting:
         self.case = case
         self.faults = Faults(case, self.graph)
         self.timeline = timeline = Timeline(case, self.graph, self.faults)
-        self.faults.forget_disks()
         self.start_up = START_UP * case.live
         attacks = (hit.start for hit in case.hits if hit.event.kind.compromises)
         self.first_attack = min(attacks, default=NEVER)

@@ -1,7 +1,5 @@
 """How long an island takes to settle after each load step."""
 
-from bisect import bisect_right
-
 import numpy as np
 
 from gridsieve.judge.chunks import Chunk
@@ -35,8 +33,8 @@ class Stopwatch(Progressing):
         hits = setting.case.hits
         starts = sorted({hit.start for hit in hits if hit.event.do == "load"})
         events = (at for hit in hits for at in (hit.start, hit.until))
-        marks = sorted({*setting.timeline.marks.tolist(), *events, setting.case.rounds})
-        spans = [(start, marks[bisect_right(marks, start)]) for start in starts]
+        marks = np.union1d(setting.timeline.marks, [*events, setting.case.rounds])
+        spans = list(zip(starts, marks[marks.searchsorted(starts, "right")], strict=True))
         self._spans = np.array(spans, np.int64).reshape(-1, 2)
         new = len(spans) - len(self._jolts)
         self._jolts = np.append(self._jolts, np.full(new, NEVER))

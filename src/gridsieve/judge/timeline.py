@@ -8,18 +8,17 @@ from functools import cached_property
 
 import numpy as np
 
-from gridsieve.judge import windows
 from gridsieve.judge.case import Case
+from gridsieve.judge.disks import Disk
 from gridsieve.judge.faults import Faults
 from gridsieve.judge.graph import Graph, together
+from gridsieve.judge.stretches import Stretches
 from gridsieve.judge.terms import (
     CONNECTS_DELAY,
     CONNECTS_LOSS,
     NEVER,
-    SLOWEST_SYNC,
     TIMELY,
     UNLUCKY,
-    UNSEEN_SYNC,
     Array,
 )
 
@@ -33,14 +32,13 @@ def tries(loss: Array | float) -> Array:
     return result
 
 
-class Timeline:
+class Timeline(Stretches):
     def __init__(self, case: Case, graph: Graph, faults: Faults) -> None:
         self._effects = faults.effects
         self._graph = graph
-        self.rounds = case.rounds
+        self._disks, self._disk_of = faults.disks, dict[int, Disk]()
         cuts = {at for own in faults.effects.values() for effect in own for at in effect[:2]}
-        self.starts = np.array(sorted({0} | {at for at in cuts if 0 < at < case.rounds}))
-        self.ends = np.concatenate([self.starts[1:], [case.rounds]])
+        super().__init__(np.array([*cuts], np.int64), case.rounds)
 
         self.honest = ~self._any("hijacked", graph.size)
         self.sensing = ~self._any("broken", graph.size)
@@ -56,9 +54,6 @@ class Timeline:
         self.unrecorded = self._any("unrecorded", graph.size)
         self.plantless = self._any("plantless", graph.size)
         self.thinned = np.asarray(self._any("thinned", graph.size).any(axis=1))
-        self.disk = self._total("disk", graph.size, np.maximum, 0.0)
-        self.sync = self._total("sync", graph.size, np.maximum, float(UNSEEN_SYNC * case.live))
-        self.can_commit = self.disk <= SLOWEST_SYNC
         spiked = self._any("spiked", graph.edges)
         calm = self._link_states(case, spiked)
 
@@ -79,7 +74,7 @@ class Timeline:
         self._share_rows()
 
     def _share_rows(self) -> None:
-        """A slow disk makes thousands of stretches, in which nothing else changes."""
+        """An island may have thousands of stretches, in which most of this never changes."""
         for name, rows in vars(self).items():
             if isinstance(rows, np.ndarray) and rows.ndim == 2 and (rows == rows[0]).all():
                 setattr(self, name, np.broadcast_to(rows[0].copy(), rows.shape))
@@ -124,32 +119,13 @@ class Timeline:
         result: Array = self.minor & (liars >= self.piece_size)
         return result
 
-    def at(self, rounds: Array | int) -> Array:
-        """The stretch of each of these rounds."""
-        return np.asarray(self.starts.searchsorted(rounds, side="right") - 1)
-
-    def during(self, start: int, last: int) -> slice:
-        """The stretches that touch the rounds from ``start`` to ``last``."""
-        return slice(int(self.at(max(start, 0))), int(self.at(last)) + 1)
+    def disk(self, node: int) -> Disk:
+        if node not in self._disk_of:
+            self._disk_of[node] = Disk(self._disks, node, self)
+        return self._disk_of[node]
 
     def is_honest(self, node: int, round: int) -> bool:
         return bool(self.honest[self.at(round), node])
-
-    def spells(self, mask: Array) -> list[tuple[int, int]]:
-        """The start and end of each span of rounds that the mask covers."""
-        return [(int(self.starts[a]), int(self.ends[b - 1])) for a, b in windows.spans(mask)]
-
-    def first_spell(self, mask: Array, since: int, length: int, latest: int = NEVER) -> int | None:
-        """The first round up to ``latest`` in which, and in ``length`` more, the mask holds."""
-        start = since
-        for stretch in range(int(self.at(since)), len(mask)):
-            if start > latest:
-                break
-            if not mask[stretch]:
-                start = max(int(self.ends[stretch]), since)
-            elif start + length < self.ends[stretch]:
-                return start
-        return None
 
     def _any(self, what: str, width: int) -> Array:
         found = np.zeros((len(self.starts), width), bool)

@@ -152,8 +152,10 @@ class IslandRows:
         new = rounds >= self._tabled.until
         self._spans[0].add(rounds[new], thinned[new])
         new &= ~thinned[:, 0]
-        for spans, marked in zip(self._spans[1:], marks, strict=False):
-            spans.add(rounds[new], marked[new])
+        for spans, marked, brief in zip(
+            self._spans[1:], marks, (TIMELY_ROUNDS, 0, 0), strict=False
+        ):
+            spans.add(rounds[new], marked[new], brief)
         self.thinned = {span for span in self.thinned if span[1] > self.taken}
         self.taken, self._end = stop, (end := NEVER if last else stop)
         return {
@@ -343,11 +345,16 @@ class _Spans:
         self.edges = [[*own] for own in edges]
         self._last = np.array([[len(own) % 2 for own in edges]], bool)
 
-    def add(self, rounds: NDArray[Any], marked: NDArray[np.bool_]) -> None:
+    def add(self, rounds: NDArray[Any], marked: NDArray[np.bool_], brief: int = 0) -> None:
+        """A span that ends within ``brief`` rounds is forgotten."""
         marked = np.concatenate([self._last, marked])
         self._last = marked[-1:].copy()
         for row, place in np.argwhere(marked[1:] != marked[:-1]).tolist():
-            self.edges[place].append(int(rounds[row]))
+            own, round = self.edges[place], int(rounds[row])
+            if len(own) % 2 and round - own[-1] <= brief:
+                own.pop()
+            else:
+                own.append(round)
 
     def close(self, end: int) -> list[list[Span]]:
         return [list(zip(edges[::2], [*edges[1::2], end], strict=False)) for edges in self.edges]

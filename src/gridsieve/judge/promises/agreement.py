@@ -131,7 +131,7 @@ class Agreement(Check):
         def exceptions() -> Exceptions:
             yield from self._beyond_help(chunk, judged[:, 0] > limit)
             # Promises 3 and 5 forbid a node to move without a neighbor, or without its disk.
-            able = chunk.healthy & self.timeline.can_commit[chunk.stretch] & is_converter
+            able = chunk.healthy & chunk.syncs.can_commit & is_converter
             able &= self.timeline.piece_size[chunk.stretch] > 1
             yield "must_hold", np.asarray(~able.any(axis=1))
 
@@ -178,7 +178,7 @@ class Agreement(Check):
         """
         rows, size = _judged_rows(chunk, wrong), self.graph.size
         sharing = (chunk.healthy & self.setting.grid.is_converter)[rows]
-        stuck = sharing & ~self.timeline.can_commit[chunk.stretch[rows]]
+        stuck = sharing & ~chunk.syncs.can_commit[rows]
         voltage, share, _ = Causes(chunk, rows).shared_equally(sharing, chunk.share[rows])
         droop = self.setting.grid.sheet.droop
         offsets = np.where(stuck, chunk.followed[rows] - droop * share - voltage[:, :size], np.nan)

@@ -90,14 +90,13 @@ class CommitCheck(Progressing):
         setpoint, committed = chunk.setpoint, chunk.committed
         before = chunk.last_known("committed", committed)
         fresh = ~np.isnan(committed) & (committed != before)
-        timeline = self._setting.timeline
-        hindered = ~timeline.can_commit[chunk.stretch]
+        hindered = ~chunk.syncs.can_commit
         settled = fresh | (setpoint == committed) | ~chunk.running | ~chunk.honest
         last = chunk.last_known("setpoint", setpoint)  # the records round only some of them
         moves = differs(setpoint, last) & differs(last, setpoint)
         owing = chunk.streak("owing", chunk.accrued("moves", moves, ~settled) > 0)
         # One that has stopped moving must still commit if its disk can, in 100 rounds that it ran.
-        slow = hindered | (timeline.sync > SLOWEST_SYNC)[chunk.stretch]
+        slow = hindered | (chunk.syncs.most > SLOWEST_SYNC)
         able = chunk.accrued("moves while able", moves, ~settled & ~slow) > 0
         owing = np.where(moves, owing, chunk.accrued("owing while able", chunk.present, able))
 

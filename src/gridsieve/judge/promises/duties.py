@@ -135,10 +135,7 @@ class Duties(Progressing):
         """An isolation waits for its write, and meanwhile the liar must be left out."""
         if start >= min(until, self._timeline.rounds):
             return
-        timeline, live = self._timeline, self._setting.case.live
-        disk = timeline.disk[:, link.observer]
-        # By stretch: the slowest sync from just before the start on.
-        slowest = np.maximum.accumulate(timeline.sync[:, link.observer] * (timeline.ends >= start))
+        disk, live = self._timeline.disk(link.observer), self._setting.case.live
 
         def clock(writes: bool, chunk: Chunk, wait: Wait) -> Time:
             begun, fresh = chunk.rounds >= start, chunk.fresh[:, link.observer]
@@ -149,14 +146,16 @@ class Duties(Progressing):
             ticks = link.connected(chunk) & (told | read)
             needed: Array | int = 1 + live
             if writes:  # two syncs, as one may be under way already
-                ticks &= np.isfinite(disk[chunk.stretch])
-                needed += np.ceil(2 * slowest[chunk.stretch])
+                ticks &= np.isfinite(chunk.syncs.known[:, link.observer])
+                # By stretch: the slowest sync from just before the start on.
+                slowest = np.maximum.accumulate(disk.most * (disk.ends >= start))
+                needed += np.ceil(2 * slowest[disk.at(chunk.rounds)])
             counts = ticks if writes else ticks & chunk.present[:, link.observer]
             in_hand = chunk.accrued((wait, "in hand"), counts, read)
             return Time(ticks, link.hijack.limit, in_hand > needed)
 
         counted = f"of its lies from round {start} on"
-        may_wait = live or bool(disk[timeline.during(start - 1, until - 1)].any())
+        may_wait = live or bool(disk.known[disk.during(start - 1, until - 1)].any())
         for clause, wanted in ((_LEFT_OUT, LEFT_OUT), (_ISOLATED, HIJACKED)):
             writes = wanted == HIJACKED
             wait = Wait(link.edge, start, until, wanted, partial(clock, writes), forgotten)

@@ -96,7 +96,7 @@ class Hold(Check):
         self.ledger.sweep(chunk, "the setpoint stays", own, describe_move)
         self.ledger.sweep(chunk, "the converter stays", converter, describe_converter)
         apart = holding & (chunk.status != JOINING) & (setpoint != committed)
-        disk, overtaken = self.timeline.disk[chunk.stretch], self._overtaken(chunk)
+        disk, overtaken = chunk.syncs.known, self._overtaken(chunk)
         if apart.any():  # a slow or full disk may also not have taken a first setpoint yet
             troubled = (disk > 0) & (np.isnan(committed) | overtaken)
             apart &= ~windows.lately(troubled, NOTICE)
@@ -105,8 +105,8 @@ class Hold(Check):
     def _overtaken(self, chunk: Chunk) -> Array:
         """Where a write that was out as a node froze has landed, and a full disk has kept it."""
         differs = chunk.setpoint != chunk.committed
-        slow = self.timeline.sync[chunk.stretch] > UNSEEN_SYNC
+        slow = chunk.syncs.most > UNSEEN_SYNC
         lands = differs & (chunk.setpoint == chunk.last_known("committed", chunk.committed))
         lands &= windows.lately(slow | (chunk.status == OK), NOTICE)
-        lands &= windows.lately(np.isinf(self.timeline.disk[chunk.stretch]), QUIET)
+        lands &= windows.lately(np.isinf(chunk.syncs.known), QUIET)
         return chunk.accrued("overtaken", lands, differs) > 0

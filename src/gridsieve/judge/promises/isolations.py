@@ -8,6 +8,7 @@ import numpy as np
 
 from gridsieve.judge import windows
 from gridsieve.judge.chunks import Chunk
+from gridsieve.judge.disks import Disk
 from gridsieve.judge.faults import Restart
 from gridsieve.judge.ledger import Ledger
 from gridsieve.judge.progress import Progressing
@@ -96,8 +97,9 @@ class Isolations(Progressing):
     def _obeyed(self, edge: int, since: int, last: int) -> bool:
         """Whether in these rounds the observer had the time and the disk to carry out an order."""
         timeline, observer = self._timeline, self._graph.observer[edge]
-        able = timeline.running[:, observer] & (timeline.disk[:, observer] == 0)
-        return timeline.first_spell(able, since, ORDER, last - ORDER) is not None
+        disk = timeline.disk(observer)
+        able = timeline.running[disk.stretch, observer] & (disk.known == 0)
+        return disk.first_spell(able, since, ORDER, last - ORDER) is not None
 
     def _synced(self, chunk: Chunk) -> None:
         rows = chunk.changes
@@ -175,8 +177,8 @@ class Isolations(Progressing):
         for link in graph.listening(start.node):
             witness = int(graph.subject[link])
             joined = timeline.connects[:, link] & timeline.honest[:, [witness, start.node]].all(1)
-            disk = timeline.disk[:, start.node]
-            deadline, since = self._with_two_syncs(joined, disk, start.round, HANDED_BACK)
+            disk = timeline.disk(start.node)
+            deadline, since = _with_two_syncs(joined, disk, disk.known, start.round, HANDED_BACK)
             if link == edge or deadline == NEVER:
                 continue
             spells = self._spells[edge]
@@ -210,8 +212,8 @@ class Isolations(Progressing):
             if one.node == witness and spell.start < one.round <= deadline
         ]
         kept = max([spell.start, *(one.round for one in restarts if not one.intact)])
-        running, sync = timeline.running[:, witness], timeline.sync[:, witness]
-        sync = np.maximum(np.maximum(sync, timeline.disk[:, witness]), 1)
+        running, disk = timeline.running[:, witness], timeline.disk(witness)
+        sync = np.maximum(np.maximum(disk.most, disk.known), 1)
         for since in [kept, *(one.round for one in restarts if one.round > kept)]:
             told = timeline.first_spell(joined, since, delivery)
             if told is None or told + delivery >= min(spell.until, reset):
@@ -219,23 +221,10 @@ class Isolations(Progressing):
             heard = told + delivery
             forgets = next((one.round for one in restarts if one.round > told), None)
             if timeline.honest[timeline.during(told, deadline), witness].all() and (
-                forgets is None or self._with_two_syncs(running, sync, heard, 0)[0] < forgets
+                forgets is None or _with_two_syncs(running, disk, sync, heard, 0)[0] < forgets
             ):
                 return heard
         return None
-
-    def _with_two_syncs(self, mask: Array, sync: Array, since: int, rounds: int) -> tuple[int, int]:
-        """The last and first round of the earliest spell of so many rounds and two syncs more.
-
-        A write may find another one under way. Without such a spell, both are ``NEVER``.
-        """
-        spells = [(NEVER, NEVER)]
-        for slowest in np.unique(sync[np.isfinite(sync)]):
-            length = rounds + 2 * math.ceil(slowest)
-            start = self._timeline.first_spell(mask & (sync <= slowest), since, length)
-            if start is not None:
-                spells.append((start + length, start))
-        return min(spells)
 
     def _forgot(
         self, start: FirstRow, edge: int, witness: int, ok: int | None, deadline: int
@@ -282,3 +271,20 @@ class Isolations(Progressing):
         ends = reinstated[self._graph.subject[edge]], reinstated[self._graph.observer[edge]]
         later = ((rounds, bisect_right(rounds, after)) for rounds in ends)
         return min((rounds[at] for rounds, at in later if at < len(rounds)), default=NEVER)
+
+
+def _with_two_syncs(
+    mask: Array, disk: Disk, sync: Array, since: int, rounds: int
+) -> tuple[int, int]:
+    """The last and first round of the earliest spell of so many rounds and two syncs more.
+
+    A write may find another one under way. Without such a spell, both are ``NEVER``.
+    The mask is by the timeline's stretches, and ``sync`` by the disk's.
+    """
+    spells = [(NEVER, NEVER)]
+    for slowest in np.unique(sync[np.isfinite(sync)]):
+        length = rounds + 2 * math.ceil(slowest)
+        start = disk.first_spell(mask[disk.stretch] & (sync <= slowest), since, length)
+        if start is not None:
+            spells.append((start + length, start))
+    return min(spells)

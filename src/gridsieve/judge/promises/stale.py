@@ -33,7 +33,7 @@ class Stale(Check):
 
     def learn(self) -> None:
         case = self.setting.case
-        tested = case.hits or case.faults or self.timeline.rough.any()
+        tested = case.hits or case.faults or len(case.syncs) or self.timeline.rough.any()
         self.ledger.exercised = bool(tested) and self.graph.edges > 0
 
     def see(self, chunk: Chunk) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 
 from gridsieve.gathering.course import long_spikes
 from gridsieve.judge.case import Case, CaseHit
+from gridsieve.judge.disks import Syncs
 from gridsieve.judge.grid import LOADING, Loads, StatedGrid
 from gridsieve.judge.measured import FaultSpan
 from gridsieve.judge.setting import MOST_CONTROLLERS, Setting
@@ -68,6 +69,8 @@ def _event_states(setting: Setting) -> Iterator[tuple[int, State]]:
     timeline, names = setting.timeline, island.nodes
     lone = [name for name, row in zip(names, island.neighbors(), strict=True) if not row]
 
+    can_commit = Syncs(setting.faults.disks, timeline.starts).can_commit
+
     def named(nodes: Array) -> str:
         return listing([names[node] for node in np.flatnonzero(nodes)])
 
@@ -86,7 +89,7 @@ def _event_states(setting: Setting) -> Iterator[tuple[int, State]]:
             state["connected"] = (
                 f"the healthy nodes are in {len(pieces)} pieces; the smallest is {smallest}"
             )
-        if (slow := ~timeline.can_commit[at]).any():
+        if (slow := ~can_commit[at]).any():
             state["disk"] = f"the setpoint of {named(slow)} cannot be committed in time"
         yield round, state
 

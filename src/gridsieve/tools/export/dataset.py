@@ -59,7 +59,7 @@ def batches(case: Case, archived: IslandArchive) -> Iterator[pa.RecordBatch]:
     setting = Setting(case)
     graph = setting.graph
     sent_values, readings = SentValues(archived), Readings(case)
-    faults = as_hits(case.faults)
+    faults = as_hits(case.every_fault())
     hits = [
         (node, hit)
         for node, name in enumerate(graph.names)

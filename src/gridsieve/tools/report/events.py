@@ -18,7 +18,7 @@ _MOST_IN_A_LANE: Final = 2000
 
 def happened(archived: IslandArchive, case: Case | None) -> Hits:
     """The scenario's events, and the faults that were measured or told from outside."""
-    faults = as_hits(case.faults if case else [])
+    faults = as_hits(case.every_fault() if case else [])
     own = {
         bus: [*archived.hits.get(bus, []), *faults.get(bus, [])] for bus in archived.island.points
     }
