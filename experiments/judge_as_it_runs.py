@@ -1,6 +1,7 @@
 """Compare the judge that follows a log with ``verify``, and measure it.
 
-judge_as_it_runs.py fuzz FIRST LAST    fuzzed runs, with each policy in turn
+judge_as_it_runs.py fuzz FIRST LAST    fuzzed runs, with each policy in turn. Half of them are
+                                       made to look live, with slow disks and lagging clocks
 judge_as_it_runs.py thin FIRST LAST    the same at ten times their length, thinned and in full
 judge_as_it_runs.py lost ROUNDS AT...  the wait for the verdict on three hosts, of which one is
                                        killed AT this percentage of the run
@@ -27,6 +28,7 @@ from gridsieve import judge, load
 from gridsieve.engine.live import operator
 from gridsieve.gathering import follower
 from gridsieve.gathering.conclusion import conclude
+from gridsieve.gathering.gather import gather
 from gridsieve.records import log
 from gridsieve.records.info import as_json
 from gridsieve.runner import recording
@@ -37,7 +39,7 @@ from gridsieve.tools import fuzz
 TESTS = Path(__file__).parents[1] / "tests"
 sys.path += [str(TESTS / name) for name in (".", "runfolder", "engine/live", "engine/cluster")]
 
-from follow_rigs import Host, checkpoint_each_step, frames_of  # noqa: E402
+from follow_rigs import Host, as_live, checkpoint_each_step, frames_of, trouble  # noqa: E402
 from live_rigs import ENDLESS, NAMES, Command, hijack, is_judge, scenario, wait_for  # noqa: E402
 from machine_share import free_port  # noqa: E402
 from test_between_hosts import CUT_OFF  # noqa: E402
@@ -48,6 +50,15 @@ FAULTS = ("killed", "frozen", "cut off", "wiped", "restarted", "host 0 killed")
 def fuzzed(seed, scratch):
     plan = fuzz.generate(seed, POLICIES[seed % len(POLICIES)])
     frames, host = frames_of(plan, scratch / "run"), Host(scratch / "host", plan)
+    if (draw := random.Random(seed)).random() < 0.5:
+        segments = as_live(frames, plan)
+        for at, island in enumerate(plan.islands):
+            own = [one for one in segments if one.key.host == at]
+            trouble(own, island.nodes, seed, draw.choice([10, 60, 400]), draw.choice([50, 3000]))
+        frames = [log.encode("a run", one) for one in segments]
+        shutil.rmtree(scratch / "run")
+        log.Log(scratch / "run", 0, 0, sync=False).append(*frames)
+        gather(scratch / "run", workers=1, sync=False)
     with checkpoint_each_step():
         host.take_all(frames, seed)
     judged, wanted = host.judge.judged.get(0, 0), judge.judge(scratch / "run", workers=1)

@@ -9,7 +9,9 @@ from gridsieve.engine.virtual import island
 from gridsieve.gathering import gather, judged
 from gridsieve.gathering.follower import Follower
 from gridsieve.records import log
-from gridsieve.records.observations import Judged
+from gridsieve.records import segment as segments
+from gridsieve.records.info import Pace
+from gridsieve.records.observations import Behind, Judged, SlowSync
 from gridsieve.runner import recording
 
 
@@ -27,6 +29,35 @@ def frames_of(scenario, out, rounds=25):
     ):
         recording.record(scenario, out, engine="virtual", workers=1, sync=False)
     return kept
+
+
+def as_live(frames, scenario):
+    """A virtual run's segments, as if each island had run on a host of its own."""
+    found = list(map(log.decode, frames))
+    for start in (one.start for one in found if one.start):
+        islands = enumerate(scenario.islands)
+        start.hosts = [segments.Host(f"h{at}", one.nodes, [one.name]) for at, one in islands]
+        start.engine, start.mark = "live", None
+    return found
+
+
+def trouble(own, nodes, seed=0, longest=120, apart=100):
+    """Give a host's segments a slow disk, and a clock that keeps lagging and catching up."""
+    draw = random.Random(seed)
+    for node in nodes:
+        until, left = 0, own[:]
+        while left:
+            start = until + draw.randrange(apart)
+            until = start + draw.randint(7, longest)
+            while left and left[0].rounds < until:
+                if (one := left.pop(0)).rounds > start + 7:
+                    one.observations.append(SlowSync(start, one.rounds, node))
+            for one in left[:1]:
+                one.observations.append(SlowSync(start, until, node))
+    for one in own:
+        one.observations.append(Behind(one.rounds, one.key.host, lag := round(draw.random(), 3)))
+        one.paces.append(Pace(one.rounds, one.rounds / 10 + lag, 1 + lag))
+    return own
 
 
 def checkpoint_each_step():

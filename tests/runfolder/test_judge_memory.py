@@ -4,12 +4,16 @@ import gc
 import tracemalloc
 
 import pyarrow as pa
-from follow_rigs import Host
+import pytest
+from follow_rigs import Host, trouble
 from hypothesis import given
 from hypothesis import strategies as st
 from log_rigs import NODES, life, pair, start
 
+from gridsieve import judge
 from gridsieve.engine.live.recorder import Recorder
+from gridsieve.gathering.conclusion import conclude
+from gridsieve.gathering.gather import gather
 from gridsieve.gathering.history import History
 from gridsieve.gathering.outlines import Outlines
 from gridsieve.gathering.witness import Witness
@@ -82,6 +86,40 @@ def test_a_step_leaves_no_witness_for_the_garbage_collector(tmp_path):
         assert witnesses() - before == 1
     finally:
         gc.enable()
+
+
+def test_a_slow_disk_and_a_lagging_clock_leave_few_bytes_behind_the_judge(tmp_path):
+    def held_after(segments):
+        for one in segments:
+            host.take(frames[one.key.number])
+        gc.collect()
+        return tracemalloc.get_traced_memory()[0]
+
+    plan = pair(rounds=3800)
+    nodes = [node for island in plan.islands for node in island.nodes]
+    segments = trouble(life(plan, 0, range(3600)), nodes, longest=12, apart=2)
+    host, frames = Host(tmp_path, plan), [log.encode("a run", one) for one in segments]
+    held_after(segments[:16])
+    tracemalloc.start()
+    before, after = held_after(segments[16:48]), held_after(segments[48:-1])
+    tracemalloc.stop()
+    told = (seen for one in segments[48:128] for seen in one.observations)
+    syncs = {(seen.node, seen.round) for seen in told if isinstance(seen, SlowSync)}
+    assert host.judge.judged[0] > 2800 and len(syncs) > 700
+    assert after - before < 300 * len(syncs)
+
+
+@pytest.mark.parametrize("late", [None, 30])
+def test_what_was_folded_still_counts_for_the_verdict_and_for_a_new_pass(tmp_path, late):
+    segments, host = trouble(life(PLAN, 0, range(4000)), NODES), Host(tmp_path, PLAN)
+    if late:
+        segments.insert(100, segments.pop(late))
+    host.take_all(log.encode("a run", one) for one in segments)
+    again = host.judge.again
+    found = conclude(tmp_path, PLAN, {tmp_path: host.judge})
+    assert host.judge.again == again and bool(again) == bool(late)
+    gather(tmp_path, sync=False)
+    assert found.stands(tmp_path) and found.verdict == judge.judge(tmp_path)
 
 
 def test_a_long_step_leaves_no_more_rows_than_a_short_one(tmp_path):

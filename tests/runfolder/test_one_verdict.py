@@ -4,7 +4,7 @@ import math
 from contextlib import ExitStack, closing
 
 import pytest
-from follow_rigs import frames_of
+from follow_rigs import as_live, frames_of
 from log_rigs import save
 from machine_share import free_port
 
@@ -21,9 +21,7 @@ from gridsieve.engine.live.hostlog import HostLog
 from gridsieve.engine.live.launcher import gathering
 from gridsieve.engine.verdicts import Verdicts
 from gridsieve.gathering.gather import gather
-from gridsieve.records import log
 from gridsieve.records.mark import Mark
-from gridsieve.records.segment import Host
 from gridsieve.system.interrupts import Interrupts
 
 ISLANDS = [{"name": f"isle-{at}", "controllers": 4, "degree": 3} for at in range(3)]
@@ -32,12 +30,7 @@ PLAN = scenarios.from_dict({"rounds": 400, "island": ISLANDS})
 
 @pytest.fixture(scope="module")
 def segments(tmp_path_factory):
-    """Of three hosts, with an island each."""
-    found = list(map(log.decode, frames_of(PLAN, tmp_path_factory.mktemp("run"))))
-    for start in (one.start for one in found if one.start):
-        start.engine, start.mark = "live", None
-        start.hosts = [Host(f"h{at}", one.nodes, [one.name]) for at, one in enumerate(PLAN.islands)]
-    return found
+    return as_live(frames_of(PLAN, tmp_path_factory.mktemp("run")), PLAN)
 
 
 def verdict_of(side, cut, rival, segments, out, islands=None):
