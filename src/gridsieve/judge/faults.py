@@ -228,7 +228,8 @@ class Faults:
         ordered, unseen = np.array(self.effects["disk"], DELAY), UNSEEN_SYNC * self._case.live
         syncs = np.concatenate([self._case.syncs, np.array(self._told, DELAY)])
         known = np.concatenate([syncs, ordered])
-        possible, count = known.copy(), len(syncs)
+        slow = ordered[np.isfinite(ordered["rounds"])]  # a full disk fails at once
+        possible, count = np.concatenate([syncs, slow]), len(syncs)
         possible["rounds"][count:] += unseen
         if count:
             untold = self._untold(syncs)
