@@ -55,7 +55,7 @@ def told(rig):
     """What `explain` makes of b's isolation of a."""
     keys = rig["b"].keys
     reader = Proofs(rig.scenario, rig.island, keys.public, keys.operator)
-    (accusation,) = reader.shelf(1, rig["b"].disk.records).accusations.values()
+    (accusation,) = reader.stored(1, rig["b"].disk.records).accusations.values()
     return reader, accusation, reader.examine(accusation)
 
 

@@ -1,6 +1,5 @@
 """An island is judged by itself, as it runs, and the outcomes make the verdict in any order."""
 
-import dataclasses
 import pickle
 import zlib
 from itertools import permutations
@@ -120,6 +119,6 @@ def test_an_outcome_stays_small_and_hides_no_kind_of_incident(run):
 def test_slow_syncs_take_no_memory_for_each_link(sound):
     case = Archive(sound.path).cases([])[0]
     syncs = [measured.FaultSpan("slow_sync", at, at + 7, "isle/1") for at in range(0, 1000, 10)]
-    timeline = Setting(dataclasses.replace(case, hits=[], faults=syncs)).timeline
-    tables = {name: one for name, one in vars(timeline).items() if getattr(one, "ndim", 0) == 2}
-    assert {name for name, one in tables.items() if one.strides[0]} == {"disk", "sync"}
+    stretches = len(Setting(case).timeline.starts)
+    case.add(case.hits, syncs)
+    assert case.every_fault() == syncs and len(Setting(case).timeline.starts) == stretches

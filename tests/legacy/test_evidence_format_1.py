@@ -20,7 +20,7 @@ READER = Format1(
 
 @pytest.mark.parametrize("saved", SAVED["notices"], ids=lambda saved: saved["words"] or "no proof")
 def test_each_proof_is_redone_and_told(saved):
-    (accusation,) = READER.shelf(1, [bytes.fromhex(saved["notice"])]).accusations.values()
+    (accusation,) = READER.stored(1, [bytes.fromhex(saved["notice"])]).accusations.values()
     found = READER.examine(accusation)
     assert found.outcome == ("proven" if saved["words"] else "refuted")
     assert (saved["words"] or "") in found.words
@@ -32,5 +32,5 @@ def test_no_altered_or_shortened_notice_is_taken():
     signed = bytes.fromhex(SAVED["notices"][0]["notice"])
     for at in range(len(signed)):
         for spoiled in (signed[:at], signed[:at] + bytes([signed[at] ^ 1]) + signed[at + 1 :]):
-            shelf = READER.shelf(1, [spoiled])
-            assert shelf.problems and not shelf.accusations
+            held = READER.stored(1, [spoiled])
+            assert held.problems and not held.accusations

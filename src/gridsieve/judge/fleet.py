@@ -294,9 +294,9 @@ def _settle(outcome: IslandOutcome, run: RunInfo, *, damaged: bool, is_open: boo
     first_gap = 0 if outcome.turnout.skipped_fraction > _MOST_SKIPPED else outcome.first_gap
     doubts = []
     for promise, finding in outcome.findings.items():
-        grave = outcome.grave[promise]
-        seen = earliest([*finding.violations, *grave])
-        certain = proven(finding.violations, grave, first_gap, run, outcome.verdict.name)
+        definite = outcome.definite[promise]
+        seen = earliest([*finding.violations, *definite])
+        certain = proven(finding.violations, definite, first_gap, run, outcome.verdict.name)
         finding.violations = [] if damaged else certain
         if not finding.violations:
             seen = earliest([*seen, *outcome.held_up[promise]])

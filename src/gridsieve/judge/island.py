@@ -46,7 +46,7 @@ class IslandOutcome(msgspec.Struct):
     verdict: IslandVerdict
     rounds: int
     findings: dict[str, PromiseFinding]  # by promise
-    grave: dict[str, list[Violation]]
+    definite: dict[str, list[Violation]]
     held_up: dict[str, list[Violation]]
     unsafe_while_held_up: bool
     first_gap: int  # the first round from which rows are missing for no known reason
@@ -131,14 +131,14 @@ class IslandJudge:
     def broken(self) -> dict[str, Violation]:
         """The first violation of each promise that the rounds judged so far prove."""
         case, found = self.setting.case, {}
-        unknown = min(_lost_hijack(case, self._stale.ledger.grave), self.judged)
+        unknown = min(_lost_hijack(case, self._stale.ledger.definite), self.judged)
         first_gap = min(self._attendance.first_gap, unknown)
         for check in self._checks:
             with check.ledger.trial(), np.errstate(all="ignore"):
                 check.book()
                 seen = check.ledger.finding.violations
-                grave = [one for one in check.ledger.grave if one.round < unknown]
-            if certain := proven(seen, grave, first_gap, case.run, case.island.name):
+                definite = [one for one in check.ledger.definite if one.round < unknown]
+            if certain := proven(seen, definite, first_gap, case.run, case.island.name):
                 found[check.promise] = certain[0]
         return found
 
@@ -198,19 +198,19 @@ class IslandJudge:
             false_alarms=self._stale.false_alarms,
         )
         steps, unsettled = self._agreement.stopwatch.steps()
-        unknown = _lost_hijack(case, self._stale.ledger.grave)
+        unknown = _lost_hijack(case, self._stale.ledger.definite)
         return IslandOutcome(
             verdict=verdict,
             rounds=case.rounds,
             findings=findings,
-            grave={
-                check.promise: [one for one in check.ledger.grave if one.round < unknown]
+            definite={
+                check.promise: [one for one in check.ledger.definite if one.round < unknown]
                 for check in checks
             },
             held_up={check.promise: check.ledger.held_up for check in checks},
             unsafe_while_held_up=any(
                 first <= one.round < until
-                for one in self._safe.ledger.grave
+                for one in self._safe.ledger.definite
                 for first, until in self._steering.spans
             ),
             first_gap=min(self._attendance.first_gap, unknown),
@@ -245,18 +245,18 @@ def judge_island(case: Case) -> IslandOutcome:
 
 
 def proven(
-    seen: list[Violation], grave: list[Violation], first_gap: int, run: RunInfo, island: str
+    seen: list[Violation], definite: list[Violation], first_gap: int, run: RunInfo, island: str
 ) -> list[Violation]:
     """The violations that the records prove.
 
-    A gap in the island's rows, or a live host's error, may explain any later one that is not grave.
+    A gap in the rows, or a live host's error, may explain any later one but the definite.
     In a virtual run, an error only ends the run. An event that the scenario lacks may explain any.
     """
     doubtful = min([first_gap, *(at for at, _ in hosts.gone(run, island, last_moments=False))])
     if run.failures and run.engine != "virtual":
         doubtful = min(doubtful, run.failed_round or 0)
-    certain = [one for one in grave if one.round < (run.unlisted_round or NEVER)]
-    return [one for one in earliest([*seen, *grave]) if one.round < doubtful or one in certain]
+    standing = [one for one in definite if one.round < (run.unlisted_round or NEVER)]
+    return [one for one in earliest([*seen, *definite]) if one.round < doubtful or one in standing]
 
 
 def _lost_hijack(case: Case, isolations: list[Violation]) -> int:

@@ -52,7 +52,7 @@ class Ledger:
     def __init__(self, promise: str, setting: Setting) -> None:
         self.exercised = False
         self.finding = PromiseFinding(status="not_exercised")
-        self.grave: list[Violation] = []
+        self.definite: list[Violation] = []
         self.held_up: list[Violation] = []  # that a slow way to the plant may explain
         self._promise = promise
         self._setting = setting
@@ -67,13 +67,13 @@ class Ledger:
         culprit: str = "",
         *,
         excuse: str = "",
-        grave: bool = False,
+        definite: bool = False,
         times: int = 1,
     ) -> None:
-        """``grave`` is for what no gap in a controller's rows explains, as a lost isolation."""
+        """``definite`` is for what no gap in a controller's rows explains, as a lost isolation."""
         setting, finding, attacked = self._setting, self.finding, self._attacked(round)
         self._count(round, excuse, times)
-        if not self._is_first((node, clause, attacked, excuse, grave), round):
+        if not self._is_first((node, clause, attacked, excuse, definite), round):
             return
         if not culprit and self._promise in _HARMED_BY_LIARS:
             culprit = setting.culprit(node, round)
@@ -93,7 +93,7 @@ class Ledger:
             finding.excused = earliest([*finding.excused, violation])
         else:
             finding.violations = earliest([*finding.violations, violation])
-            self.grave = earliest([*self.grave, violation]) if grave else self.grave
+            self.definite = earliest([*self.definite, violation]) if definite else self.definite
 
     def measure(
         self, clause: str, worst: float, limit: float, unit: str, node: str, round: int
@@ -160,12 +160,12 @@ class Ledger:
     @contextmanager
     def trial(self) -> Iterator[None]:
         """What is booked in this block is forgotten after it."""
-        before = self.exercised, self.finding, self.grave, self.held_up, self._firsts
+        before = self.exercised, self.finding, self.definite, self.held_up, self._firsts
         self.finding, self._firsts = replace(self.finding), dict(self._firsts)
         try:
             yield
         finally:
-            self.exercised, self.finding, self.grave, self.held_up, self._firsts = before
+            self.exercised, self.finding, self.definite, self.held_up, self._firsts = before
 
     def close(self) -> PromiseFinding:
         finding = self.finding

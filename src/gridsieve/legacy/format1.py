@@ -14,8 +14,8 @@ from gridsieve.records.evidence import (
     Claim,
     Estimates,
     Evidence,
-    Shelf,
     StoredOrder,
+    StoredRecords,
     apart,
     contrast,
     estimates,
@@ -75,18 +75,18 @@ class Format1:
         self._public, self._operator = public, operator
         self._signed_by = cache(verify_signature)
 
-    def shelf(self, holder: int, stored: list[bytes]) -> Shelf:
-        shelf = Shelf({}, [], [])
+    def stored(self, holder: int, stored: list[bytes]) -> StoredRecords:
+        held = StoredRecords({}, [], [])
         for signed in stored:
             try:
-                self._read_notice(holder, signed, shelf)
+                self._read_notice(holder, signed, held)
             except (struct.error, ValueError):
-                shelf.problems.append("a notice is cut short")
+                held.problems.append("a notice is cut short")
             except _Flaw as flaw:
-                shelf.problems.append(str(flaw))
-        return shelf
+                held.problems.append(str(flaw))
+        return held
 
-    def _read_notice(self, holder: int, signed: bytes, shelf: Shelf) -> None:
+    def _read_notice(self, holder: int, signed: bytes, held: StoredRecords) -> None:
         kind, observer, subject, isolated, round = _NOTICE.unpack_from(signed)
         order, reason, *evidence = _parts(signed[_NOTICE.size :])
         if kind != b"N" or max(observer, subject) >= len(self._names):
@@ -99,10 +99,10 @@ class Format1:
             if cleaned not in (observer, subject) or not self._signed_by(self._operator, order):
                 raise _Flaw("a notice cites an order that the operator did not give")
             if observer == holder:
-                shelf.orders.append(StoredOrder(signed, cleaned, since))
+                held.orders.append(StoredOrder(signed, cleaned, since))
         if isolated:
             text = reason.decode(errors="replace")
-            shelf.accusations[signed] = Accusation(
+            held.accusations[signed] = Accusation(
                 signed, observer, subject, round, since, None, text, tuple(evidence)
             )
 

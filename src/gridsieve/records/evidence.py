@@ -52,7 +52,7 @@ class StoredOrder(NamedTuple):
     round: int
 
 
-class Shelf(NamedTuple):
+class StoredRecords(NamedTuple):
     """What one store holds."""
 
     accusations: dict[bytes, Accusation]
@@ -63,7 +63,7 @@ class Shelf(NamedTuple):
 class Reader(Protocol):
     """Reads one island's records of one format. It never loads a plug-in."""
 
-    def shelf(self, holder: int, stored: list[bytes]) -> Shelf: ...
+    def stored(self, holder: int, stored: list[bytes]) -> StoredRecords: ...
 
     def examine(self, accusation: Accusation) -> Evidence: ...
 

@@ -62,9 +62,11 @@ class Durable(Check):
                 faults = [*self._setpoint(node, stored), *self._records(node, stored, damage)]
                 if faults and stored.damaged:
                     raise ValueError("a page fails its checksum, or is gone")
-                for fault, grave in faults:
+                for fault, definite in faults:
                     words = f"its store {fault}"
-                    self.ledger.fail("the store holds it", self._last, name, words, grave=grave)
+                    self.ledger.fail(
+                        "the store holds it", self._last, name, words, definite=definite
+                    )
 
     def _has_store(self, node: int) -> bool:
         """Whether a node is honest, has written to its disk, and has not lost that since."""

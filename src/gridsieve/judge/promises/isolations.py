@@ -115,7 +115,7 @@ class Isolations(Progressing):
             when = f"confirmed only in round {synced:.0f}" if synced >= 0 else "never confirmed"
             words = f"it reported an isolation whose write was {when}"
             name = self._graph.names[observer]
-            self._ledger.fail("synced before it takes effect", round, name, words, grave=True)
+            self._ledger.fail("synced before it takes effect", round, name, words, definite=True)
 
     def _rejoined(self, chunk: Chunk, restart: Restart) -> bool:
         """Note whom a node trusts in its first round as ``ok``, if that has come."""
@@ -160,14 +160,14 @@ class Isolations(Progressing):
         again = self._timeline.is_honest(subject, round) or self._starting(observer, round)
         if not (unused or (again and self._orders(edge, -1, round))):
             words = f"it dropped its isolation of {self._graph.names[subject]} without an order"
-            self._fail("an isolation stays", edge, round, words, grave=True)
+            self._fail("an isolation stays", edge, round, words, definite=True)
 
     def _reloaded(self, start: FirstRow, edge: int) -> None:
         subject = self._graph.ends(edge)[1]
         held = self._spell(edge, start.round) is not None
         if not held and self.must_hold(edge, start.reset - 1, start.round):
             words = f"it restarted on its disk without its isolation of {subject}"
-            self._fail("a restart reloads isolations", edge, start.round, words, grave=True)
+            self._fail("a restart reloads isolations", edge, start.round, words, definite=True)
         if held and self.lifted(edge, start.reset - 1):
             words = f"it restarted with an isolation of {subject} that it had lifted"
             self._fail("a reinstatement stays", edge, start.round, words)
@@ -237,14 +237,16 @@ class Isolations(Progressing):
         if ok is None:
             lost = self._spells[edge][-1].start < start.reset  # and not merely late
             words = f"it lost its disk, and did not get back {what}"
-            self._fail("isolations come back", edge, deadline, words, grave=lost)
+            self._fail("isolations come back", edge, deadline, words, definite=lost)
         else:
             words = f"it lost its disk, and was ok before it got back {what}"
             self._fail("it catches up first", edge, ok, words)
 
-    def _fail(self, clause: str, edge: int, round: int, words: str, *, grave: bool = False) -> None:
+    def _fail(
+        self, clause: str, edge: int, round: int, words: str, *, definite: bool = False
+    ) -> None:
         observer, subject = self._graph.ends(edge)
-        self._ledger.fail(clause, round, observer, words, subject, grave=grave)
+        self._ledger.fail(clause, round, observer, words, subject, definite=definite)
 
     def _spell(self, edge: int, round: int) -> IsolationSpan | None:
         begun = self._spells[edge][: bisect_right(self._spells[edge], (round, NEVER))][-1:]

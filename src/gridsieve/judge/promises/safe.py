@@ -202,7 +202,7 @@ class Safe(Check):
                 incident.node,
                 words.incident(incident),
                 "" if of_the_grid else self.setting.culprit(incident.node, span.broke),
-                grave=True,
+                definite=True,
                 times=span.breaking_rounds,
             )
 

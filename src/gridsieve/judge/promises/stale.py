@@ -61,7 +61,9 @@ class Stale(Check):
             else:
                 continue
             self.falsely_isolated.add((observer, subject))
-            self.ledger.fail(_FALSE_ISOLATION, round, self.names[observer], words, name, grave=True)
+            self.ledger.fail(
+                _FALSE_ISOLATION, round, self.names[observer], words, name, definite=True
+            )
 
     def _silence(self, chunk: Chunk) -> None:
         graph, held = self.graph, chunk.held

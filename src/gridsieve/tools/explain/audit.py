@@ -20,7 +20,7 @@ from gridsieve.judge.stores import wiped_between
 from gridsieve.legacy.folders import gave_up_records
 from gridsieve.legacy.format1 import Format1
 from gridsieve.records import store
-from gridsieve.records.evidence import OUTCOMES, Accusation, Evidence, Reader, Shelf
+from gridsieve.records.evidence import OUTCOMES, Accusation, Evidence, Reader, StoredRecords
 from gridsieve.records.faults import LOSSY_DISKS
 from gridsieve.tools.archive import MEASURED, ArchivedHit, Change, IslandArchive
 from gridsieve.tools.explain.proofs import Proofs
@@ -95,7 +95,7 @@ class Audit:
         self._reader: Reader = (
             Format1(*given) if archived.law == 1 else Proofs(*given, archived.law)
         )
-        self._shelf = cache(self._read_shelf)
+        self._store = cache(self._read_store)
         self._written: dict[int, dict[bytes, int]] = {}  # by holder: the round of each signature
         self._dates: dict[int, int] = {}  # by holder: the round of its store's last write
 
@@ -117,7 +117,7 @@ class Audit:
             f"verdicts.parquet has an isolation by {stranger}, which is no neighbor."
             for stranger in rows
         ]
-        altered = [text for node in sorted(consulted) for text in self._shelf(node).problems]
+        altered = [text for node in sorted(consulted) for text in self._store(node).problems]
         charges.problems += altered
         if self._has_tables() and not charges.isolations:
             charges.unseen += self._unheard(subject)
@@ -139,7 +139,7 @@ class Audit:
 
     def _orders(self, observer: int, subject: int) -> list[Reinstatement]:
         taken: dict[tuple[int, int], int] = {}
-        for order in self._shelf(observer).orders:
+        for order in self._store(observer).orders:
             if order.cleaned in (observer, subject):
                 stored = self._written[observer].get(order.signed[:_SIGNATURE], order.round)
                 taken.setdefault((order.round, order.cleaned), stored)
@@ -157,7 +157,7 @@ class Audit:
         found = {
             each.signed: each
             for holder in (observer, *self._links[observer])
-            for each in self._shelf(holder).accusations.values()
+            for each in self._store(holder).accusations.values()
             if (each.observer, each.subject) == (observer, subject)
         }
         return sorted(found.values(), key=lambda each: (each.since, each.round))
@@ -172,7 +172,7 @@ class Audit:
     ) -> None:
         """Match one observer's reports with its records."""
         orders = self._reinstated(observer) + self._reinstated(subject)
-        own = self._shelf(observer).accusations
+        own = self._store(observer).accusations
         reports: dict[Accusation, list[Change]] = {each: [] for each in accusations}
         dates = {
             each: self._stored(each) if self._tainted(each) else each.round for each in accusations
@@ -285,7 +285,7 @@ class Audit:
 
     def _holders(self, accusation: Accusation) -> list[int]:
         near = accusation.observer, *self._links[accusation.observer]
-        return [node for node in near if accusation.signed in self._shelf(node).accusations]
+        return [node for node in near if accusation.signed in self._store(node).accusations]
 
     def _stored(self, accusation: Accusation) -> int:
         """The first round in which a store took it."""
@@ -369,7 +369,7 @@ class Audit:
             or self._was_held_up(node, round, round + _REPORTED_WITHIN)
         )
 
-    def _read_shelf(self, node: int) -> Shelf:
+    def _read_store(self, node: int) -> StoredRecords:
         name = self._names[node]
         path = self._archived.folder / "state" / name / store.FILE_NAME
         self._written[node] = {}
@@ -377,14 +377,14 @@ class Audit:
             image = path.read_bytes() if path.exists() else b""
             contents = store.parse(image)
         except (InputError, OSError) as error:
-            return Shelf({}, [], [f"The store of {name} cannot be read: {error}."])
+            return StoredRecords({}, [], [f"The store of {name} cannot be read: {error}."])
         pages = sorted(store.records(image), key=lambda page: -page.round)
         self._written[node] = {page.payload[:_SIGNATURE]: page.round for page in pages}
         self._dates[node] = store.last_write(image)[0]
-        shelf = self._reader.shelf(node, contents.notices)
+        held = self._reader.stored(node, contents.notices)
         problems = [
             f"The store of {name} or keys.json was altered: {flaw}."
-            for flaw in dict.fromkeys(shelf.problems)
+            for flaw in dict.fromkeys(held.problems)
         ]
         scheduled = any(
             (hit.do, hit.kind) in (("crash", "damaged"), ("disk", "full"))
@@ -396,7 +396,7 @@ class Audit:
                 f"The store of {name} is damaged or was altered: part of it fails its checksum "
                 "or is gone, and no scheduled fault accounts for that."
             )
-        return shelf._replace(problems=problems)
+        return held._replace(problems=problems)
 
 
 def as_false(one: AuditedIsolation) -> str:

@@ -19,8 +19,8 @@ from gridsieve.records.evidence import (
     Claim,
     Estimates,
     Evidence,
-    Shelf,
     StoredOrder,
+    StoredRecords,
     apart,
     contrast,
     estimates,
@@ -57,37 +57,37 @@ class Proofs:
         built_in = (plugins.POLICIES | earlier).get(self._control.policy)
         return None if built_in is None else built_in(self._site, self._control.options)
 
-    def shelf(self, holder: int, stored: list[bytes]) -> Shelf:
-        shelf = Shelf({}, [], [])
+    def stored(self, holder: int, stored: list[bytes]) -> StoredRecords:
+        held = StoredRecords({}, [], [])
         records = []
         for signed in stored:
             try:
                 records.append(Record(signed))
             except Malformed as flaw:
-                shelf.problems.append(str(flaw))
+                held.problems.append(str(flaw))
         for record in sorted(records, key=lambda record: not record.is_order):
             if max(record.accuser, record.subject) >= len(self._names):
-                shelf.problems.append("a record is about no node of this island")
+                held.problems.append("a record is about no node of this island")
             elif not record.is_order:
-                self._read_isolation(record, shelf)
+                self._read_isolation(record, held)
             elif self._signed_by(self._operator, record.signed):
                 self._keys[record.subject, record.subject_generation] = record.public
-                shelf.orders.append(StoredOrder(record.signed, record.subject, record.round))
+                held.orders.append(StoredOrder(record.signed, record.subject, record.round))
             else:
-                shelf.problems.append("an order does not bear the operator's signature")
-        return shelf
+                held.problems.append("an order does not bear the operator's signature")
+        return held
 
-    def _read_isolation(self, record: Record, shelf: Shelf) -> None:
+    def _read_isolation(self, record: Record, held: StoredRecords) -> None:
         accuser, generation = record.accuser, record.accuser_generation
         key = self._keys.get((accuser, generation))
         if key is None and any(
-            order.cleaned == accuser and order.round >= generation for order in shelf.orders
+            order.cleaned == accuser and order.round >= generation for order in held.orders
         ):
             return  # a full store has given up the order with its key, and this is as void
         if key is None or not self._signed_by(key, record.bare):
-            shelf.problems.append("a record does not bear its observer's signature")
+            held.problems.append("a record does not bear its observer's signature")
             return
-        shelf.accusations[record.bare] = Accusation(
+        held.accusations[record.bare] = Accusation(
             signed=record.bare,
             observer=accuser,
             subject=record.subject,
