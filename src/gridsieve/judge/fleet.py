@@ -46,7 +46,8 @@ _MOST_SKIPPED = 0.05  # of the rounds that were due, in a run that can be judged
 _ABSENT = "the rows of {} are still in their hosts' logs. `gridsieve gather` adds them"
 _CONTESTED = (
     "the last records of {} are not here, and another host may have given a verdict with them. "
-    "`gridsieve gather --hosts` settles it, once all hosts answer or are known to be lost"
+    "Once they answer, or if they are lost for good, `gridsieve gather --hosts` on this folder "
+    "gives the verdict"
 )
 _GAP = "missing rows or an error"
 _SLOW_WAY = "the way between hosts to its plant, which needs a larger --slowdown,"

@@ -1,5 +1,6 @@
 """The tables that grow with a run, written by island, a block of rounds at a time."""
 
+import inspect
 from collections.abc import Container
 from dataclasses import dataclass, field
 from functools import cache
@@ -24,6 +25,12 @@ _BLOCK_ROWS = 1 << 16
 _BLOCK_ROUNDS = 1024
 _SPANS = 16  # in a run, since the log and the tables both hold one for a moment
 _MOST_SPAN_ROUNDS = 32 * _BLOCK_ROUNDS  # a writer keeps 8 KiB for each row group of its file
+
+# From so many rows in a page on, zstd gives each byte of the floats a code of its own.
+_GROUP_ROWS, _MOST_GROUP_ROUNDS = 1 << 15, 4 * _BLOCK_ROUNDS
+_OF_EVERY_ROUND = ("rounds", "plant", "peaks")
+_OPTIONS = inspect.signature(pq.ParquetWriter.__init__).parameters
+_LONG_PAGES = {name: 2 * _BLOCK_ROWS for name in _OPTIONS if name == "max_rows_per_page"}
 
 _TEXT, _FLOAT = pa.dictionary(pa.int32(), pa.string()), pa.float64()
 _COLUMNS: dict[str, dict[str, pa.DataType]] = {
@@ -57,7 +64,7 @@ TABLES = tuple(_SCHEMAS)
 
 
 def block_rounds(island: Island) -> int:
-    """The rounds in one row group."""
+    """The rounds that are handled at once."""
     return min(_BLOCK_ROUNDS, _BLOCK_ROWS >> (island.size - 1).bit_length())
 
 
@@ -97,10 +104,14 @@ class IslandTables:
         self, out: Path, number: int, island: Island, span: int, present: Container[str] = ()
     ) -> None:
         self._number, self._present = number, present
-        self._files = {name: _Files(out, name, number, span) for name in _tables_of(island)}
+        grouped = min(span, _MOST_GROUP_ROUNDS) * island.size >= _GROUP_ROWS
+        self._files = {
+            name: _Files(out, name, number, span, _GROUP_ROWS * grouped * (name in _OF_EVERY_ROUND))
+            for name in _tables_of(island)
+        }
 
     def write(self, first: int, batches: Batches) -> None:
-        """A block of rounds from this one on becomes a row group."""
+        """A block of rounds from this one on."""
         for table, files in self._files.items():
             files.write(first, batches[table])
 
@@ -132,7 +143,8 @@ def _tables_of(island: Island) -> list[str]:
 class _Files:
     """An island's part of a table."""
 
-    def __init__(self, out: Path, table: str, number: int, span: int) -> None:
+    def __init__(self, out: Path, table: str, number: int, span: int, group: int = 0) -> None:
+        self._group, self._waiting = group, list[pa.RecordBatch]()  # for so many rows
         self._folder = out / f"{table}.parquet"
         self._schema = _SCHEMAS[table]
         self._number, self._span = number, span
@@ -141,9 +153,10 @@ class _Files:
 
     def write(self, first: int, rows: pa.RecordBatch) -> None:
         if len(rows):
-            writer = self._open(first - first % self._span)
-            with folders.naming(self._paths[-1]):
-                writer.write_batch(rows)
+            self._open(first - first % self._span)
+            self._waiting.append(rows)
+            if sum(map(len, self._waiting)) >= self._group:
+                self._flush()
 
     def touch(self) -> None:
         if not self._paths:
@@ -151,15 +164,22 @@ class _Files:
 
     def close(self) -> list[Path]:
         if self._writer is not None:
+            self._flush()
             with folders.naming(self._paths[-1]):
                 self._writer.close()
             self._writer = None
         return self._paths
 
-    def _open(self, first: int) -> pq.ParquetWriter:
+    def _flush(self) -> None:
+        waiting, self._waiting = self._waiting, []
+        if waiting and self._writer is not None:
+            with folders.naming(self._paths[-1]):
+                self._writer.write_table(pa.Table.from_batches(waiting))
+
+    def _open(self, first: int) -> None:
         path = self._folder / f"{self._number:05d}{f'_{first:09d}' if first else ''}.parquet"
         if self._writer is not None and path == self._paths[-1]:
-            return self._writer
+            return
         self.close().append(path)
         self._folder.mkdir(exist_ok=True)
         noisy = [f.name for f in self._schema if f.type == _FLOAT and f.name != "committed"]
@@ -176,5 +196,5 @@ class _Files:
             compression="zstd",
             compression_level=3,
             write_statistics=["round"],
+            **_LONG_PAGES,
         )
-        return self._writer

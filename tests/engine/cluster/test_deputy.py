@@ -37,6 +37,19 @@ def test_the_next_host_gives_the_verdict_and_host_0_can_still_come_back(part, wr
         host.ends(status)
 
 
+@pytest.mark.parametrize("options", [[], ["--no-tables"]])
+def test_if_nothing_broke_it_names_the_command_that_gives_host_0_up(part, write, options):
+    write(scenario(200, islands=3))
+    lose(hosts := [part(index, 3, *WAIT, *options) for index in range(3)], 0)
+    hosts[1].ends(3)
+    hosts[2].ends(0)
+    assert "lost for good, `gridsieve gather --hosts`" in hosts[1].text
+    gatherers = [part(index, 3, *WAIT, *options, verb=["gather"]) for index in (1, 2)]
+    for host in gatherers:
+        host.ends(0)
+    assert gatherers[0].summary["status"] == "held"
+
+
 def test_a_part_that_host_0_started_saves_the_verdict(start, write):
     write(PLAN)
     run = start("out", "--hosts", ",".join(NAMES), "--port", free_port(), *WAIT)

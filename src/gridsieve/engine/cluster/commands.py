@@ -173,8 +173,8 @@ def _consult(
     verdicts: Verdicts,
     note: Callable[[str], None],
 ) -> None:
-    """Get the verdict if the folder has none, and then the logs of any islands that are named."""
-    if not manifest.listed(out):
+    """Get the verdict if the folder has no final one, and then the logs of any named islands."""
+    if not manifest.listed(out) or ((info := saved_info(out)) and info.contested and info.absent):
         others = [one for one in here if one != out]
         give_verdict(out, None, judges, verdicts, note, others, _holding)
     info = saved_info(out)
