@@ -144,6 +144,8 @@ class _Cell:
         unlogged = Spans(self._gaps.plant[island.name])
         unlogged &= absent.widened(TIMELY_ROUNDS, TIMELY_ROUNDS)
         for node in island.nodes:
+            if not unlogged and self._homes[node] is plant and not self._gaps.samples.get(node):
+                continue
             apart, unexplained = self._without_plant(node, plant)
             late += [(start, node) for start, _ in unexplained]
             # A controller runs on without its plant, so this excuses no gap of its own.

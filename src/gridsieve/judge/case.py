@@ -255,7 +255,7 @@ def _unlogged(case: Case) -> Iterator[CaseHit]:
     """
     recorded = {(hit.number, hit.node) for hit in case.hits}
     untold = {(fault.start, fault.node) for fault in case.faults if fault.kind == LATE_ORDER}
-    away = defaultdict(list)
+    away, nodes = defaultdict(list), case.island.nodes
     for fault in case.faults:
         if fault.kind in _AWAY:
             away[fault.node].append(fault)
@@ -267,7 +267,7 @@ def _unlogged(case: Case) -> Iterator[CaseHit]:
             case.unrun.add(number)
             if event.at >= case.rounds or (event.at, node) in untold:
                 continue
-            own = away[node if node in case.island.nodes else case.island.nodes[0]]
+            own = away[node if node in nodes else nodes[0]]
             if not any(fault.start <= event.at < fault.until for fault in own):
                 missed.append(node)
             elif event.kind.target != "process":

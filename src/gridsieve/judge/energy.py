@@ -66,6 +66,9 @@ class EnergyMeter:
         count, sheet, now = self._count, self._grid.sheet, chunk.loads.conditions
         share = chunk.true_share
         free = (share > now.min_share + NEAR_LIMIT) & (share < now.max_share - NEAR_LIMIT)
+        spread = np.where(free, share, np.nan)[chunk.new].T.copy()
+        if not (np.fmax.reduce(spread) - np.fmin.reduce(spread) > OFF_SHARE).any():
+            return np.zeros((spread.shape[1], count))
         sharing = (free & chunk.healthy)[:, :count]
         ranked, many = np.sort(np.where(sharing, share[:, :count], np.nan)), sharing.sum(axis=1)
         middle = np.column_stack([(many - 1) // 2, many // 2])
