@@ -67,6 +67,15 @@ def test_a_host_is_as_far_as_its_slowest_plant_and_a_controller_as_its_own(held)
     assert -0.01 < host.position() < 0.0 and 1.49 < controller.position() < 1.5
 
 
+def test_a_plant_may_be_so_many_rounds_ahead_of_the_slowest(held):
+    host, _ = held
+    host.hold_at([0.0, 30.5], apart=40)
+    assert (host.position(), host.position_of(0)) == pytest.approx((0, 0), abs=0.01)
+    assert (host.front(), host.position_of(1)) == pytest.approx((30.5, 30.5), abs=0.01)
+    host.hold_at([0.0, 30.5], apart=20)
+    assert (host.front(), host.position_of(1)) == pytest.approx((20, 20), abs=0.01)
+
+
 def test_time_catches_up_at_no_more_than_a_quarter_over_its_pace(held):
     host, _ = held
     for plant in range(2):

@@ -126,11 +126,11 @@ class Dispatcher:
             return self._time().due() if self._incarnation >= 0 else None
 
     def round(self) -> float | None:
-        """The round that it is in this host's cell, likewise. It is infinite after the last."""
+        """The furthest round in this host's cell, likewise. It is infinite after the last."""
         with self.changed:
             if self._running is None:
                 return math.inf if self._incarnation >= 0 else None
-            return self._running.group.clock.position()
+            return self._running.group.clock.front()
 
     def end(self, round: float) -> int:
         """The first round that this cell is not to run, if it is in this one now.
@@ -283,12 +283,12 @@ class Dispatcher:
             group.post(self._moves.pop(0))
         for order in self._translate(configs):
             group.post(order)
-        soonest = max(clock.first, math.ceil(clock.position() + PLANT_LEAD))
+        soonest = max(clock.first, math.ceil(clock.front() + PLANT_LEAD))
         for injected, numbered in self._unlogged:
             posted = OrderPosted(max(injected.event.at, soonest), numbered[0].number)
             recorder.add(injected, *numbered, posted)
         self._unlogged.clear()
-        now = max(clock.first, math.ceil(clock.position()))
+        now = max(clock.first, math.ceil(clock.front()))
         if (end := max(self.end(float(now)), now)) < clock.end:
             clock.set_end(end)
         elif self.book.stop is not None and self._least_end() > clock.end:

@@ -1,5 +1,6 @@
 """The launcher's handle on this host's processes, and on the memory that they share."""
 
+import math
 import os
 import pickle
 import socket
@@ -8,7 +9,7 @@ from contextlib import ExitStack
 from functools import partial
 
 from gridsieve import plugins
-from gridsieve.engine.live.configs import Configs
+from gridsieve.engine.live.configs import Config, Configs
 from gridsieve.engine.live.orders import Move, Order
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import ancestor, clock, status
@@ -16,6 +17,7 @@ from gridsieve.engine.live.processes.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
 from gridsieve.engine.live.processes.keytables import KeyTables
+from gridsieve.engine.live.processes.monitor_worker import MonitorConfig
 from gridsieve.engine.live.processes.plan import Child, Holds, Plan
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.engine.live.processes.status import (
@@ -26,7 +28,7 @@ from gridsieve.engine.live.processes.status import (
     WRITTEN,
     StatusPages,
 )
-from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, Shared
+from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS, Hold, Shared
 from gridsieve.firmware import program as programs
 from gridsieve.system import threads
 from gridsieve.system.children import Fork
@@ -34,6 +36,7 @@ from gridsieve.system.processes import environment, import_path, memory_file, py
 from gridsieve.system.workers import cores
 
 ENDING_S = 10.0
+APART_S = 0.4  # by which plant processes may part. It is part of what a failed host can lose.
 WORKERS_PER_SERVER = 32  # as long as there are cores for more fork servers
 
 
@@ -53,6 +56,7 @@ class ProcessGroup:
         self._controllers = len(part.layout.controllers_on(part.host))
         plants = part.layout.plants_for(part.host) if part.waits else []
         self._held = [part.layout.plants[number].phase for number in plants]
+        self._apart_s = APART_S if part.layout.cell(part.host) == [part.host] else 0.0
         self.spool = Spool(count + servers)
         self._gates = [os.eventfd(0) for _ in range(3)]
         self._warm_up_gate, self._start_gate, self._end_gate = self._gates
@@ -96,7 +100,9 @@ class ProcessGroup:
                     customized |= ":" in config.kit.scenario.control.policy
                     events = [one for one in config.kit.events() if one.kind.target == "process"]
                     holds.append(Holds(config.island, config.kit.place, events))
-                child = Child(name, own.fileno(), extent, config.phase, program, customized)
+                child = Child(
+                    name, own.fileno(), extent, config.phase, _hold(config), program, customized
+                )
                 children.append(child)
             self._names = [child.name for child in children]
             timeouts = [child.program.timeout_s for child in children if child.program]
@@ -169,7 +175,8 @@ class ProcessGroup:
         self.clock.set_overloaded(first + FULL_ROUNDS)
         self.clock.set_end(end)
         if self._held:
-            self.clock.hold_at([first + phase for phase in self._held], first, due)
+            apart = math.floor(self._apart_s / period)
+            self.clock.hold_at([first + phase for phase in self._held], first, due, apart)
 
     def start(self) -> None:
         os.eventfd_write(self._start_gate, 1)
@@ -195,6 +202,11 @@ class ProcessGroup:
         self.spool.close()
         for descriptor in (*self._gates, self._orders):
             os.close(descriptor)
+
+
+def _hold(config: Config) -> int:
+    hold = None if isinstance(config, MonitorConfig) else config.hold
+    return clock.ALL if hold is None else hold.number if isinstance(hold, Hold) else hold
 
 
 def _start_server(plan: Plan, planned: int, forked: bool) -> Fork | subprocess.Popen[bytes]:

@@ -33,7 +33,7 @@ from gridsieve.records.orders import End
 from gridsieve.system.interrupts import Interrupts
 
 TICK_S = 0.05
-_ENDING_S = 1.0  # for the last round of a run that is cut short
+_ENDING_S = 1.0  # for each last round of a run that is cut short
 
 
 class Supervision:
@@ -83,10 +83,7 @@ class Supervision:
         if early and self.failure is not None and not self._superseded:
             self._dispatcher.stop("interrupted", f"{self._label()}{self.failure}", self._sound)
         if early:
-            group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.position(), 0))))
-            deadline = time.monotonic() + _ENDING_S
-            while self._end(group) is None and time.monotonic() < deadline:
-                time.sleep(0.005)
+            self._cut_short(group)
         self._dispatcher.detach()
         rounds = min(max(group.slowest()[0], group.clock.first), group.clock.end)
         self._mark_lag(running)
@@ -110,6 +107,15 @@ class Supervision:
         with suppress(OSError):
             shown, self._unshared = self._unshared, []
             self._share(self._embargo.pass_on(shown, math.inf, time.monotonic()))
+
+    def _cut_short(self, group: ProcessGroup) -> None:
+        """All islands end in the round that the furthest is in."""
+        group.clock.set_end(min(group.clock.end, math.ceil(max(group.clock.front(), 0))))
+        done, deadline = None, math.inf
+        while self._end(group) is None and time.monotonic() < deadline:
+            if (slowest := group.slowest()[0]) != done:
+                done, deadline = slowest, time.monotonic() + _ENDING_S
+            time.sleep(0.005)
 
     def _take(self, running: Running, rounds: int) -> None:
         self._unshared += self._bulletin.due(rounds)

@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -35,7 +35,7 @@ class Agenda:
         self._ranks: dict[int, list[int]] = {}  # by worker: those of its events
         self._steps = {worker: self._work_out(worker) for worker in controllers}
         self._taken = dict.fromkeys(controllers, -1)  # the planned round of the last step
-        self.ahead: deque[tuple[int, Step]] = deque()
+        self._ahead: dict[int, deque[tuple[int, Step]]] = {}  # by hold
         self.unprovided: deque[tuple[int, Step]] = deque()  # starts that have no spare yet
 
     def take_up(self) -> None:
@@ -55,20 +55,24 @@ class Agenda:
         return changed
 
     def take_due(self) -> Iterator[tuple[int, Step]]:
-        while self.ahead and self._position(*self.ahead[0]) <= self._clock.position():
-            worker, step = self.ahead.popleft()
-            if step.round < self._clock.end:
-                self._taken[worker] = step.round
-                yield worker, step
-                self._post_next_stop(worker)
+        for hold, ahead in self._ahead.items():
+            while ahead and self._position(*ahead[0]) <= self._clock.position_of(hold):
+                worker, step = ahead.popleft()
+                if step.round < self._clock.end:
+                    self._taken[worker] = step.round
+                    yield worker, step
+                    self._post_next_stop(worker)
 
     def drop(self, worker: int) -> None:
         self._steps.pop(worker, None)
-        self.ahead = deque(item for item in self.ahead if item[0] != worker)
+        self._line_up(self._all_but({worker}))
         self.unprovided = deque(item for item in self.unprovided if item[0] != worker)
 
+    def next_due(self) -> float:
+        return min((self.due(*own[0]) for own in self._ahead.values() if own), default=math.inf)
+
     def due(self, worker: int, step: Step) -> float:
-        return self._clock.due(self._position(worker, step))
+        return self._clock.due(self._position(worker, step), self._plan.children[worker].hold)
 
     def fork_due(self, worker: int, step: Step) -> float:
         return self.due(worker, step) - SPARE_LEAD_S * (1 + worker / len(self._plan.children))
@@ -102,14 +106,22 @@ class Agenda:
         return list(steps_of(self._plan.seed, holds.place, name, holds.events))
 
     def _schedule(self, changed: set[int]) -> None:
-        ahead = [item for item in self.ahead if item[0] not in changed]
+        ahead = self._all_but(changed)
         for worker in changed:
             taken = self._taken[worker]
             ahead += [(worker, step) for step in self._steps[worker] if step.round > taken]
             self._post_next_stop(worker)
-        self.ahead = deque(sorted(ahead, key=lambda item: self._position(*item)))
+        self._line_up(ahead)
         starts = [item for item in ahead if item[1].action == "start"]
         self.unprovided = deque(sorted(starts, key=lambda item: self.fork_due(*item)))
+
+    def _all_but(self, workers: set[int]) -> list[tuple[int, Step]]:
+        return [item for own in self._ahead.values() for item in own if item[0] not in workers]
+
+    def _line_up(self, ahead: list[tuple[int, Step]]) -> None:
+        self._ahead = defaultdict(deque)
+        for worker, step in sorted(ahead, key=lambda item: self._position(*item)):
+            self._ahead[self._plan.children[worker].hold].append((worker, step))
 
     def _post_next_stop(self, worker: int) -> None:
         """Where time waits, the controller cannot begin that round before the signal."""

@@ -6,6 +6,9 @@ only the monitor the rest. Controllers cannot write to it.
 Strict time follows the wall clock. Time that waits is also kept back by a *hold* of each plant
 process, which lets it go on to just before the next round of that plant's controllers. Each hold
 has one writer, so there is no lock that a stopped or killed process could keep.
+
+Islands are independent, so a host's plant processes may be some rounds ``apart``. The host's own
+position is that of the last of them, and its *front* that of the first.
 """
 
 from __future__ import annotations
@@ -30,7 +33,8 @@ _OVERLOADED: Final = 7
 _WAITS: Final = 8
 _SHUNNED: Final = 9
 _FLOOR: Final = 10
-_CELLS: Final = 11
+_APART: Final = 11
+_CELLS: Final = 12
 SIZE: Final = 8 * _CELLS
 # The cells of each hold, which follow those.
 _LIMIT: Final = 0  # the position that time may reach; the next cell is for waking
@@ -41,6 +45,7 @@ HOLD_SIZE: Final = 8 * _HOLD_CELLS
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
 CATCH_UP: Final = 1.25  # times the pace. Any faster, a real disk's syncs would take many rounds.
+ALL: Final = -1  # in place of a plant process's number
 POLL_ROUNDS: Final = 0.05  # between two looks of the few processes that wait for all the holds
 _JUST_BEFORE: Final = 1e-6  # of a round
 # Bound once, so that compiled callers look nothing up.
@@ -79,6 +84,7 @@ class SharedClock:
         self.waits = False  # whether the holds count
         self.shunned: i64 = 0  # a bit for the seat of each host to which nothing is to be sent
         self.floor = -math.inf  # the position to which time has skipped, whatever the holds say
+        self.plant: i64 = ALL  # the plant process whose time it tells
         self.alone = False  # no other thread has work, so a sleep may keep the interpreter's lock
         self.reached = 0.0  # the position at which the last wait ended
         self.woke = 0.0  # and when that was
@@ -96,9 +102,9 @@ class SharedClock:
     def put_off_end(self, round: int) -> None:
         """Unless it is too late: from the last round on, a worker may have acted on the old one."""
         end = self.end
-        if self.position() < float(end - 1):
+        if self.front() < float(end - 1):
             self.set_end(round)
-            if self.position() >= float(end - 1):  # the caller has stalled
+            if self.front() >= float(end - 1):  # the caller has stalled
                 self.set_end(end)
 
     def set_orders(self, size: int) -> None:
@@ -122,7 +128,9 @@ class SharedClock:
         self.read()
         return position <= self.floor
 
-    def hold_at(self, positions: list[float], first: int = 0, due: float = 0.0) -> None:
+    def hold_at(
+        self, positions: list[float], first: int = 0, due: float = 0.0, apart: int = 0
+    ) -> None:
         """Have time wait. These are when each plant process's controllers are first due.
 
         It reaches the ``first`` round no sooner than the wall clock reaches ``due``.
@@ -131,6 +139,7 @@ class SharedClock:
         for plant, position in enumerate(positions):
             hold = self._hold(plant)
             hold[_LIMIT], hold[_OFFSET] = position - _JUST_BEFORE, offset
+        self._store(_APART, apart)
         self._store(_WAITS, 1)
 
     def lift(self, plant: int, position: float) -> None:
@@ -151,11 +160,21 @@ class SharedClock:
 
     def position(self) -> float:
         """The round that it is now. It is negative before the start."""
-        return self._position_after(0.0)
+        return self._position_after(0.0, self.plant)
 
-    def due(self, round: float) -> float:
+    def position_of(self, plant: i64) -> float:
+        return self._position_after(0.0, plant)
+
+    def front(self) -> float:
+        """No worker of this host has got further."""
+        front = self.position()
+        for plant in range(len(self._each_hold) if self._cells[_APART] else 0):
+            front = max(front, self.position_of(plant))
+        return front
+
+    def due(self, round: float, plant: i64 = ALL) -> float:
         """When to look for a round, on the monotonic clock. Time that waits may be later."""
-        left = round - self.position()
+        left = round - self.position_of(plant)
         on_time = self.epoch + round * self.period
         if not self.waits:
             return on_time
@@ -178,7 +197,7 @@ class SharedClock:
         """
         due = self.epoch + round * self.period
         while True:
-            self.reached = self._position_after(due)
+            self.reached = self._position_after(due, self.plant)
             if self.reached >= round:
                 self.woke = self._time[0]
                 return
@@ -187,7 +206,9 @@ class SharedClock:
                 continue
             plant = self._last_hold_below(round)
             if plant >= 0:
-                _sleep_below(self._each_hold[plant], round, self.alone)
+                _sleep_below(
+                    self._each_hold[plant], round - self._lead(self.plant, plant), self.alone
+                )
             elif not self._has_own:
                 due = max(due, self._time[0] + (round - self.reached) / CATCH_UP * self.period)
 
@@ -221,23 +242,27 @@ class SharedClock:
                 self.floor = cells[_FLOOR] if cells[_FLOOR] > 0.0 else -math.inf
                 return
 
-    def _position_after(self, due: float) -> float:
+    def _position_after(self, due: float, plant: i64) -> float:
         now = self._sleep(due)  # first, or a stall in between would pass for rounds
         self.read()
         wall = (now - self.epoch) / self.period
-        return max(self._held_back(wall), self.floor) if self.waits else wall
+        return max(self._held_back(wall, plant), self.floor) if self.waits else wall
 
     def _last_hold_below(self, position: float) -> i64:
         """That is likely to be lifted last, so one sleep does for all. -1 if there is none."""
         last: i64 = -1
         highest = -math.inf
         for plant in range(i64(len(self._holds)) // _HOLD_CELLS):
-            limit = self._holds[plant * _HOLD_CELLS + _LIMIT]
+            limit = self._holds[plant * _HOLD_CELLS + _LIMIT] + self._lead(self.plant, plant)
             if highest < limit < position:
                 last, highest = plant, limit
         return last
 
-    def _held_back(self, wall: float) -> float:
+    def _lead(self, plant: i64, other: i64) -> float:
+        """By how many rounds one plant process may pass another's hold."""
+        return self._cells[_APART] if ALL != plant != other else 0.0
+
+    def _held_back(self, wall: float, plant: i64) -> float:
         holds = self._holds
         _copy(self._holds_view, self._shared_holds)
         if self._has_own:
@@ -245,7 +270,8 @@ class SharedClock:
         wall = (self.now() - self.epoch) / self.period  # no earlier than any of those offsets
         position = wall
         for at in range(0, len(holds), _HOLD_CELLS):
-            position = min(position, min(holds[at + _LIMIT], holds[at + _OFFSET] + CATCH_UP * wall))
+            reach = min(holds[at + _LIMIT], holds[at + _OFFSET] + CATCH_UP * wall)
+            position = min(position, reach + self._lead(plant, at // _HOLD_CELLS))
         return position
 
     def _sleep(self, due: float) -> float:

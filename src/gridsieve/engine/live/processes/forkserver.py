@@ -149,9 +149,8 @@ class ForkServer:
 
     def _use_time(self) -> float:
         """Fork, if that is due and delays nothing. Returns how long there is nothing to do."""
-        wait_s, agenda = LOOK_S, self._agenda
-        if agenda.ahead:
-            wait_s = min(wait_s, agenda.due(*agenda.ahead[0]) - time.monotonic())
+        agenda = self._agenda
+        wait_s = min(LOOK_S, agenda.next_due() - time.monotonic())
         if self._starts:
             return 0.0 if self._start_next() else min(wait_s, 0.001)
         if agenda.unprovided and wait_s > FORK_S:
@@ -166,7 +165,8 @@ class ForkServer:
         """The latest one that is due for it."""
         if not self._started:
             return 0
-        return math.floor(self._clock.position() - self._children[worker].phase)
+        child = self._children[worker]
+        return math.floor(self._clock.position_of(child.hold) - child.phase)
 
     def _apply(self, worker: int, step: Step) -> None:
         """Signals go out at once. Starts may need a fork, so they queue behind any signal."""

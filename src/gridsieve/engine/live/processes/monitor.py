@@ -145,7 +145,7 @@ class Monitor:
         clock = self._clock
         if self.heartbeats is None:
             return []
-        position = min(clock.position(), float(clock.end - 1))
+        position = min(clock.front(), float(clock.end - 1))
         return self.heartbeats.beat(beat, position, clock.period, clock.end)
 
     def _take(self, datagrams: list[bytes]) -> None:

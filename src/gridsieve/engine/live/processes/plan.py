@@ -12,6 +12,7 @@ class Child(NamedTuple):
     socket: int
     config: tuple[int, int]  # size and offset in the file of configs
     phase: float
+    hold: int  # the number of the plant process whose time it goes by
     program: Program | None
     customized: bool  # a user's policy or program steers it
 

@@ -88,6 +88,7 @@ class PlantConfig(NamedTuple):
         real = loop(list(plants.values()), clock.first)
         real.on_rig = any(part.rig for part in self.parts.values())
         if self.hold is not None:
+            clock.plant = self.hold.number
             real.barrier = self.hold.barrier(clock, pages, observer)
         if self.hold is not None and self.links:
             seats = [config.far.seat for config, _ in self.links]
