@@ -26,6 +26,7 @@ from gridsieve import judge
 
 ROW_BYTES = 20e9 / (640 * 8_640_000)
 KINDS = ("launcher", "judge", "others")
+COLUMNS = (*KINDS, "finishing", "disk", "processes")
 LIES = (
     {"attack": "constant", "voltage": 1.06},
     {"attack": "offset", "share": -0.3},
@@ -68,17 +69,20 @@ def write_scenario(folder, count, seconds):
     return 1000 * scenario["disk_budget_gb"]
 
 
-def sample(launcher, out):
-    found = Counter(dict.fromkeys((*KINDS, "disk", "processes"), 0))
+def sample(launcher, out, controllers):
+    found = Counter(dict.fromkeys(COLUMNS, 0))
     for up, _, names in os.walk(out):
         for name in names:
             with suppress(OSError):
                 found["disk"] += Path(up, name).stat().st_size / 1e6
     with suppress(psutil.Error):
-        for one in (launcher, *launcher.children(recursive=True)):
+        family = [launcher, *launcher.children(recursive=True)]
+        is_finishing = len(family) < controllers  # then shared pages are counted once, too
+        for one in family:
             with suppress(psutil.Error):
                 kind = "judge" if one.name() == "gridsieve-judge" else "others"
                 found["launcher" if one is launcher else kind] += one.memory_info().rss / 1e6
+                found["finishing"] += one.memory_full_info().pss / 1e6 if is_finishing else 0
                 found["processes"] += 1
     return {name: round(value, 1) for name, value in found.items()}
 
@@ -95,10 +99,11 @@ def main():
     began, samples = time.monotonic(), []
     with (folder / "run.txt").open("w") as text, (folder / "samples.csv").open("w", 1) as file:
         run = psutil.Popen([*command, *options], stdout=text, stderr=subprocess.STDOUT)
-        table = csv.DictWriter(file, ["seconds", *KINDS, "disk", "processes"])
+        table = csv.DictWriter(file, ["seconds", *COLUMNS])
         table.writeheader()
         while run.poll() is None:
-            samples.append({"seconds": round(time.monotonic() - began)} | sample(run, out))
+            taken = sample(run, out, 16 * given.islands)
+            samples.append({"seconds": round(time.monotonic() - began)} | taken)
             table.writerow(samples[-1])
             time.sleep(2)
     print(f"status {run.returncode} after {time.monotonic() - began:.0f} s")
@@ -107,13 +112,15 @@ def main():
     [(usual, _)] = Counter(one["processes"] for one in samples).most_common(1)
     running = [one for one in samples if one["processes"] == usual]
     quarter = len(running) // 4
+    print(f"the judge took at most {max(one['judge'] for one in running)} MB in the rounds")
+    print(f"finishing took at most {max(one['finishing'] for one in samples)} MB in all")
     for kind in KINDS:
-        second, last = (
+        first, last = (
             sorted(one[kind] for one in part)[quarter // 2]
-            for part in (running[quarter : 2 * quarter], running[-quarter:])
+            for part in (running[:quarter], running[-quarter:])
         )
-        words = f"{kind}: {second} MB in the second quarter and {last} in the last, within 10%"
-        checks[words] = last <= 1.1 * second
+        words = f"{kind}: {first} MB in the first quarter and {last} in the last, within 10%"
+        checks[words] = last <= 1.1 * first
     saved, again = json.loads((out / "summary.json").read_text()), judge.judge(out)
     checks[f"the run is {saved['status']}"] = saved["status"] == "held"
     checks[f"verify agrees, on {again.verifiable:.0%} of the rounds"] = again.promises == saved[

@@ -28,8 +28,10 @@ from gridsieve import api
 from gridsieve import scenario as scenarios
 from gridsieve.errors import InputError
 from gridsieve.gathering import gather as gathering
+from gridsieve.gathering import sources
 from gridsieve.gathering.gather import gather
 from gridsieve.records import log, raw, store
+from gridsieve.records.info import Pace
 from gridsieve.records.segment import Rows, Segment, SegmentKey
 from gridsieve.runfolder import manifest
 from gridsieve.runner import recording
@@ -296,3 +298,15 @@ def test_memory_does_not_grow_with_the_length_of_the_run(tmp_path):
         return most
 
     assert peak(50_000) < 1.2 * peak(10_000)
+
+
+def test_a_segment_takes_little_memory_even_if_its_pace_changes(tmp_path):
+    segments = life(pair(rounds=2000), 0, range(2000), step=1)
+    for one in segments:
+        one.rows, one.notes, one.paces = [], [], [Pace(one.rounds, one.rounds / 90, 1.1)]
+    save(tmp_path, segments)
+    tracemalloc.start()
+    found, _ = sources.find(tmp_path, [])
+    most = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert len(found.history.incarnations[0, 0].paces) == 2000 and most < 400 * 2000

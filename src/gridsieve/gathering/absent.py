@@ -19,8 +19,8 @@ from gridsieve.gathering.conclusion import Closings, Conclusion, Judge, ask_each
 from gridsieve.gathering.follower import Closing
 from gridsieve.gathering.island import IslandRecords, record
 from gridsieve.gathering.outlines import lacking
-from gridsieve.gathering.sources import Entries
 from gridsieve.judge.verdict import Verdict
+from gridsieve.records import log
 from gridsieve.records.info import RunInfo
 from gridsieve.records.raw import FOLDER
 from gridsieve.records.segment import KeySpan, Start, to_spans
@@ -71,7 +71,7 @@ def seal(concluded: Conclusion, *, sync: bool = True) -> RunInfo:
 def fill(
     folder: Path,
     info: RunInfo,
-    entries: Entries,
+    entries: log.Index,
     islands: Collection[str] | None,
     workers: int | None,
     *,

@@ -17,7 +17,6 @@ from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import record, summed_up
 from gridsieve.gathering.outlines import lacking
 from gridsieve.gathering.sources import (
-    Entries,
     Sources,
     find,
     lost_restarts,
@@ -100,7 +99,7 @@ def gather(
     return info
 
 
-def _restore(found: Sources, entries: Entries, sync: bool) -> None:
+def _restore(found: Sources, entries: log.Index, sync: bool) -> None:
     """Where the tables stay as they are, the stores that they were sealed with can come back."""
     ends = (entry for entry in entries.values() if entry.outline().end)
     logged = (data for entry in ends for _, _, data in log.decode(entry.frame()).stores)
@@ -116,7 +115,7 @@ def _remove_logs(folder: Path) -> None:
 def _make(
     draft: Path,
     found: Sources,
-    entries: Entries,
+    entries: log.Index,
     before: RunInfo | None,
     scenario: Scenario | None,
     workers: int | None,
@@ -171,7 +170,7 @@ def _read_scenario(draft: Path) -> Scenario:
         raise InputError(str(error).replace(str(draft), str(draft.parent))) from None
 
 
-def _adopt(folder: Path, found: Sources, entries: Entries, sync: bool) -> None:
+def _adopt(folder: Path, found: Sources, entries: log.Index, sync: bool) -> None:
     """Keep other folders' segments and events here too, so that a later gathering has them."""
     folders.make(folder / FOLDER, sync=sync)
     own = {copy.injected.id for copy in orders.read(folder, found.mark.run)}

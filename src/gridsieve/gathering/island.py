@@ -28,7 +28,6 @@ from gridsieve.records.segment import (
     KeySpan,
     Segment,
     SegmentKey,
-    from_spans,
 )
 from gridsieve.runfolder import series, tables
 from gridsieve.runfolder.assembly import IslandRows
@@ -209,7 +208,7 @@ class RecordPass(Pass):
 def record(
     course: Course,
     numbers: Sequence[int],
-    entries: Mapping[SegmentKey, log.LogEntry],
+    entries: log.Index,
     disks: Sequence[Disk],
     workers: int | None,
     out: Path | None = None,
@@ -218,8 +217,7 @@ def record(
 
     def work(share: list[int]) -> list[tuple[IslandResult, IslandRecords]]:
         passes = [RecordPass(number, course, out) for number in share]
-        keys = from_spans(course.segments(share[0]))
-        for _ in feed(passes, (entries[key] for key in keys), NEVER):
+        for _ in feed(passes, entries.by_round(course.segments(share[0])), NEVER):
             pass
         return [(one.close(disks), one.records) for one in passes]
 
@@ -269,10 +267,10 @@ def shares(course: Course, numbers: Sequence[int], workers: int) -> list[list[in
 def feed(passes: Sequence[Pass], entries: Iterable[log.LogEntry], settled: int) -> Iterator[None]:
     """Give these segments to passes that have been fed alike. It may be left at any yield.
 
-    No segment but these is expected to have a round before ``settled``.
+    They come by their first rounds. No other is expected to have a round before ``settled``.
     """
     wanted, fed = {one.number: one for one in passes}, passes[0].fed
-    for entry in sorted(entries, key=lambda one: (one.head.first_round, one.head.key)):
+    for entry in entries:
         key = entry.head.key
         if all(one.stale for one in passes):
             return

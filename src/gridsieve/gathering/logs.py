@@ -81,14 +81,16 @@ class Logs:
         return {key.host for key in new}
 
     def locate(self, spans: list[KeySpan]) -> list[log.LogEntry]:
+        """By their first rounds."""
         keys = list(from_spans(spans))
         if absent := to_spans(key for key in keys if key not in self._recent):
             paths = (path for path, own in self._held.items() if lacking(absent, own) != absent)
-            self._recent |= log.index_of(paths)
+            self._recent.update(log.index_of(paths))
         try:
-            return [self._recent[key] for key in keys]
+            found = [self._recent[key] for key in keys]
         except KeyError:
             raise SimulatorError(f"{self._folder}: its log has lost a segment") from None
+        return sorted(found, key=lambda one: (one.head.first_round, one.head.key))
 
     def forget(self) -> None:
         self._recent = {}

@@ -11,8 +11,8 @@ from copy import copy
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridsieve.records.log import LogEntry
-from gridsieve.records.segment import KeySpan, Segment, SegmentKey, Start, to_spans
+from gridsieve.records.log import Index, LogEntry
+from gridsieve.records.segment import KeySpan, Segment, SegmentKey, Start, from_spans, to_spans
 from gridsieve.records.superseded import superseded
 
 _REPEATED = ("rounds", "written", "heard", "cpu_seconds")  # each segment has the newest
@@ -36,6 +36,13 @@ class Outlines(Struct, frozen=True):
         run = next((entry.head.run.hex() for entry in found.values()), "")
         spans = to_spans(found)
         return cls(run, spans, _telling(spans, map(outline, sorted(found))))
+
+    @classmethod
+    def of_all(cls, index: Index) -> "Outlines":
+        """These cannot be united with others, as a segment may carry what earlier ones saw."""
+        spans = index.spans()
+        outlines = (replace(index[key].outline(), checkpoints=[]) for key in from_spans(spans))
+        return cls(index.run.hex(), spans, _telling(spans, _carried(_firsts(spans), outlines)))
 
     @classmethod
     def union(cls, *parts: "Outlines") -> "Outlines":
@@ -101,6 +108,21 @@ def _telling(spans: list[KeySpan], outlines: Iterable[Segment]) -> list[Segment]
     starts = [at for at, one in enumerate(kept) if at and one.key in firsts]
     by_span = (kept[start:end] for start, end in itertools.pairwise([0, *starts, len(kept)]))
     return _without_repeats(firsts, (one for own in by_span for one in _without_superseded(own)))
+
+
+def _carried(firsts: set[SegmentKey], outlines: Iterable[Segment]) -> Iterator[Segment]:
+    """Within a span, each but the first hands its observations and paces on to the next."""
+    held: Segment | None = None
+    for one in outlines:
+        if held is not None:
+            if firsts.isdisjoint((held.key, one.key)):
+                held.observations += one.observations
+                held.paces += one.paces
+                one.observations, held.observations = held.observations, []
+                one.paces, held.paces = held.paces, []
+            yield held
+        held = one
+    yield from filter(None, [held])
 
 
 def _without_superseded(span: list[Segment]) -> Iterator[Segment]:

@@ -5,6 +5,7 @@ Nothing here writes. What ``gather`` refuses, it refuses here.
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from zlib import crc32
 
@@ -28,8 +29,6 @@ from gridsieve.system import folders
 
 PART_FILE = Path(FOLDER, names.PART)
 _CHECKSUM = b',"part_crc32":'
-
-Entries = dict[SegmentKey, log.LogEntry]
 
 
 class Sources:
@@ -137,14 +136,14 @@ def lost_restarts(found: Sources) -> list[Gone]:
     ]
 
 
-def find(folder: Path, parts: Sequence[Path]) -> tuple[Sources, Entries]:
+def find(folder: Path, parts: Sequence[Path]) -> tuple[Sources, log.Index]:
     """All that these folders, and the hosts' folders in them, hold of one run."""
     places, mark = locate(folder, parts)
     entries = log.index(places)
-    for entry in entries.values():
+    for entry in islice(entries.values(), 1):  # all are of one run
         if mark.run and entry.head.run.hex() != mark.run:
             raise InputError(f"{entry.path}: this is a log of another run than its folder's")
-    found = Sources(places, mark, Outlines.of(entries.values()))
+    found = Sources(places, mark, Outlines.of_all(entries))
     check(found)
     return found, entries
 

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from gridsieve.gathering.course import Course
 from gridsieve.gathering.island import shares, worth
-from gridsieve.gathering.sources import Entries
 from gridsieve.records import bulk, log
 from gridsieve.records.info import FORMAT
 from gridsieve.records.raw import FOLDER
@@ -25,7 +24,7 @@ from gridsieve.system.rounds import NEVER
 LEAST_LOG_BYTES = 4 << 20  # the room of a smaller one is not worth the syncs
 
 
-def move_rows(folder: Path, course: Course, entries: Entries, most_workers: int | None) -> None:
+def move_rows(folder: Path, course: Course, entries: log.Index, most_workers: int | None) -> None:
     """For a complete run, whose rows nothing can overrule. The arguments are kept up to date."""
     done, workers = course.published, worth(entries, most_workers)
     own = (one for one in entries.values() if one.path.parent == folder / FOLDER)
@@ -35,13 +34,14 @@ def move_rows(folder: Path, course: Course, entries: Entries, most_workers: int 
         return
     rounds, reach = course.info.rounds_run, dict[SegmentKey, int]()
     tasks = shares(course, range(len(course.parts)), workers)
+    waiting, begun = entries.by_round(entries.spans()), list[SegmentKey]()
+    coming = next(waiting, None)
     while done.until < rounds:
         until = min(done.until + series.span_rounds(rounds), rounds)
-        due = {
-            key: entry
-            for key, entry in entries.items()
-            if entry.head.first_round < until and reach.get(key, NEVER) > done.until
-        }
+        while coming and coming.head.first_round < until:
+            begun.append(coming.head.key)
+            coming = next(waiting, None)
+        due = {key: entries[key] for key in begun}
         write = partial(_write_span, folder, course, due, done, until)
         for part, reached in list(pools.each(write, tasks, workers)):
             done.islands |= part.islands
@@ -52,10 +52,17 @@ def move_rows(folder: Path, course: Course, entries: Entries, most_workers: int 
         done.save(folder)
         keys = {key for key in due if reach.get(key, NEVER) <= until}
         _strip(folder, entries, keys, until, workers)
+        begun = [key for key in begun if key not in keys]
+        reach.clear()
 
 
 def _write_span(
-    folder: Path, course: Course, due: Entries, done: Published, until: int, numbers: list[int]
+    folder: Path,
+    course: Course,
+    due: dict[SegmentKey, log.LogEntry],
+    done: Published,
+    until: int,
+    numbers: list[int],
 ) -> tuple[Published, dict[SegmentKey, int]]:
     """Of some islands. With it comes the round after each segment's last row of them."""
     span, islands = series.span_rounds(course.info.rounds_run), course.scenario.islands
@@ -96,7 +103,9 @@ def _write_span(
     return made, reach
 
 
-def _strip(folder: Path, entries: Entries, keys: set[SegmentKey], until: int, workers: int) -> None:
+def _strip(
+    folder: Path, entries: log.Index, keys: set[SegmentKey], until: int, workers: int
+) -> None:
     def stripped(entry: log.LogEntry) -> bytes:
         frame, change = entry.frame(), partial(bulk.without_rows, until)
         return log.with_bulk(frame, change) if entry.head.key in keys else frame
@@ -105,4 +114,6 @@ def _strip(folder: Path, entries: Entries, keys: set[SegmentKey], until: int, wo
     for moved in pools.each(
         lambda path: log.replace(path, map(stripped, log.entries(path))), paths, workers
     ):
-        entries |= {one.head.key: one for one in moved if entries[one.head.key].path == one.path}
+        for one in moved:
+            if entries[one.head.key].path == one.path:
+                entries.put(one)

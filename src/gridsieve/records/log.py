@@ -20,14 +20,16 @@ import fnmatch
 import hashlib
 import mmap
 import os
+from array import array
+from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
-from functools import lru_cache
 from pathlib import Path
 from struct import Struct
 from typing import BinaryIO, NamedTuple
 from zlib import crc32
 
 import msgspec
+import numpy as np
 
 from gridsieve.errors import InputError
 from gridsieve.legacy import rows as old_rows
@@ -36,7 +38,7 @@ from gridsieve.records import bulk, packing
 from gridsieve.records.info import FORMAT
 from gridsieve.records.parcel import Parcel
 from gridsieve.records.raw import FOLDER, LOG_NAMES, first_round
-from gridsieve.records.segment import Segment, SegmentKey
+from gridsieve.records.segment import KeySpan, Segment, SegmentKey
 from gridsieve.system import folders
 
 _FIRST_FORMAT = 2  # format 1 had no log
@@ -45,6 +47,7 @@ _LEAD = Struct("<4sIQ")  # magic, checksum of all that follows the lead, and its
 # format, run, key, first round, islands from and to, bytes of the outline, bytes of the raw bulk
 _HEAD = Struct("<H16sIqQqIIQQ")
 _START = _LEAD.size + _HEAD.size
+_PLACED = Struct("<IqQqIIIIIHIQI")  # of an index: most of a head, the file, the offset and the size
 _FILES = 32  # a file is full at this fraction of its log, within these sizes
 _LEAST_FILE_BYTES, _MOST_FILE_BYTES = 64 << 10, 16 << 20
 
@@ -81,6 +84,64 @@ class LogEntry(NamedTuple):
         with folders.naming(self.path), self.path.open("rb") as file:
             file.seek(self.offset)
             return file.read(size)
+
+
+class Index(Mapping[SegmentKey, LogEntry]):
+    """One run's entries, in the order of their finding. They are packed: a day has millions."""
+
+    def __init__(self) -> None:
+        self.run = b""
+        self._files: dict[Path, int] = {}
+        self._paths: list[Path] = []
+        self._rows = bytearray()
+        # By host and incarnation, and then by number: its row, or -1.
+        self._places: dict[tuple[int, int], array[int]] = defaultdict(lambda: array("i"))
+
+    def __len__(self) -> int:
+        return len(self._rows) // _PLACED.size
+
+    def __iter__(self) -> Iterator[SegmentKey]:
+        return (self._entry(row).head.key for row in range(len(self)))
+
+    def __getitem__(self, key: SegmentKey) -> LogEntry:
+        places = self._places.get((key.host, key.incarnation), ())
+        if not 0 <= key.number < len(places) or places[key.number] < 0:
+            raise KeyError(key)
+        return self._entry(places[key.number])
+
+    def put(self, entry: LogEntry) -> None:
+        (self.run, key, first, islands, *rest), path, offset, size = entry
+        if (file := self._files.setdefault(path, len(self._paths))) == len(self._paths):
+            self._paths.append(path)
+        places = self._places[key.host, key.incarnation]
+        places += array("i", [-1]) * (key.number + 1 - len(places))
+        if places[key.number] < 0:
+            places[key.number] = len(self)
+        at, span = places[key.number] * _PLACED.size, (islands.start, islands.stop)
+        row = *msgspec.structs.astuple(key), first, *span, *rest, file, offset, size
+        self._rows[at : at + _PLACED.size] = _PLACED.pack(*row)
+
+    def spans(self) -> list[KeySpan]:
+        found = []
+        for life, places in sorted(self._places.items()):
+            flips = np.flatnonzero(np.diff(np.array(places) >= 0, prepend=False, append=False))
+            found += [(*life, first, end - first) for first, end in flips.reshape(-1, 2).tolist()]
+        return found
+
+    def by_round(self, spans: Iterable[KeySpan]) -> Iterator[LogEntry]:
+        """These by their first rounds, and then by their keys. All must be here."""
+        rows = array("i")
+        for host, incarnation, first, count in sorted(spans):
+            rows += self._places[host, incarnation][first : first + count]
+        firsts = np.fromiter((self._entry(row).head.first_round for row in rows), int, len(rows))
+        return (self._entry(rows[at]) for at in firsts.argsort(kind="stable"))
+
+    def _entry(self, row: int) -> LogEntry:
+        fields = _PLACED.unpack_from(self._rows, row * _PLACED.size)
+        head = Head(
+            self.run, SegmentKey(*fields[:3]), fields[3], range(*fields[4:6]), *fields[6:10]
+        )
+        return LogEntry(head, self._paths[fields[10]], *fields[11:])
 
 
 class Log:
@@ -242,24 +303,25 @@ def files(folder: Path, host: int | None = None, but: Collection[str] = ()) -> l
     return [folder / FOLDER / name for name in sorted(found)]
 
 
-def index(sources: Iterable[Path]) -> dict[SegmentKey, LogEntry]:
+def index(sources: Iterable[Path]) -> Index:
     """The union of the segments in these run folders. Of each, the first fullest copy is used."""
     return index_of(path for folder in sources for path in files(folder))
 
 
-def index_of(paths: Iterable[Path]) -> dict[SegmentKey, LogEntry]:
-    found: dict[SegmentKey, LogEntry] = {}
+def index_of(paths: Iterable[Path]) -> Index:
+    found = Index()
     first: LogEntry | None = None
     for path in paths:
         for entry in entries(path):
             first = first or entry
             if entry.head.run != first.head.run:
                 raise InputError(f"{path}: this is a log of another run than {first.path}")
-            twin = found.setdefault(entry.head.key, entry)
-            if twin.head == entry.head:
+            if (twin := found.get(entry.head.key)) is None:
+                found.put(entry)
+            elif twin.head == entry.head:
                 continue
-            if twin.outline() == entry.outline():
-                found[entry.head.key] = max(twin, entry, key=lambda one: one.size)
+            elif twin.outline() == entry.outline():
+                found.put(max(twin, entry, key=lambda one: one.size))
             elif _is_virtual(twin, entry):
                 raise InputError(f"{path}: this is a log of another run than {twin.path}")
     return found
@@ -301,14 +363,7 @@ def _head(frame: bytes) -> Head:
     if not _FIRST_FORMAT <= version <= FORMAT:
         raise InputError(f"the log has format {version}; this version reads up to {FORMAT}")
     checksum = _LEAD.unpack_from(frame)[1]
-    run, islands = _shared(run, range(low, high))
-    return Head(run, SegmentKey(*key), first, islands, outline, bulk, checksum, version)
-
-
-@lru_cache(64)
-def _shared(run: bytes, islands: range) -> tuple[bytes, range]:
-    """An index holds every segment's head."""
-    return run, islands
+    return Head(run, SegmentKey(*key), first, range(low, high), outline, bulk, checksum, version)
 
 
 def _outline(frame: bytes, found: Head) -> Segment:
