@@ -33,6 +33,7 @@ from gridsieve.system.rounds import NEVER, TIMELY_ROUNDS
 _DECODER = msgspec.json.Decoder()
 _EARLIEST = SegmentKey(-1, 0, 0)
 _WHOLE_ROW = np.dtype((np.void, ROW_SIZE))
+_NO_ROWS = {table: series.empty(table) for table in series.TABLES}
 _COUNTING = ("left_out", "counted")  # said of any node of the island, and no verdicts
 
 
@@ -142,6 +143,18 @@ class IslandRows:
 
         The ``last`` also gets any later notes.
         """
+        end = NEVER if last else stop
+        found = self._take_rows(stop) if stop > self._tabled.until else _NO_ROWS
+        self.thinned = {span for span in self.thinned if span[1] > self.taken}
+        self.taken, self._end = stop, end
+        return found | {
+            "claims": self._claims(self._due("claims", end)),
+            "arrivals": self._arrived(self._due("traces", end), end),
+            "scores": self._scores(self._due("scores", end)),
+            **self._noted(end),
+        }
+
+    def _take_rows(self, stop: int) -> Batches:
         grid, plant_rows = self._lay_out(stop), self._lay_out_plant(stop)
         thinned = np.zeros((len(grid), 1), bool)
         for first, until in self.thinned:
@@ -156,16 +169,7 @@ class IslandRows:
             self._spans[1:], marks, (TIMELY_ROUNDS, 0, 0), strict=False
         ):
             spans.add(rounds[new], marked[new], brief)
-        self.thinned = {span for span in self.thinned if span[1] > self.taken}
-        self.taken, self._end = stop, (end := NEVER if last else stop)
-        return {
-            "rounds": self._rounds(grid, ran),
-            **self._plant(plant_rows[stepped[:, 0]]),
-            "claims": self._claims(self._due("claims", end)),
-            "arrivals": self._arrived(self._due("traces", end), end),
-            "scores": self._scores(self._due("scores", end)),
-            **self._noted(end),
-        }
+        return {"rounds": self._rounds(grid, ran), **self._plant(plant_rows[stepped[:, 0]])}
 
     def gaps(self, end: int) -> Gaps:
         """Of the rounds that were taken. One that lasts is given as ending in round ``end``."""
