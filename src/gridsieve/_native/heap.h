@@ -8,7 +8,8 @@
  * grains. Whatever does not fit, and whatever is older, is left to the allocator from before.
  */
 
-enum { REGION = 2 << 20, GRAIN = 16, HEADER = sizeof(size_t), MOST_GRAINS = 160 };
+enum { REGION = 2 << 20, GRAIN = 16, HEADER = sizeof(size_t), MOST_GRAINS = 512 };
+enum { RUN = 32 << 10 }; /* adjacent pages that can share an entry of the TLB */
 
 static struct {
     char *region;
@@ -75,8 +76,9 @@ static void *heap_realloc(void *context, void *block, size_t size) {
 
 static void open_heap(void) {
 #ifndef Py_GIL_DISABLED
-    void *region = mmap(NULL, REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *region = mmap(NULL, 2 * REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (region == MAP_FAILED) return;
+    region += -(uintptr_t)region % REGION; /* as a huge page lies */
     madvise(region, REGION, MADV_NOHUGEPAGE); /* most of it is never touched */
     heap.region = region, heap.used = GRAIN;
     PyMemAllocatorDomain domains[] = {PYMEM_DOMAIN_OBJ, PYMEM_DOMAIN_MEM};
@@ -87,6 +89,18 @@ static void open_heap(void) {
         PyMem_SetAllocator(domains[i], &own);
     }
 #endif
+}
+
+/* Linux gives adjacent pages only as a huge one. MADV_FREE of a part splits that, so that the rest
+ * is really freed. */
+static PyObject *join_pages(PyObject *module, PyObject *unused) {
+    size_t kept = (heap.used + RUN - 1) & -(size_t)RUN;
+    if (heap.region == NULL || madvise(heap.region, REGION, MADV_HUGEPAGE)) Py_RETURN_NONE;
+    madvise(heap.region, REGION, MADV_COLLAPSE);
+    madvise(heap.region, REGION, MADV_NOHUGEPAGE);
+    madvise(heap.region + kept, REGION - kept, MADV_FREE);
+    madvise(heap.region + kept, REGION - kept, MADV_DONTNEED);
+    Py_RETURN_NONE;
 }
 
 static PyObject *pack_objects(PyObject *module, PyObject *unused) {

@@ -19,6 +19,10 @@
 #include <time.h>
 #include <unistd.h>
 
+#ifndef MADV_COLLAPSE
+#define MADV_COLLAPSE 25 /* since Linux 6.1 */
+#endif
+
 typedef struct { char *bytes; Py_ssize_t size; } Span;
 
 static int open_span(PyObject *object, Span *span) {
@@ -103,12 +107,16 @@ static PyObject *copy(PyObject *module, PyObject *const *args, Py_ssize_t count)
     Py_RETURN_NONE;
 }
 
+#define LAP (UINT64_C(1) << 61) /* this bit of a ring's count flips when it starts over */
+
 static PyObject *append(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Span ring, counter, part;
     if (count < 2 || !open_span(args[0], &ring) || !open_span(args[1], &counter) ||
-        ring.size == 0 || counter.size != sizeof(uint64_t))
+        ring.size == 0 || (counter.size != sizeof(uint64_t) && counter.size != 2 * sizeof(uint64_t)))
         return refuse("views of a ring and of its count");
-    uint64_t total = *(uint64_t *)counter.bytes;
+    uint64_t *cells = (uint64_t *)counter.bytes, total = cells[0];
+    if (counter.size != sizeof total && total == __atomic_load_n(&cells[1], __ATOMIC_ACQUIRE))
+        total = ~total & LAP;
     for (Py_ssize_t i = 2; i < count; i++) {
         int is_bytes = PyBytes_Check(args[i]);
         if (is_bytes) part = (Span){PyBytes_AS_STRING(args[i]), PyBytes_GET_SIZE(args[i])};
@@ -120,13 +128,9 @@ static PyObject *append(PyObject *module, PyObject *const *args, Py_ssize_t coun
         total += part.size;
     }
     expected.ring_end = ring.bytes + total % ring.size;
-    __atomic_store_n((uint64_t *)counter.bytes, total, __ATOMIC_RELEASE);
+    __atomic_store_n(&cells[0], total, __ATOMIC_RELEASE);
     Py_RETURN_NONE;
 }
-
-#ifndef MADV_COLLAPSE
-#define MADV_COLLAPSE 25 /* since Linux 6.1 */
-#endif
 
 static int collapse_segment(struct dl_phdr_info *library, size_t size, void *code) {
     for (int i = 0; i < library->dlpi_phnum; i++) {
@@ -233,6 +237,7 @@ static PyMethodDef functions[] = {
     {"append", (PyCFunction)(void (*)(void))append, METH_FASTCALL, NULL},
     {"collapse_library", collapse_library, METH_O, NULL},
     {"pack_objects", pack_objects, METH_NOARGS, NULL},
+    {"join_pages", join_pages, METH_NOARGS, NULL},
     {"expect", expect, METH_O, NULL},
     {"sleep_until", (PyCFunction)(void (*)(void))sleep_until, METH_FASTCALL, NULL},
     {NULL},
@@ -243,5 +248,6 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "memory", NULL, -
 PyMODINIT_FUNC PyInit_memory(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module != NULL && PyModule_AddType(module, &copier_type) < 0) Py_CLEAR(module);
+    if (module != NULL && PyModule_AddIntMacro(module, LAP) < 0) Py_CLEAR(module);
     return module;
 }

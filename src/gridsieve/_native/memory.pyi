@@ -2,6 +2,8 @@
 
 from typing import Any
 
+LAP: int
+
 class Copier:
     """Each call makes the moves: an offset in the target, one in the source, and a size."""
 
@@ -12,10 +14,17 @@ class Copier:
 
 def copy(target: memoryview[Any], source: memoryview[Any], /) -> None: ...
 def append(ring: memoryview[Any], count: memoryview[Any], /, *parts: bytes | memoryview) -> None:
-    """Write on from ``count`` bytes, modulo the ring's size, and only then raise that count."""
+    """Write on from ``count`` bytes, modulo the ring's size, and only then raise that count.
+
+    A second cell may have the count up to which all is read. If the two are equal, this starts
+    over at the ring's first byte, and flips the count's ``LAP`` bit.
+    """
 
 def pack_objects() -> None:
     """Have this process make its next objects side by side, and not in the gaps of older ones."""
+
+def join_pages() -> None:
+    """Move those that it has made to physically adjacent pages, if the kernel can."""
 
 def expect(objects: list[object], /) -> None:
     """Prefetch the memory of these objects after each sleep. It keeps no reference to them."""

@@ -134,10 +134,12 @@ def plant_size(island: Island) -> int:
 def plant_row(round: int, plant: Any) -> bytes:
     """A round of one plant, as float64: round + 1, each column by index, the other buses,
     with dynamics each of ``PEAK_COLUMNS`` in ``Island.bus_order``, and ``EQUIPMENT_COLUMNS``."""
+    return b"".join([_pack_mark(round + 1), *plant_buffers(plant)])
+
+
+def plant_buffers(plant: Any) -> list[Any]:
     truth = [plant.voltage, plant.share, plant.sensed_voltage, plant.sensed_share, plant.followed]
-    return b"".join(
-        [_pack_mark(round + 1), *truth, plant.bus_voltage, plant.peaks, plant.equipment]
-    )
+    return [*truth, plant.bus_voltage, plant.peaks, plant.equipment]
 
 
 def plant_column(row: bytes, name: str, nodes: int) -> list[float]:

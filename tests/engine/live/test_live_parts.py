@@ -339,7 +339,8 @@ def test_sigkill_leaves_every_finished_row_and_no_torn_one():
     assert found == [(round + 1, round + 0.5) for round in range(len(found))]
 
 
-def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence():
+@pytest.mark.parametrize("ever_empty", [False, True])
+def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence(ever_empty):
     piece = os.urandom(spool.RING_BYTES // 16 + 1000)
     with closing(spool.Spool(1)) as records:
         ring = spool.Ring(records.descriptor, records.add_node(0, 7, 2)[1])
@@ -347,10 +348,42 @@ def test_a_ring_wraps_frees_what_was_taken_and_never_overwrites_in_silence():
             ring.append(piece)
             assert records.take_notes() == [(7, piece)]
             assert os.fstat(records.descriptor).st_blocks * 512 < 1 << 17
+            ring.count[1] -= not ever_empty  # as if the launcher were still reading
         for _ in range(16):
             ring.append(piece)
         with pytest.raises(SimulatorError, match="overwritten"):
             records.take_notes()
+
+
+@given(st.lists(st.sampled_from([0, 1, 1, 80, 50_000, 100_000, "take", "overtake", "restart"])))
+def test_a_ring_that_starts_over_loses_and_repeats_nothing(steps):
+    with closing(spool.Spool(1)) as records:
+        area = records.add_node(0, 7, 2)[1]
+        ring, owed = spool.Ring(records.descriptor, area), b""
+        for number, step in enumerate([*steps, "take"]):
+            if step == "restart":
+                ring = spool.Ring(records.descriptor, area)
+            elif isinstance(step, int):
+                ring.append(piece := bytes([number % 256]) * step)
+                owed += piece
+            else:
+                before = ring.count[1]
+                assert records.take_notes() == [(7, owed)] * bool(owed)
+                owed = b""
+                if step == "overtake":  # it writes before the launcher has said what it took
+                    ring.count[1], after = before, ring.count[1]
+                    ring.append(owed := b"meanwhile")
+                    ring.count[1] = after
+
+
+def test_a_ring_that_is_emptied_in_time_needs_no_new_page():
+    with closing(spool.Spool(1)) as records:
+        ring, sizes = spool.Ring(records.descriptor, records.add_node(0, 7, 2)[1]), set()
+        for _ in range(100):
+            ring.append(bytes(2000))
+            records.take_notes()
+            sizes.add(os.fstat(records.descriptor).st_blocks)
+        assert len(sizes) == 1
 
 
 def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
@@ -429,6 +462,8 @@ for turn in range(20_000):  # in all, far more than the region holds
     assert not any(bytes(turn % 3000)[-8:])
     if turn == 500:
         memory.pack_objects()
+    if turn % 4000 == 300:
+        memory.join_pages()
 assert all(one == copy for one, copy in pairs)
 assert first == [bytes([n]) * 100 for n in range(200)]
 """

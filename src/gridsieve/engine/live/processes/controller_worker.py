@@ -158,6 +158,7 @@ class ControllerConfig(NamedTuple):
         if warm_up:  # last, so that the memory that it frees is there for a storm's new objects
             self._limber_up(kit)
             gc.collect()
+            memory.join_pages()
         footprint.expect([loop, node])
         gc.freeze()
         if birth.restart is None:

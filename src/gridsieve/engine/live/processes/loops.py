@@ -27,7 +27,7 @@ from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
 from gridsieve.engine.live.processes.lockstep import FarControllers
 from gridsieve.engine.live.processes.observer import Observer
-from gridsieve.engine.live.processes.spool import Ring
+from gridsieve.engine.live.processes.spool import PlantLog, Ring
 from gridsieve.engine.live.processes.status import (
     BEHIND,
     DONE,
@@ -45,7 +45,6 @@ from gridsieve.engine.node.node import UDP_LIMIT, Node
 from gridsieve.engine.node.writers import Writer
 from gridsieve.plant.grid import Plant
 from gridsieve.records.observations import FullSocket
-from gridsieve.records.raw import plant_row
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 _SHORTEST_ROUND: Final = (1.0 - PLANT_LEAD) / CATCH_UP  # of a period, while time catches up
@@ -352,9 +351,10 @@ class PlantLoop:
     def links(self) -> list[PlantLink]:
         return [link for link, _ in self._links]
 
-    def run(self, logs: list[Ring], obey: Obey, first: i64, end: i64) -> int:
+    def run(self, rings: list[Ring], obey: Obey, first: i64, end: i64) -> int:
         """Step through the rounds from ``first`` up to ``end``, and return their number."""
         clock, pages = self._clock, self._pages
+        logs = [PlantLog(ring, self._plants[number]) for number, ring in enumerate(rings)]
         clock.read()
         obeyed: i64 = 0
         for round in range(first, end):
@@ -391,21 +391,21 @@ class PlantLoop:
             self._take_commands(self._port.receive(), round)
         return self._port.receive()
 
-    def _simulate(self, round: i64, due: float, logs: list[Ring]) -> None:
+    def _simulate(self, round: i64, due: float, logs: list[PlantLog]) -> None:
         for plant in self._plants:
             plant.step(round)
-        for number, log in enumerate(logs):
-            log.append(plant_row(round, self._plants[number]))
+        for log in logs:
+            log.write(round)
         if self._clock.position() < due + 2.0 or round % _CATCHING_UP_STRIDE == 0:
             self._give_samples(round)  # while catching up, a few are enough
 
-    def _read(self, round: i64, fresh: bool, log: Ring) -> None:
+    def _read(self, round: i64, fresh: bool, log: PlantLog) -> None:
         """A rig's last readings stand in the records for as long as a gap is no fault."""
         if fresh:
             self._read_at = round
             self._give_samples(round)
         if round - self._read_at <= TIMELY_ROUNDS:
-            log.append(plant_row(round, self._plants[0]))
+            log.write(round)
 
     def _take_commands(self, datagrams: list[bytes], round: i64) -> None:
         for datagram in datagrams:

@@ -2,10 +2,11 @@
 
 A process that writes to a file, mapped or not, waits whenever the file system commits its
 journal, and on a slow disk that is many rounds. So a worker only ever appends to its own rings in
-one sparse, nameless file. Pages are freed once they are taken. If the launcher falls behind, the
-spool grows, and no round waits.
+one sparse, nameless file. If the launcher falls behind, the spool grows, and no round waits.
+Those pages are freed once they are taken. A ring that is empty starts over, and needs no new page.
 
-The file starts with a page for each writer, which says how many bytes each of its rings has had.
+The file starts with a page for each writer. For each of its rings, that has the count of the bytes
+that were written, and then of those that were taken.
 """
 
 from __future__ import annotations
@@ -16,12 +17,13 @@ from typing import Any, Final, NamedTuple, final
 
 import msgspec
 from librt.strings import read_f64_le, read_u32_le
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from gridsieve._native import memory
 from gridsieve.errors import SimulatorError
 from gridsieve.records import observations
-from gridsieve.records.raw import ROW_SIZE, RoundLog
+from gridsieve.records.raw import ROW_SIZE, RoundLog, plant_buffers
 from gridsieve.records.segment import PLANT, Rows
 from gridsieve.system.processes import memory_file
 
@@ -29,6 +31,8 @@ _PAGE: Final = mmap.ALLOCATIONGRANULARITY
 _CELLS: Final = _PAGE // 8
 RING_BYTES: Final = 1 << 28  # of address space, not of memory: hours of a controller's rows
 _FREE_BYTES: Final = 1 << 15  # at once, as it interrupts the core of the process that maps them
+_KEPT_BYTES: Final = 1 << 16  # a large island's rows in one segment
+_LAP: Final = memory.LAP
 _append: Final = memory.append
 _DECODER: Final[Any] = msgspec.json.Decoder(observations.Observation)
 
@@ -48,7 +52,7 @@ class Ring:
     def __init__(self, descriptor: int, area: Area) -> None:
         self.data = memoryview(mmap.mmap(descriptor, RING_BYTES, offset=area.offset))
         counts = mmap.mmap(descriptor, _PAGE, offset=area.writer * _PAGE)
-        self.count = memoryview(counts).cast("q")[area.cell : area.cell + 1]
+        self.count = memoryview(counts).cast("q")[area.cell : area.cell + 2]
         bytes(self.data[:1])  # its first use comes in a start or a storm: take the page fault now
 
     def append(self, data: bytes) -> None:
@@ -66,6 +70,20 @@ class SpooledRoundLog(RoundLog):
 
 
 @final
+class PlantLog:
+    """Appends what ``raw.plant_row`` gives, without making it."""
+
+    def __init__(self, ring: Ring, plant: object) -> None:
+        self._mark = vec[float]([0.0])
+        parts: list[Any] = [ring.data, ring.count, self._mark, *plant_buffers(plant)]
+        self._arguments: tuple[Any, ...] = tuple([memoryview(part) for part in parts])
+
+    def write(self, round: i64) -> None:
+        self._mark[0] = float(round + 1)
+        _append(*self._arguments)
+
+
+@final
 class _Source:
     def __init__(self, area: Area, island: int, node: int, row_bytes: int) -> None:
         self.area = area
@@ -73,7 +91,8 @@ class _Source:
         self.island = island
         self.node = node
         self.row_bytes: i64 = row_bytes
-        self.taken: i64 = 0
+        self.lap: i64 = 0
+        self.taken: i64 = 0  # in this lap
         self.freed: i64 = 0
 
 
@@ -119,7 +138,7 @@ class Spool:
 
     def _add(self, sources: list[_Source], writer: int, island: int, node: int, size: int) -> Area:
         area = Area(writer, self._cells[writer], self._size)
-        self._cells[writer] += 1
+        self._cells[writer] += 2
         self._size += RING_BYTES
         os.ftruncate(self.descriptor, self._size)
         sources.append(_Source(area, island, node, size))
@@ -129,8 +148,11 @@ class Spool:
         found = []
         for source in sources:
             count: i64 = self._counts[source.index]
-            if count > source.taken:
-                found.append((source, self._read(source, count)))
+            if count & _LAP != source.lap:
+                source.lap, source.taken, source.freed = count & _LAP, 0, 0
+            if count - source.lap > source.taken:
+                found.append((source, self._read(source, count - source.lap)))
+                self._counts[source.index + 1] = count  # last, as it may then write anywhere
         return found
 
     def _read(self, source: _Source, count: i64) -> bytes:
@@ -140,11 +162,13 @@ class Spool:
         data = os.pread(self.descriptor, min(size, RING_BYTES - start), base + start)
         if len(data) < size:
             data += os.pread(self.descriptor, size - len(data), base)
-        if self._counts[source.index] - source.freed > RING_BYTES - _FREE_BYTES:
+        if self._counts[source.index] - source.lap - source.freed > RING_BYTES - _FREE_BYTES:
             source.taken = count
             raise SimulatorError("the launcher fell so far behind that records were overwritten")
         source.taken = count
-        while source.freed + _FREE_BYTES <= count:
+        if count >= _KEPT_BYTES:
+            source.freed = max(source.freed, i64(_KEPT_BYTES))
+        while _KEPT_BYTES <= source.freed <= count - _FREE_BYTES:
             offset = base + source.freed % RING_BYTES
             with mmap.mmap(self.descriptor, _FREE_BYTES, offset=offset) as pages:
                 pages.madvise(mmap.MADV_REMOVE)
