@@ -44,7 +44,7 @@ int fdatasync(int descriptor) {
 
 
 class Rig:
-    def __init__(self, *events):
+    def __init__(self, *events, first=math.nan):
         self.disk = ctypes.PyDLL(os.environ["LD_PRELOAD"])  # whose calls keep the GIL
         self.drive, self.dates = Drive.real(Path.cwd(), A, Path.cwd() / "a", "a run"), []
         self.drive.on_sync = self.dates.append
@@ -54,7 +54,7 @@ class Rig:
         self.clock.set(time.monotonic(), 0.001)
         self.thread, self.told = DiskThread(), []
         timer = SyncTimer(self.clock, 0.0, Observer(self.told.append, ""), A)
-        self.writer = ThreadWriter(kit, self.drive, self.thread, timer)
+        self.writer = ThreadWriter(kit, self.drive, self.thread, timer, first)
 
     def commit(self, round, setpoint, *notices):
         self.writer.submit(round, setpoint, list(notices))
@@ -87,6 +87,23 @@ def what_is_confirmed_outlasts_a_power_loss():
     assert len(rig.dates) == 2 and rig.writer.ended_at < math.inf
     assert rig.after("unsynced") == (6.0, [b"5", b"6"], False)
     assert rig.after("old") == (5.0, [b"5"], False)
+
+
+def a_commit_that_was_made_ahead_is_confirmed_at_once_and_no_other():
+    rig = Rig(first=1.0)
+    rig.disk.hold()
+    rig.commit(3, 1.0)
+    assert rig.writer.poll(3) is True and len(rig.dates) == 1
+    rig.commit(4, 1.0, b"notice")
+    rig.disk.await_sync()
+    assert rig.writer.poll(4) is None
+    assert rig.after("unsynced") == rig.after("old") == (1.0, [], False)
+
+
+def a_commit_that_was_made_ahead_hides_no_full_disk():
+    rig = Rig({"fault": "full"}, first=1.0)
+    rig.commit(10, 1.0)
+    assert rig.wait(10) is False
 
 
 def nothing_is_written_before_the_round_is_recorded():
@@ -157,6 +174,8 @@ def gate(tmp_path_factory):
     [
         a_hung_sync_needs_no_gil_stops_no_round_and_confirms_nothing,
         what_is_confirmed_outlasts_a_power_loss,
+        a_commit_that_was_made_ahead_is_confirmed_at_once_and_no_other,
+        a_commit_that_was_made_ahead_hides_no_full_disk,
         nothing_is_written_before_the_round_is_recorded,
         a_sync_that_ends_after_the_deadline_is_left_to_the_next_round,
         a_slow_disks_sync_begins_only_when_it_is_due,

@@ -1,9 +1,11 @@
 """Packing loses nothing, and rounding nothing that a promise compares."""
 
+import json
 import os
 import random
 
 import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -75,3 +77,10 @@ def test_notes_come_back_by_island_with_rising_rounds():
         for _, lines in back:
             rounds = [raw.first_round(b"\n" + line) for line in lines.split(b"\n")[1:]]
             assert rounds == sorted(rounds)
+
+
+@pytest.mark.parametrize("reason", ["", "no gate", 'a "b" \\ c', "two\nlines", "\x7f é \ud800"])
+def test_a_verdict_is_noted_as_json_whatever_its_reason(reason):
+    lines = []
+    raw.Notes(lines.append).verdict(1200, 0, 63, "suspect", reason, -1)
+    assert lines == [b"\n" + json.dumps([1200, 0, 63, "verdict", "suspect", reason, -1]).encode()]

@@ -217,20 +217,7 @@ static PyObject *sleep_below(PyObject *module, PyObject *const *args, Py_ssize_t
     }
 }
 
-/* Since Linux 6.12, any thread may choose its slice. Older kernels take no notice. */
-static PyObject *set_slice(PyObject *module, PyObject *args) {
-    struct { uint32_t size, others[5]; uint64_t slice_ns, unused[2]; } attributes;
-    int thread, ns;
-    if (!PyArg_ParseTuple(args, "ii", &thread, &ns)) return NULL;
-    if (syscall(SYS_sched_getattr, thread, &attributes, sizeof attributes, 0) == 0) {
-        attributes.slice_ns = ns;
-        syscall(SYS_sched_setattr, thread, &attributes, 0);
-    }
-    Py_RETURN_NONE;
-}
-
 static PyMethodDef functions[] = {
-    {"set_slice", set_slice, METH_VARARGS, NULL},
     {"lift", (PyCFunction)(void (*)(void))lift, METH_FASTCALL, NULL},
     {"sleep_below", (PyCFunction)(void (*)(void))sleep_below, METH_FASTCALL, NULL},
     {"copy", (PyCFunction)(void (*)(void))copy, METH_FASTCALL, NULL},

@@ -40,6 +40,3 @@ def sleep_below(level: memoryview[Any], value: float, keep_gil: bool, /) -> None
 
 def collapse_library(method: object, /) -> bool:
     """Ask for huge pages for the code of the library that has this method. True if it got them."""
-
-def set_slice(thread: int, nanoseconds: int, /) -> None:
-    """Ask that a thread keep a core that others want for so long. The kernel may refuse."""

@@ -185,9 +185,26 @@ def _claim(round: i64, liar: i64, to: i64, event: i64, datagram: bytes, honest: 
 
 
 def _write_decimal(line: BytesWriter, number: i64) -> None:
+    if number < 0:
+        line.append(ord("-"))
+        number = -number
     if number >= 10:
         _write_decimal(line, number // 10)
     line.append(_DIGITS[number % 10])
+
+
+def _write_string(line: BytesWriter, text: str) -> None:
+    """As JSON has it."""
+    start = len(line)
+    line.append(ord('"'))
+    for at in range(i64(len(text))):
+        byte: i64 = ord(text[at])
+        if not ord(" ") <= byte <= ord("~") or byte in (ord('"'), ord("\\")):
+            line.truncate(start)
+            line.write(json.dumps(text).encode())
+            return
+        line.append(byte)
+    line.append(ord('"'))
 
 
 def first_round(notes: bytes) -> int:
@@ -210,11 +227,11 @@ class Notes:
     def verdict(
         self, round: int, observer: int, subject: int, verdict: str, reason: str, synced_round: int
     ) -> None:
-        self._add([round, observer, subject, "verdict", verdict, reason, synced_round])
+        self._add(round, observer, subject, ["verdict", verdict, reason], synced_round)
 
     def lie(self, round: int, liar: int, to: int, stage: str, event: int) -> None:
         """The first of an event's lies to a neighbor was ``sent``, or was ``delivered``."""
-        self._add([round, liar, to, stage, event])
+        self._add(round, liar, to, [stage], event)
 
     def claim(
         self, round: int, liar: int, to: int, event: int, datagram: bytes, honest: bytes = b""
@@ -247,5 +264,17 @@ class Notes:
                 line.append(_DIGITS[row[at] & 15])
         self._write(line.getvalue())
 
-    def _add(self, fields: list[object]) -> None:
-        self._write(b"\n" + json.dumps(fields).encode())
+    def _add(self, round: i64, node: i64, other: i64, texts: list[str], last: i64) -> None:
+        """A start and a storm have several for each node, so this too needs no interpreter."""
+        line = self._line
+        line.truncate(0)
+        line.write(b"\n[")
+        for number in (round, node, other):
+            _write_decimal(line, number)
+            line.write(b", ")
+        for text in texts:
+            _write_string(line, text)
+            line.write(b", ")
+        _write_decimal(line, last)
+        line.write(b"]")
+        self._write(line.getvalue())

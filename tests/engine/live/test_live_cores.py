@@ -95,7 +95,8 @@ def away():
 
 
 def test_a_controller_leaves_its_core_only_while_it_is_late(home, away):
-    assert places([0.1], [0.9], *[[0.1]] * AWAY_ROUNDS) == [home, *[away] * AWAY_ROUNDS, home]
+    guest = away[0], os.SCHED_BATCH
+    assert places([0.1], [0.9], *[[0.1]] * AWAY_ROUNDS) == [home, *[guest] * AWAY_ROUNDS, home]
 
 
 @pytest.mark.parametrize("overloaded", [False, True])
@@ -105,8 +106,8 @@ def test_a_controller_is_not_pinned_beside_busy_programs(home, away, overloaded)
 
 
 def test_a_late_controller_keeps_to_its_core_while_no_other_has_room(home, away):
-    late, overloaded = [2.0], [2.0, False, True]
-    assert places(overloaded, late, overloaded, overloaded) == [home, away, home, home]
+    late, overloaded, guest = [2.0], [2.0, False, True], (away[0], os.SCHED_BATCH)
+    assert places(overloaded, late, overloaded, overloaded) == [home, guest, home, home]
 
 
 def test_a_policy_that_the_user_chose_is_kept():
@@ -134,19 +135,15 @@ def test_where_and_how_soon_a_stores_thread_runs(home, away, allowed, strict):
 
 
 @pytest.mark.parametrize(("pinned", "strict"), [(True, True), (True, False), (False, True)])
-def test_a_late_controller_yields_through_a_peak_and_seldom_after(pinned, strict, monkeypatch):
+def test_a_late_controller_yields_through_a_peak_and_seldom_after(pinned, strict):
     def play():
         affinity = Affinity(min(os.sched_getaffinity(0)) if pinned else None, strict)
         for lateness, rounds in (0.1, 1000), (0.9, MOST_YIELDS), (0.9, 5 * ROUNDS_PER_YIELD):
-            for _ in range(rounds):
-                affinity.end_turn(lateness)
-            yield len(yields)
+            yield sum(affinity.end_turn(lateness) for _ in range(rounds))
 
-    yields = []
-    monkeypatch.setattr(os, "sched_yield", lambda: yields.append(1))
     with ThreadPoolExecutor(1) as thread:
         seen = thread.submit(list, play()).result()
-    assert seen == ([0, MOST_YIELDS, MOST_YIELDS + 5] if pinned and strict else [0, 0, 0])
+    assert seen == ([0, MOST_YIELDS, 5] if pinned and strict else [0, 0, 0])
 
 
 @pytest.mark.parametrize("at_home", [True, False])

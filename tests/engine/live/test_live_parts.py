@@ -402,14 +402,17 @@ def test_no_controller_has_to_make_a_table_of_its_own(tmp_path):
     assert seal._own_table.cache_info().misses == made
 
 
-def test_the_drill_runs_a_whole_isolation():
+def test_the_drill_runs_a_whole_isolation_and_a_reinstatement():
     kit = outfit.kits(scenarios.loads(scenario(WARM_UP_ROUNDS)), b"secret")[0]
-    lines, isolated = len(kit.site.grid.feeders[0]), []
+    kit = kit._replace(keys=drill.own_operator(kit.keys))
+    lines, isolated, rekeyed = len(kit.site.grid.feeders[0]), [], []
     records = RoundLog(WARM_UP_ROUNDS), Notes(len)
     node = Node(
         kit, 1, Writer(kit, Drive.simulated()), *records, lambda *told: isolated.append(told)
     )
+    node.watch_keys(lambda _, subject, at: rekeyed.append(subject))
     drill.drill(node, kit, kit.keys, lines)
+    assert rekeyed == kit.neighbors[:1]
     assert [subject for _, subject, _ in isolated] == kit.neighbors[:2]
 
 

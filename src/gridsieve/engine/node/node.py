@@ -106,7 +106,7 @@ class Node:
         self._weather.apply(number, event)
         self._writer.apply(event)
         self._deliveries.apply(event)
-        self._orders = sorted([*self._orders, *orders])
+        self.order(orders)
         self._attacks += attacks_on(event, kit.name)
         try:
             if self._attacks and self._malware is None:
@@ -115,6 +115,10 @@ class Node:
                 self._malware.apply(number, event, rank)
         except (Exception, SystemExit) as error:
             raise self._blame(error, self._attacks) from error
+
+    def order(self, orders: list[tuple[int, bytes]]) -> None:
+        """Schedule reinstatements, each with its round."""
+        self._orders = sorted([*self._orders, *orders])
 
     def watch_keys(self, rekeyed: Callable[[int, int, int], object]) -> None:
         """It hears of each reinstatement that is taken: the round, the subject, and its ``at``."""

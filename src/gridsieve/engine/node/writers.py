@@ -123,8 +123,15 @@ class ThreadWriter(Writer):
     The store goes on as if they had been made. If one fails, nothing is confirmed any more.
     """
 
-    def __init__(self, kit: Kit, drive: Drive, thread: DiskThread, timer: CallTimer) -> None:
+    def __init__(
+        self, kit: Kit, drive: Drive, thread: DiskThread, timer: CallTimer, first: float = math.nan
+    ) -> None:
+        """A new node's ``first`` setpoint, if known, is committed before it is asked for."""
         super().__init__(kit, drive)
+        self._ahead = first
+        if not math.isnan(first):
+            self._written = self._write(0, first, [], [])
+            self._begin_sync()
         self._calls: list[Call] = []
         drive.defer(self._calls)
         self._thread = thread
@@ -141,6 +148,9 @@ class ThreadWriter(Writer):
     def submit(
         self, round: int, setpoint: float, notices: list[bytes], retired: Sequence[bytes] = ()
     ) -> None:
+        is_made, self._ahead = setpoint == self._ahead and not notices, math.nan
+        if is_made and not self._slow and not self._full:
+            return
         super().submit(round, setpoint, notices, retired)
         self._launched, self._delayed = False, True
 

@@ -1,12 +1,12 @@
 """The core on which a controller runs, and how it takes turns with the others there."""
 
 import os
-from contextlib import suppress
+from array import array
 from typing import Final, final
 
 from mypy_extensions import i64
 
-from gridsieve._native.memory import set_slice
+from gridsieve._native import syscalls
 
 LATE: Final = 0.4  # of a round
 AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
@@ -19,13 +19,17 @@ ROUNDS_PER_YIELD: Final = 16  # after those: lasting turns double a full core's 
 STORE_PRIORITY: Final = 15  # steps of niceness
 STORE_SLICE_NS: Final = 100_000  # the shortest that Linux allows
 FULL_ROUNDS: Final = 20  # a core has no room for so long after one of its controllers was behind
+_SAME_POLICY: Final = -1
+# Bound once, so that compiled callers look nothing up.
+_place: Final = syscalls.place
+_yield_core: Final = syscalls.yield_core
 
 
 @final
 class Affinity:
     """Keeps the calling thread on one core, where its memory stays cached, while that is on time.
 
-    There it is a batch task: it waits its turn on waking, and so cuts no other's round in two.
+    It is a batch task: it waits its turn on waking, and so cuts no other's round in two.
 
     A core that is slower than the rest, or that serves the disk, makes some of its controllers
     late. Those then run wherever there is room, until they have been on time again. Beside busy
@@ -33,17 +37,21 @@ class Affinity:
     """
 
     def __init__(self, core: int | None, strict: bool = False) -> None:
-        self._anywhere = os.sched_getaffinity(0)
-        self._core = core
+        anywhere = os.sched_getaffinity(0)
         self._usual = os.sched_getscheduler(0) == os.SCHED_OTHER  # a user's own policy stays
+        self._has_core = core is not None
+        self._home = _mask(anywhere if core is None or core == ANYWHERE else {core})
+        self._anywhere = _mask(anywhere)
         self._away: i64 = 0  # rounds left
+        self._is_home = False
+        self._competes = True  # with busy programs, and so is no batch task
         self._takes_turns = strict and core is not None and self._usual
         self._credit: i64 = 0  # in rounds. A yield in the warm-up would delay round 0.
         if self._takes_turns:
-            set_slice(0, TURN_NS)
-        self._move(True)
+            syscalls.set_slice(0, TURN_NS)
+        self._move(True, False)
 
-    def end_turn(self, lateness: float) -> None:
+    def end_turn(self, lateness: float) -> bool:
         """In strict time, have a core shared by turns at a peak. Call this last in a round.
 
         Linux shares it by time. After one dear round, such as an accuser's, a controller would
@@ -51,26 +59,28 @@ class Affinity:
         that ends in a yield as a whole slice. journal/taking-turns.md has the figures.
         """
         self._credit = min(self._credit + 1, i64(MOST_YIELDS * ROUNDS_PER_YIELD))
-        if lateness > LATE and self._takes_turns and self._credit >= ROUNDS_PER_YIELD:
+        yields = lateness > LATE and self._takes_turns and self._credit >= ROUNDS_PER_YIELD
+        if yields:
             self._credit -= ROUNDS_PER_YIELD
-            os.sched_yield()
+            _yield_core()
+        return yields
 
     def note(self, lateness: float, roaming: bool = False, overloaded: bool = False) -> None:
         """Call this after each round, with the part of a round by which it was late."""
-        if roaming or (lateness > LATE and not overloaded):
-            if not self._away:
-                self._move(False)
-            self._away = AWAY_ROUNDS
-        elif self._away:
-            self._away = 0 if overloaded else self._away - 1
-            if not self._away:
-                self._move(True)
+        is_late = lateness > LATE and not overloaded
+        self._away = AWAY_ROUNDS if roaming or is_late else 0 if overloaded else self._away - 1
+        is_home = self._away <= 0
+        competes = roaming or (self._competes and not is_home)
+        if is_home != self._is_home or competes != self._competes:
+            self._move(is_home, competes)
 
-    def _move(self, home: bool) -> None:
-        if self._core is not None:
-            cores = {self._core} if home and self._core != ANYWHERE else self._anywhere
-            policy = os.SCHED_BATCH if home else os.SCHED_OTHER
-            _place(0, cores, policy if self._usual else None)
+    def _move(self, is_home: bool, competes: bool) -> None:
+        policy = _SAME_POLICY
+        if competes != self._competes and self._usual:
+            policy = os.SCHED_OTHER if competes else os.SCHED_BATCH
+        if self._has_core:
+            _place(0, self._home if is_home else self._anywhere, policy)
+        self._is_home, self._competes = is_home, competes
 
 
 def put_first(thread: int, core: int | None, strict: bool) -> None:
@@ -83,9 +93,9 @@ def put_first(thread: int, core: int | None, strict: bool) -> None:
         return
     raised = _raise_priority(thread, STORE_PRIORITY)
     if not raised:
-        set_slice(thread, STORE_SLICE_NS)
+        syscalls.set_slice(thread, STORE_SLICE_NS)
     if core is not None and core != ANYWHERE and (raised or strict):
-        _place(thread, {core}, os.SCHED_BATCH if raised else None)
+        _place(thread, _mask({core}), os.SCHED_BATCH if raised else _SAME_POLICY)
 
 
 def stand_aside(pid: int) -> bool:
@@ -107,14 +117,16 @@ def step_in(pid: int) -> None:
 def _set_policy(pid: int, policy: int) -> None:
     """Of every thread, on any core."""
     for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-        _place(thread, os.sched_getaffinity(0), policy)
+        _place(thread, _mask(os.sched_getaffinity(0)), policy)
 
 
-def _place(thread: int, cores: set[int], policy: int | None) -> None:
-    with suppress(OSError):  # it has ended, or the cores have been taken from the run
-        os.sched_setaffinity(thread, cores)
-        if policy is not None:
-            os.sched_setscheduler(thread, policy, os.sched_param(0))
+def _mask(cores: set[int]) -> bytes:
+    """As the kernel takes it."""
+    bits = 8 * array("L").itemsize
+    words = array("L", [0] * (max(cores) // bits + 1))
+    for core in cores:
+        words[core // bits] |= 1 << core % bits
+    return words.tobytes()
 
 
 def _raise_priority(thread: int, steps: int) -> bool:

@@ -12,15 +12,16 @@ from typing import NamedTuple
 
 from nacl.secret import SecretBox
 
-from gridsieve._native import memory
+from gridsieve._native import memory, syscalls
 from gridsieve._native.disk import DiskThread
+from gridsieve.control.params import COMMIT_ROUNDS
 from gridsieve.control.wire.keys import Keyring, Keys
 from gridsieve.control.wire.seal import SIGNATURE_BYTES, verify_signature
 from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.processes import footprint, kernel
 from gridsieve.engine.live.processes.affinity import put_first
 from gridsieve.engine.live.processes.clock import SharedClock
-from gridsieve.engine.live.processes.drill import drill
+from gridsieve.engine.live.processes.drill import drill, own_operator
 from gridsieve.engine.live.processes.lockstep import Outlet
 from gridsieve.engine.live.processes.loops import ControllerLoop
 from gridsieve.engine.live.processes.observer import Observer
@@ -105,7 +106,7 @@ class ControllerConfig(NamedTuple):
             return round
 
         thread = DiskThread()  # first, to let it use any core
-        dropped, strict = kernel.drop_counter(birth.socket), self.hold is None
+        dropped, strict = partial(syscalls.drops, birth.socket), self.hold is None
         put_first(thread.native_id(), self.core, strict)
         loop = ControllerLoop(
             clock,
@@ -130,14 +131,14 @@ class ControllerConfig(NamedTuple):
                 if disk not in ("keep", "unsynced"):  # no earlier copy is current
                     drive.on_sync(store.date(birth.restart.round - 1, 0))
                 drive.crash(disk, seed)
-        writer = ThreadWriter(kit, drive, thread, SyncTimer(clock, self.phase, observer, kit.name))
+        timer = SyncTimer(clock, self.phase, observer, kit.name)
+        writer = ThreadWriter(
+            kit, drive, thread, timer, _first_setpoint(kit) if warm_up else math.nan
+        )
         tell_restart("opened")
         if warm_up:
             play_warm_up(page, 0, shared, partial(loop.run, *self._stand_in(kit), no_orders))
             gc.collect()
-
-        def rekeyed(round: int, subject: int, at: int) -> None:
-            observer.tell(Rekeyed(round, kit.name, kit.scenario.islands[0].nodes[subject], at))
 
         memory.pack_objects()
         records = SpooledRoundLog(rows), raw.Notes(notes.append)
@@ -151,7 +152,7 @@ class ControllerConfig(NamedTuple):
             page.set(0, EXPECTED, float(began + 1))
         announce = partial(self._announce, observer)
         node = Node(kit, secrets.randbits(62), writer, *records, announce, pipes=birth.pipes)
-        node.watch_keys(rekeyed)
+        node.watch_keys(partial(self._tell_new_key, observer, kit.scenario.islands[0].nodes))
         if birth.restart is None:  # the launcher logs these as obeyed from the first round on
             clock.read()
             self._obey(node, reader, birth.worker, Observer(len, shared.address), clock.orders, 0)
@@ -207,9 +208,16 @@ class ControllerConfig(NamedTuple):
         name = self.kit.neighbor_names[self.kit.neighbors.index(subject)]
         observer.tell(Isolated(round, self.kit.name, name, reason))
 
+    def _tell_new_key(
+        self, observer: Observer, names: list[str], round: int, subject: int, at: int
+    ) -> None:
+        observer.tell(Rekeyed(round, self.kit.name, names[subject], at))
+
     def _limber_up(self, kit: Kit) -> None:
-        """Take the page faults of a start and of an isolation, with nothing sent or stored."""
-        drill(self._stand_in(kit)[0], kit, self.warm_up_keys, self.lines)
+        """Take the page faults of a start and of a storm, with nothing sent or stored."""
+        node = self._stand_in(kit)[0]
+        node.watch_keys(partial(self._tell_new_key, Observer(len, ""), [""] * kit.site.grid.size))
+        drill(node, kit, self.warm_up_keys, self.lines)
         self._map_tables()
 
     def _map_tables(self) -> None:
@@ -218,10 +226,20 @@ class ControllerConfig(NamedTuple):
             verify_signature(key, bytes(SIGNATURE_BYTES))
 
     def _stand_in(self, kit: Kit) -> tuple[Node, Writer]:
-        kit = kit._replace(scenario=calm(kit.scenario), keys=self.warm_up_keys, orders=[])
+        kit = kit._replace(
+            scenario=calm(kit.scenario), keys=own_operator(self.warm_up_keys), orders=[]
+        )
         writer = Writer(kit, Drive.simulated())
         records = raw.RoundLog(WARM_UP_ROUNDS), raw.Notes(len)
         return Node(kit, 1, writer, *records, partial(self._announce, Observer(len, ""))), writer
+
+
+def _first_setpoint(kit: Kit) -> float:
+    """What a new node will commit in order to join. NaN if anything could change that."""
+    (island,) = kit.scenario.islands
+    is_usual = not (kit.scenario.rig or island.plant) and kit.place < len(island.converters)
+    is_left_alone = all(event.at > COMMIT_ROUNDS for event in kit.events())
+    return 1.0 if is_usual and is_left_alone else math.nan
 
 
 def _has_users_code(kit: Kit, birth: Birth) -> bool:

@@ -3,14 +3,10 @@
 import ctypes
 import os
 import resource
-import socket
-import struct
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
 _EXIT_CODE = 49  # its column in /proc/PID/stat, after the name
-_SO_MEMINFO, _DROPS = 55, struct.Struct("32xI")  # the ninth of its counts
 _PR_SET_CHILD_SUBREAPER = 36
 _RLIMIT_LOCKS = 10  # a limit that is inherited, and that Linux no longer enforces
 _ADOPTERS: list[int] = []  # of this process's ancestors
@@ -101,19 +97,6 @@ def sleeps() -> int:
 def _stat(folder: str) -> list[bytes]:
     with open(f"{folder}/stat", "rb", 0) as file:
         return file.read(4096).rpartition(b")")[2].split()
-
-
-def drop_counter(descriptor: int) -> Callable[[], int]:
-    """It tells how many datagrams a socket has had no room for; 0 where the kernel does not say."""
-    own = socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_DGRAM)
-
-    def count() -> int:
-        try:
-            return int(*_DROPS.unpack(own.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _DROPS.size)))
-        except (OSError, struct.error):
-            return 0
-
-    return count
 
 
 def open_descriptors() -> set[int]:

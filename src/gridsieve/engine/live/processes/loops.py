@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import math
 import os
-import signal
 import threading
 from collections.abc import Callable
 from time import sleep
@@ -18,6 +17,7 @@ from librt.strings import read_f64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve._native import syscalls
 from gridsieve._native.udp import BATCH, Port
 from gridsieve.control.sample import Sample
 from gridsieve.control.wire.frame import WORD_BYTES, Frame
@@ -57,6 +57,7 @@ _CATCHING_UP_STRIDE: Final = 3  # rounds between samples; a plant that lags by 7
 _NAP: Final = 0.1  # of a round, between two looks at a pause, a sync or a plant link
 _SURVEY_ROUNDS: Final = 4096  # between two looks at which objects a round uses
 _FIRST_SURVEY: Final = 64  # by then most lists and vectors have their size
+_take_sigcont: Final = syscalls.take_sigcont
 
 Obey = Callable[[int, int], object]
 
@@ -79,7 +80,7 @@ class Lag:
         """Call this in each round, with the whole rounds by which it begins late."""
         if rounds <= 0:
             self._excused = False
-        elif signal.sigtimedwait([signal.SIGCONT], 0):  # the fork server has blocked it
+        elif _take_sigcont():  # the fork server has blocked it
             self._excused = True
         elif not self._excused and float(rounds) > self._pages.get(self._worker, BEHIND):
             self._pages.set(self._worker, BEHIND, float(rounds))

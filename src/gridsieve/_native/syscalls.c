@@ -1,0 +1,73 @@
+/* The system calls that a worker makes when it is late.
+ *
+ * Through Python's modules each took 5 to 10 microseconds of cold code, just when cores were short.
+ */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <sched.h>
+#include <signal.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { MEMINFO = 55, MEMINFO_DROPS = 8 };
+
+static PyObject *place(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 3 || !PyBytes_Check(args[1]))
+        return PyErr_Format(PyExc_TypeError, "expected a thread, a mask of cores and a policy");
+    int thread = PyLong_AsLong(args[0]), policy = PyLong_AsLong(args[2]);
+    if (PyErr_Occurred()) return NULL;
+    const cpu_set_t *cores = (cpu_set_t *)PyBytes_AS_STRING(args[1]);
+    if (sched_setaffinity(thread, PyBytes_GET_SIZE(args[1]), cores) == 0 && policy >= 0)
+        syscall(SYS_sched_setscheduler, thread, policy, &(struct sched_param){0});
+    Py_RETURN_NONE;
+}
+
+/* Since Linux 6.12, any thread may choose its slice. Older kernels take no notice. */
+static PyObject *set_slice(PyObject *module, PyObject *args) {
+    struct { uint32_t size, others[5]; uint64_t slice_ns, unused[2]; } attributes;
+    int thread, ns;
+    if (!PyArg_ParseTuple(args, "ii", &thread, &ns)) return NULL;
+    if (syscall(SYS_sched_getattr, thread, &attributes, sizeof attributes, 0) == 0) {
+        attributes.slice_ns = ns;
+        syscall(SYS_sched_setattr, thread, &attributes, 0);
+    }
+    Py_RETURN_NONE;
+}
+
+/* It keeps the GIL, since another thread of the process would only use up its turn. */
+static PyObject *yield_core(PyObject *module, PyObject *unused) {
+    sched_yield();
+    Py_RETURN_NONE;
+}
+
+static PyObject *take_sigcont(PyObject *module, PyObject *unused) {
+    sigset_t wanted;
+    sigemptyset(&wanted);
+    sigaddset(&wanted, SIGCONT);
+    return PyBool_FromLong(sigtimedwait(&wanted, NULL, &(struct timespec){0}) == SIGCONT);
+}
+
+static PyObject *drops(PyObject *module, PyObject *socket) {
+    uint32_t counts[MEMINFO_DROPS + 1] = {0};
+    int descriptor = PyLong_AsLong(socket);
+    if (descriptor < 0 && PyErr_Occurred()) return NULL;
+    getsockopt(descriptor, SOL_SOCKET, MEMINFO, counts, &(socklen_t){sizeof counts});
+    return PyLong_FromUnsignedLong(counts[MEMINFO_DROPS]);
+}
+
+static PyMethodDef functions[] = {
+    {"place", (PyCFunction)(void (*)(void))place, METH_FASTCALL, NULL},
+    {"set_slice", set_slice, METH_VARARGS, NULL},
+    {"yield_core", yield_core, METH_NOARGS, NULL},
+    {"take_sigcont", take_sigcont, METH_NOARGS, NULL},
+    {"drops", drops, METH_O, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "syscalls", NULL, 0, functions};
+
+PyMODINIT_FUNC PyInit_syscalls(void) { return PyModuleDef_Init(&definition); }
