@@ -76,7 +76,7 @@ def test_the_links_vouch_for_no_share_beyond_the_healthy(site, data, shares):
     for node, share in enumerate(shares):
         if node in liars:
             share = data.draw(st.sampled_from([None, -1.0, 2.0]))
-            board.note_standing(node, False, False, data.draw(st.booleans()))
+            board.note_standing(node, False, False, *[data.draw(st.booleans())] * 2)
         if share is not None:
             board.post(node, 0, 1.0, share, 0, 1.0, 0.5)
     board.refresh(0)

@@ -247,7 +247,7 @@ class Links:
                 word = "left_out" if left_out else "counted"
                 self._output.changes.append(VerdictChange(round, node, word, "", -1))
             hijacked = excluded or bool(isolation.isolated[node])
-            board.note_standing(node, left_out, doubts.disputed[node], hijacked)
+            board.note_standing(node, left_out, doubts.disputed[node], hijacked, excluded)
             neighbor = self._neighbor(node)
             if neighbor is None:
                 continue

@@ -44,7 +44,6 @@ class Board:
         self.voltage_reduction = 0.0  # by which the mean should be under nominal
         self.median_gap = 0.0  # of the shares, each less this node's at its date
         self.median_share = 0.0
-        self.common_voltage = 1.0  # which connected nodes can all report
         self.low_voltage = self.high_voltage = 1.0  # safe if no healthy node is missing
         self.low_share = self.high_share = 0.0  # the shares' safe interval
         self.reinstated: i64 = 0  # how often a node was
@@ -116,11 +115,13 @@ class Board:
         self.past.forget(node)
         self.reinstated += 1
 
-    def note_standing(self, node: i64, left_out: bool, disputed: bool, hijacked: bool) -> None:
-        entry = self.entries[node]
-        if (left_out, disputed, hijacked) != (entry.left_out, entry.disputed, entry.hijacked):
+    def note_standing(
+        self, node: i64, left_out: bool, disputed: bool, hijacked: bool, excluded: bool
+    ) -> None:
+        entry, standing = self.entries[node], (left_out, disputed, hijacked, excluded)
+        if standing != (entry.left_out, entry.disputed, entry.hijacked, entry.excluded):
             self._uncount(entry)
-            entry.left_out, entry.disputed, entry.hijacked = left_out, disputed, hijacked
+            entry.left_out, entry.disputed, entry.hijacked, entry.excluded = standing
             self._regrouped = self._changed = True
             self.version += 1
             self._expiry = NEVER
@@ -163,7 +164,7 @@ class Board:
         false, and the point of that interval that is nearest to nominal is safe too."""
         voltages = self._voltages
         rest = max(0, voltages.count - (self._grid.size >> 1) - 1)
-        self.common_voltage = common = clip(1.0, voltages.low(rest), voltages.high(rest))
+        common = clip(1.0, voltages.low(rest), voltages.high(rest))
         # Only toward nominal: it may rest on this node's own reading of a fault that is over.
         self.low_voltage = min(voltages.low(minority), max(common, 1.0))
         self.high_voltage = max(voltages.high(minority), min(common, 1.0))

@@ -140,15 +140,11 @@ class Bounds:
         return compromise, compromise
 
     def _agree_by_count(self, board: Board, message: Message) -> tuple[float, float]:
-        """The common interval, with a voltage in it that connected nodes can all report."""
-        survey, common = self._survey, board.common_voltage
-        lowest = min(survey.common_low, max(self._stood.high, 1.0))
-        highest = max(survey.common_high, min(self._stood.low, 1.0))
-        if -LARGEST < highest < board.high_voltage:
-            common = min(common, highest)
-        if board.low_voltage < lowest < LARGEST:
-            common = max(common, lowest)
-        low, high = min(lowest, common), max(highest, common)
+        """The common interval. While a median moves, its ends cross, and nodes meet half way."""
+        low = min(self._survey.common_low, max(self._stood.high, 1.0))
+        high = max(self._survey.common_high, min(self._stood.low, 1.0))
+        if low > high:
+            low = high = (low + high) / 2.0
         self._lean(board, message, low, high)
         return low, high
 

@@ -21,7 +21,8 @@ class Entry:
         self.converts = converts  # its node is no meter
         self.live = False  # it has a reading that is neither too old nor void
         self.left_out = False  # its node is named, or isolated by more than f
-        self.hijacked = False  # by this node's own proof, or the records of more than f
+        self.excluded = False  # the latter
+        self.hijacked = False  # by that, or by this node's own proof
         self.disputed = False  # the far end of one of its lines contradicts it
         self.counted = False
         self.two_faced = False  # it signed two readings for its last turn

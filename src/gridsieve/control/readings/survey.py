@@ -10,6 +10,8 @@ A reading outlasts its fault, so a sensor that was mended and a new liar could p
 at once. A node therefore counts only for what it has said from before one moment until after it.
 A sensor that reads in steps flips between two in good health, so it may have been a step away in
 between.
+
+A node's own proof of a lie has no part in this, so that all find the same common ends.
 """
 
 from math import inf, isnan, nan
@@ -59,8 +61,8 @@ class Survey:
         self._low_share = self._high_share = nan
         for node in range(self._grid.size):
             entry, known = board.entries[node], self._hijacked_at[node]
-            self._hijacked_at[node] = min(known, round) if entry.hijacked else i64(_NOT_YET)
-            if entry.live and not entry.hijacked:
+            self._hijacked_at[node] = min(known, round) if entry.excluded else i64(_NOT_YET)
+            if entry.live and not entry.excluded:
                 dates.add(float(entry.date))
         self.date = self._median_date = round
         if dates.count:
@@ -114,7 +116,7 @@ class Survey:
         for node in range(grid.size):
             entry = board.entries[node]
             values[node] = inf
-            if entry.hijacked or (entry.live and entry.date >= until):
+            if entry.excluded or (entry.live and entry.date >= until):
                 lasting = past.greatest_since(node, start, sign, quantity)
                 if step > 0.0 and until > NEVER:
                     end = float(min(until, entry.date))
