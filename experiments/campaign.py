@@ -32,13 +32,19 @@ import msgspec, gridsieve.scenario.model
 print(msgspec.json.encode(gridsieve.scenario.model.Settings()).decode())
 """
 RECORD = """
-import pathlib, sys, gridsieve
+import json, pathlib, sys, traceback, gridsieve
 try:
     from gridsieve.runner.recording import record
 except ImportError:
     from gridsieve.recording import record
-scenario, folder = gridsieve.load(sys.argv[1]), pathlib.Path(sys.argv[2])
-record(scenario, folder, engine="virtual", workers=1, sync=False)
+for line in sys.stdin:
+    file, folder = map(pathlib.Path, json.loads(line))
+    error = ""
+    try:
+        record(gridsieve.load(file), folder, engine="virtual", workers=1, sync=False)
+    except Exception:
+        error = traceback.format_exc()
+    print(json.dumps(error), flush=True)
 """
 
 
@@ -74,14 +80,21 @@ def save_for(python, scenario, file):
     file.write_text(tomli_w.dumps(tables))
 
 
+@cache
+def recorder(python):
+    """One for each worker, since to start takes about as long as a run."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    return subprocess.Popen([python, "-c", RECORD], text=True, **pipes)
+
+
 def attempt_with(python, scenario):
     with tempfile.TemporaryDirectory(prefix="gridsieve-trial-") as folder:
         file, run = Path(folder, "scenario.toml"), Path(folder, "run")
         save_for(python, scenario, file)
         run.mkdir()
-        ended = subprocess.run([python, "-c", RECORD, file, run], capture_output=True, text=True)
-        if ended.returncode:
-            return Trial(failures=[Failure("error", ended.stderr)])
+        print(json.dumps([str(file), str(run)]), file=recorder(python).stdin, flush=True)
+        if error := json.loads(recorder(python).stdout.readline()):
+            return Trial(failures=[Failure("error", error)])
         return trial_of(gridsieve.open_run(run, workers=1).verdict)
 
 
