@@ -240,7 +240,7 @@ def stale(isle: Island) -> Iterator[str]:
     innocent, heard = ~lately(~isle.healthy, SETTLE), lately(isle.audible, 10)
     passes = isle.connects | isle.tapped.transpose(0, 2, 1)  # a tap delays nothing on the way back
     rough = lately(~(passes & (isle.loss == 0) & (isle.flight == 0)), 20)
-    rough &= ~lately(isle.tapped, SETTLE)  # then it is not only late
+    tapped = lately(isle.tapped, SETTLE)  # then it is not only late, unless nothing comes
     misled = lately(~isle.assumed_mended, 10)
     for row in isle.verdicts:
         r, i, j, mark = row["round"], row["i"], row["j"], row["verdict"]
@@ -251,7 +251,8 @@ def stale(isle: Island) -> Iterator[str]:
             and rough[r, j, i]
         ):
             silent = not heard[r, j, i] and isle.running[max(r - 10, 0) : r + 1, i].all()
-            if clean[r] or (not misled[r] and (silent or mark == "faulty")):
+            groundless = clean[r] or (not misled[r] and mark == "faulty")
+            if (groundless and not tapped[r, j, i]) or (silent and not misled[r]):
                 yield f"a late neighbor is blamed: {row}"
     silent = isle.linked & ~lately(isle.audible.transpose(0, 2, 1), 20)
     watching = isle.honest & isle.ran & ~lately(~isle.running, 20)
