@@ -44,7 +44,7 @@ class Survey:
         self.compromise = nan
         self._median_date: i64 = NEVER
         self._grid, self._me = site.grid, site.index
-        self._hijacked_at = vec[i64]([_NOT_YET] * site.grid.size)  # since when that is known
+        self._excluded_at = vec[i64]([_NOT_YET] * site.grid.size)  # since when that is known
         self._version: i64 = -1  # of the board
         self._low_share = self._high_share = nan  # until they are asked for
         self._supposed = Supposition(site.grid, site.index)
@@ -60,8 +60,8 @@ class Survey:
         self._version, dates.count = version, 0
         self._low_share = self._high_share = nan
         for node in range(self._grid.size):
-            entry, known = board.entries[node], self._hijacked_at[node]
-            self._hijacked_at[node] = min(known, round) if entry.excluded else i64(_NOT_YET)
+            entry, known = board.entries[node], self._excluded_at[node]
+            self._excluded_at[node] = min(known, round) if entry.excluded else i64(_NOT_YET)
             if entry.live and not entry.excluded:
                 dates.add(float(entry.date))
         self.date = self._median_date = round
@@ -123,7 +123,7 @@ class Survey:
                     again = past.least_on_both_sides(node, start, end, sign, quantity)
                     lasting = max(lasting - step, again)
                 values[node] = lasting
-            if self._hijacked_at[node] <= since:
+            if self._excluded_at[node] <= since:
                 supposed.add(node)
         enough = grid.size if grid.robust else (grid.size + 1) // 2
         crowded: i64 = 0
