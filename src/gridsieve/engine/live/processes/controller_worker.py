@@ -160,7 +160,8 @@ class ControllerConfig(NamedTuple):
             self._limber_up(kit)
             gc.collect()
             memory.join_pages()
-        footprint.expect([loop, node])
+        if birth.restart is None:  # else its round has come, and the loop does this bit by bit
+            footprint.expect([loop, node])
         gc.freeze()
         if birth.restart is None:
             port.receive()  # at a rejoin this is much, and takes long

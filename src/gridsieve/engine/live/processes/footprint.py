@@ -8,7 +8,7 @@ import gc
 from functools import partial
 from mmap import mmap
 from types import FunctionType
-from typing import Final
+from typing import Final, final
 
 from gridsieve._native import memory, siphash, udp
 from gridsieve.control.modes import STEER
@@ -49,19 +49,37 @@ _SELDOM_USED: Final = (
     dict,
 )
 _WITHOUT_PARTS: Final = tuple, Writer, Peer, Survey
+_STEP: Final = 16  # objects: they take about half as long as a round
 _LONGEST_LIST: Final = 12  # a longer one has an item for each node, not for each link
 
 
+@final
+class Walk:
+    """Finds some objects' parts. One long turn on a full core would cost several rounds."""
+
+    def __init__(self, roots: list[object]) -> None:
+        self._found: dict[int, object] = {}
+        self._unvisited: list[object] = [*roots, *_CALLS, *_CONSTANTS]
+
+    def step(self) -> bool:
+        """True once all are found. They are then fetched after each sleep."""
+        found, unvisited = self._found, self._unvisited
+        enough = len(found) + _STEP
+        while unvisited and len(found) < enough:
+            one = unvisited.pop()
+            if id(one) not in found:
+                found[id(one)] = one
+                unvisited += [part for part in _parts(one) if not _is_seldom_used(part)]
+        if not unvisited:
+            memory.expect(list(found.values()))
+        return not unvisited
+
+
 def expect(roots: list[object]) -> None:
-    """Fetch these and their parts after each sleep from now on."""
-    found: dict[int, object] = {}
-    unvisited: list[object] = [*roots, *_CALLS, *_CONSTANTS]
-    while unvisited:
-        one = unvisited.pop()
-        if id(one) not in found:
-            found[id(one)] = one
-            unvisited += [part for part in _parts(one) if not _is_seldom_used(part)]
-    memory.expect(list(found.values()))
+    """A whole walk at once."""
+    walk = Walk(roots)
+    while not walk.step():
+        pass
 
 
 def gather_code() -> None:

@@ -139,6 +139,7 @@ class ControllerLoop:
         clock, phase = self._clock, self._phase
         clock.read()
         sample: Sample | None = None
+        walk: footprint.Walk | None = None
         round = first
         count: i64 = 0
         obeyed: i64 = 0
@@ -213,8 +214,10 @@ class ControllerLoop:
             self._woke.set(0.0)
             round += 1
             count += 1
-            if count % _SURVEY_ROUNDS == self._survey_at:
-                footprint.expect([self, node, frames])
+            if count >= self._survey_at and (clock.waits or stride_for(lateness) == 1):
+                walk = walk or footprint.Walk([self, node, frames])
+                if walk.step():
+                    walk, self._survey_at = None, count + _SURVEY_ROUNDS
             self._affinity.end_turn(lateness)
         clock.alone = False
         return count
