@@ -1,6 +1,7 @@
 """Give a finished run's segments to a host's judge again, a few at a time."""
 
 import random
+from itertools import product
 from unittest import mock
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from gridsieve.gathering.follower import Follower
 from gridsieve.records import log
 from gridsieve.records import segment as segments
 from gridsieve.records.info import Pace
-from gridsieve.records.observations import Behind, Judged, SlowSync
+from gridsieve.records.observations import Behind, Judged, Signalled, SlowSync
 from gridsieve.runner import recording
 
 
@@ -38,6 +39,13 @@ def as_live(frames, scenario):
         islands = enumerate(scenario.islands)
         start.hosts = [segments.Host(f"h{at}", one.nodes, [one.name]) for at, one in islands]
         start.engine, start.mark = "live", None
+    homes = {node: at for at, one in enumerate(scenario.islands) for node in one.nodes}
+    for event in (one for one in scenario.events if one.kind.target == "process"):
+        for node, at in product(event.nodes, {event.at, event.until} - {None}):
+            for one in [one for one in found if one.key.host == homes[node] and one.rounds > at][
+                :1
+            ]:
+                one.observations.append(Signalled(at, node, at))
     return found
 
 
