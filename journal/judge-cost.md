@@ -24,7 +24,6 @@ Most figures replay saved logs through a judge. The machine was busy, and single
 | | |
 |---|---|
 | A chunk's arrays by column | I expected much, as reductions over 16 nodes are slow. 3.0 and 3.2 µs, against 3.2 and 3.6: within the noise. Dropped. |
-| Packing and unpacking in C | Not built. The profile allows about 0.5 µs a row. The launcher's packing stays at 1.5 µs, with segments of 12 to 17 rounds. |
 | Longer steps for every island | Not built, as a broken promise would show later. |
 | Forgetting events that are long over | Not built. Isolations, liars and load steps are summed up at the close by the whole timeline, and each would need a second form. |
 
@@ -65,8 +64,37 @@ So have the conclusions from 20,000 drawn logs of syncs and lags, united from th
 | One record for a node's whole slow spell | Each sync's own length sets what is excused, so it would not say the same. The 45 s take only 1 MB of the log's outlines. |
 | Merging the outlines that have only paces | Two holders would merge differently, and their union would have some twice or not at all. Dropping what a later report implies is safe in any order. |
 
-**What still grows.** Each distinct sync stays as a report, a fault and two stretches, and each step goes through them. Ending that needs the second form of old facts that is named above.
-Each pace stays with its outline, since `run.json` lists them all: that log keeps 2,121 of its 6,293 outlines, where it kept 2,615.
+### Folding
+
+After that, each distinct sync still stayed as a report, a fault and two stretches of the timeline, and each change of pace kept its segment's outline. Every step went through all of them.
+
+- **Slow syncs are one array for each island.** They cut no stretches. A chunk lays out those of its own rounds, and the few clauses that look further back do so for one node. So they no longer lengthen an island's steps, which was what held the rows.
+- **What a step is done with is folded:** paces, lags, overruns, and the syncs that the island's judge has taken. They leave the outlines, and are kept compressed. They come back for the verdict, and for an island that is judged anew.
+  At the close the facts are worked out again from all of them, so a mistake in folding would cost only time.
+- **The watermark waits up to 256 rounds for a sync to end.** Its length is a fact, so each long one had revised its island, which was then judged again from a checkpoint.
+
+A live log of 128 controllers and 30,000 rounds was replayed, three times each in turn on a busy machine. In one copy, each controller's syncs took 7 to 60 rounds for 26,000 rounds, which makes about 65,000 slow syncs. I did not time the three changes apart.
+
+| | 1d8676b3 | 72034954 |
+|---|---|---|
+| slow disk: MB after a tenth of the run, and at its end | 129, and 245 to 246 | 131, and 141 |
+| µs a row | 21.0, 21.1, 23.0 | 4.1, 4.1, 4.4 |
+| times that an island was judged again | 129 | 0 |
+| the close, s | 4.5 to 5.5 | 1.1 to 1.5 |
+| the log as it was, with 1,123 changes of pace: MB | 129, and 139 | 131, and 134 |
+| µs a row | 3.2, 3.2, 3.3 | 2.9, 3.0, 3.2 |
+| `surge.py`, 1,000 controllers, µs a row | 2.7, 2.9, 3.0 | 2.9, 2.7, 2.6 |
+
+200 fuzzed folders, with drawn slow syncs and delayed isolations, gave the same summaries before and after. At first one differed: I had counted a full disk as an endless sync, which excused an isolation for good.
+
+| not chosen | why |
+|---|---|
+| Dropping old syncs | A lost disk may later ask whether a neighbor had time to store an isolation hours before. An array takes an estimated 100 bytes a sync. |
+| Steps of 800 rounds | 2.8 to 3.3 µs a row, against 2.9 to 3.2. I had expected a third less. |
+| Rounding, packing and unpacking in C: `experiments/native-columns.patch` | The same bytes. Encoding took 0.91 µs a row for 1.01, and decoding 0.41 for 0.56, in one run each. That is about 0.3% of a live round, for 110 lines of C. |
+| Judging a virtual run while its tables are made | Not built. In a profile of `gather`, reading the tables, digests and scenario back is 12%. A judge would have to be carried from one span's workers to the next, and the verdict would no longer check the files. |
+
+**What still grows.** The close unfolds everything, since `faults.parquet` lists every sync and `run.json` every pace. That takes about 15 µs for each slow sync.
 
 ## Does the judge cost rounds?
 
@@ -75,5 +103,12 @@ That shows no clear effect, and rules no small one out.
 
 ## `gather`'s memory
 
-Its test passes again with segments that straddle the blocks, at 11% more for five times the rounds. At 40 times it is 36%, where it was 50%.
-That is about 0.8 kB for each segment, mostly for its place in the index, and would be 11 MB for an hour. A packed index was not built, since four callers would each have to stop listing the segments too.
+An index held objects for each segment, and every change of pace kept an outline. The index is now packed into 70 bytes a segment. A gathering has all segments, so it can also join the outlines that only observe, which a judge [cannot](#where-the-rest-was).
+
+| peak of Python's heap, kB, for two small islands | before | after |
+|---|---|---|
+| 10,000 and 400,000 rounds, in segments of 500 | 1,660 and 2,296 | 1,654 and 1,942 |
+| 2,500 and 25,000 rounds, in segments of 25 | 1,423 and 1,902 | 1,385 and 1,502 |
+| the same, with a lag and a change of pace in each | 1,542 and 3,188 | 1,416 and 1,762 |
+
+So a segment takes 130 bytes where it took 530, and 380 with a change of pace where it took 1,830. That is 2 to 6 MB for an hour of one host.

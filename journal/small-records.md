@@ -83,3 +83,18 @@ The folder's size was polled every 0.15 s:
 
 On a live run of `surge.py` and on a soak, each column of floats was written split by byte, plainly, and with a dictionary. Splitting was best, or within 0.15 bytes, in all of `rounds` and `plant`.
 A claim repeats for each neighbor, so claims are a fifth smaller if they are plain, and now are. That is about 0.5 of the 17.9 bytes in that run's tables, so it still misses 16. The rest is noise, which only a coarser step would shrink.
+
+## Long pages
+
+That last guess was wrong. A page of floats that are split by byte has eight parts with very different bytes. In a short page, zstd seems to give them all one code: the size falls by a tenth between pages of 16,384 and 32,768 rows, and little after that.
+Newer PyArrow ends a page at 20,000 rows. That limit is now lifted, and a small island's blocks are joined into row groups of 32,768 rows, if one file and 4,096 rounds hold so many.
+
+| bytes in the tables, from the same logs | before | after |
+|---|---|---|
+| `fleet.py` with dynamics, virtual, 136 for 3,000 rounds | 17.2 | 16.0 |
+| the same for 17,000 rounds | 16.6 | 14.8 |
+| `surge.py`, live, 1,000 for 2,400 rounds | 17.6 | **16.9** |
+
+Writing costs the same. Brotli 4 would save 0.6 to 1.1 bytes more, for twice the CPU to write, and zstd 9 would save 0.4 for more than that. Neither was chosen.
+
+A log is larger if time is slow, as it often is with `--spread`: a segment lasts 0.25 s, and costs some bytes for each controller however few its rounds. With 7 rounds in each, that `surge.py` took 19.6. Longer segments would lose more with a failed host.
