@@ -88,6 +88,7 @@ def compiled() -> list[Extension]:
     extensions[0].extra_compile_args += ["-include", cold_header(extensions[0])]
     # The code then starts the file, and can lie on huge pages: see `footprint.gather_code`.
     extensions[0].extra_link_args += ["-Wl,-z,noseparate-code"]
+    extensions[0].sources += [padding(extensions[0])]
     return extensions
 
 
@@ -102,6 +103,14 @@ def cold_header(extension: Extension) -> str:
     lines += [f"__typeof__({name}) {name} __attribute__((cold));" for name in sorted(names)]
     source.with_name("cold.h").write_text("\n".join(lines) + "\n", encoding="utf-8")
     return str(source.with_name("cold.h"))
+
+
+def padding(extension: Extension) -> str:
+    """A section that fills the last of those pages. The hot code and its constants lie there."""
+    source = Path(extension.sources[0]).with_name("padding.c")
+    text = '__attribute__((used, section(".padding"))) static const char padding[2 << 20] = {1};\n'
+    source.write_text(text, encoding="utf-8")
+    return str(source)
 
 
 def native() -> list[Extension]:

@@ -48,6 +48,11 @@ _SELDOM_USED: Final = (
     set,
     dict,
 )
+_SELDOM: Final = 0
+_ALONE: Final = 1
+_WITH_PARTS: Final = 2
+_USES: Final[dict[type, int]] = {}  # one of those for each class, since a failing test is slow
+_referents: Final = gc.get_referents
 _WITHOUT_PARTS: Final = tuple, Writer, Peer, Survey
 _STEP: Final = 16  # objects: they take about half as long as a round
 _LONGEST_LIST: Final = 12  # a longer one has an item for each node, not for each link
@@ -92,21 +97,30 @@ def gather_code() -> None:
 
 def _parts(one: object) -> list[object]:
     if isinstance(one, Grid):
-        return [part for part in gc.get_referents(one) if not isinstance(part, (list, bytes))]
+        return [part for part in _referents(one) if not isinstance(part, (list, bytes))]
     if isinstance(one, Keyring):
         return [one.links, one.rotations, one.generations]
     if isinstance(one, Isolation):
         return [one.commits, one.news, one.rekeyed]
     if isinstance(one, Doubts):
-        return [part for part in gc.get_referents(one) if isinstance(part, list) and not part]
+        return [part for part in _referents(one) if isinstance(part, list) and not part]
     if isinstance(one, Neighbor):
         return [one.message, one.holds]
     if isinstance(one, list):
         return one if len(one) <= _LONGEST_LIST else []
-    if isinstance(one, _WITHOUT_PARTS) or not type(one).__module__.startswith(_FOLLOWED):
-        return []
-    return gc.get_referents(one)
+    return _referents(one) if _use(one) == _WITH_PARTS else []
 
 
 def _is_seldom_used(one: object) -> bool:
-    return isinstance(one, _SELDOM_USED)
+    return _use(one) == _SELDOM
+
+
+def _use(one: object) -> int:
+    use = _USES.get(type(one))
+    if use is None:
+        followed = type(one).__module__.startswith(_FOLLOWED) and not isinstance(
+            one, _WITHOUT_PARTS
+        )
+        use = _SELDOM if isinstance(one, _SELDOM_USED) else _WITH_PARTS if followed else _ALONE
+        _USES[type(one)] = use
+    return use
