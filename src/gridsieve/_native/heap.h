@@ -8,7 +8,7 @@
  * grains. Whatever does not fit, and whatever is older, is left to the allocator from before.
  */
 
-enum { REGION = 2 << 20, GRAIN = 16, HEADER = sizeof(size_t), MOST_GRAINS = 512 };
+enum { REGION = 2 << 20, GRAIN = 16, HEADER = sizeof(size_t), MOST_GRAINS = 2048 };
 enum { RUN = 32 << 10 }; /* adjacent pages that can share an entry of the TLB */
 
 static struct {
