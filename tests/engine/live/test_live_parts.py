@@ -30,7 +30,6 @@ from gridsieve.engine.live.configs import Configs
 from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout, deal_cores
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import drill, spool, wires
-from gridsieve.engine.live.processes.affinity import ANYWHERE
 from gridsieve.engine.live.processes.keytables import KeyTables
 from gridsieve.engine.live.processes.loops import Terminal
 from gridsieve.engine.live.processes.worker import WARM_UP_ROUNDS
@@ -87,12 +86,6 @@ def test_controllers_are_dealt_evenly_to_the_cores_in_short_shifts(controllers, 
     assert sum(loads) == controllers
     assert max(loads) - min(loads) <= math.ceil(controllers / len(cores) / SHIFT_SIZE)
     assert len(cores) == 1 or all(len(list(shift)) <= SHIFT_SIZE for _, shift in groupby(dealt))
-
-
-def test_where_time_waits_islands_keep_to_a_core_and_some_controllers_float():
-    dealt = deal_cores(512, list(range(8)), waits=True)
-    homes = [set(dealt[first : first + 32]) - {ANYWHERE} for first in range(0, 512, 32)]
-    assert homes == 2 * [{core} for core in range(8)] and dealt.count(ANYWHERE) == 86
 
 
 @pytest.mark.parametrize("hosts", [8, 27, 100])

@@ -76,12 +76,12 @@ def test_a_plant_may_be_so_many_rounds_ahead_of_the_slowest(held):
     assert (host.front(), host.position_of(1)) == pytest.approx((20, 20), abs=0.01)
 
 
-def test_time_catches_up_at_no_more_than_a_quarter_over_its_pace(held):
+def test_time_catches_up_at_no_more_than_twice_its_pace(held):
     host, _ = held
     for plant in range(2):
         host.lift(plant, math.inf)
     host.set(host.epoch - 800, 100.0)  # eight rounds later
-    assert host.position() == pytest.approx(10, abs=0.1)
+    assert host.position() == pytest.approx(16, abs=0.1)
     host.set(host.epoch - 30_000, 100.0)
     assert host.position() == pytest.approx(358, abs=0.1)
 
@@ -185,11 +185,11 @@ def test_a_few_marks_tell_when_each_round_was(seconds_of, most_marks):
 
 @pytest.mark.parametrize("beyond", [0, 8, 14, 200])
 def test_a_run_that_ends_behind_the_wall_clock_just_after_a_look_has_true_marks(beyond):
-    """It is 1.5 s behind in round 50 and catches up, also once round 176 has ended it."""
+    """It is 2.5 s behind in round 50 and catches up, also once round 176 has ended it."""
     watch = LagWatch(0.01)
-    looks = [(at, 2 + (at - 50) / 125) for at in (50, 175, 176 + beyond)]
+    looks = [(at, 3 + (at - 50) / 200) for at in (50, 175, 176 + beyond)]
     marks = [mark for at, seconds in looks for mark in watch.marks(at, seconds, 176)]
-    assert [(mark.round, mark.slowdown) for mark in marks] == [(0, 4.0), (50, 0.8)]
+    assert [(mark.round, mark.slowdown) for mark in marks] == [(0, 6.0), (50, 0.5)]
 
 
 def test_no_mark_has_time_run_faster_than_it_can():
@@ -240,7 +240,7 @@ def test_freezes_of_the_whole_run_cost_no_round(start, write):
     run.ends(0)
     assert len(run.rows("rounds")) >= 4 * 300 - 9 and not run.rows("faults")
     assert run.summary["promises"]["caught"] == "held" and not run.manifest["slow_code"]
-    assert not run.summary["real_time"] and run.summary["slowdown"] > 1.1
+    assert not run.summary["real_time"] and run.summary["late_ms"]["max"] > 1000
     assert "time has waited, and is" in run.text
 
 

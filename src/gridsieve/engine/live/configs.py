@@ -50,7 +50,7 @@ class Configs:
         self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
-        self._cores = self._deal()
+        self.cores = self._deal()
         self._holds = self._make_holds() if part.waits else {}
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
@@ -145,7 +145,7 @@ class Configs:
             island=one.island,
             hold=self._holds[one.plant].number if self._holds else None,
             phase=self._layout.plants[one.plant].phase,
-            core=self._cores[one.worker] if self._cores else None,
+            core=self.cores[one.worker] if self.cores else None,
             delay_rounds=self.delays[one.worker],
             lines=self._lines(one),
             addresses=[self._address(other.host, other.worker) for other in neighbors],
@@ -195,7 +195,7 @@ class Configs:
             cell=layout.cell(part.host),
             backups=layout.backups(part.host),
             heartbeat_key=part.key(self._nonce, "heartbeats"),
-            cores=self._cores,
+            cores=self.cores,
             far_holds=far if part.waits and len(layout.cell(part.host)) > 1 else None,
             phases={plant.worker: plant.phase for plant in layout.plants_on(part.host)},
         )

@@ -9,6 +9,7 @@ from contextlib import ExitStack
 from functools import partial
 
 from gridsieve import plugins
+from gridsieve.engine.live.balancing import Balancer
 from gridsieve.engine.live.configs import Config, Configs
 from gridsieve.engine.live.orders import Move, Order
 from gridsieve.engine.live.part import Part
@@ -83,6 +84,7 @@ class ProcessGroup:
             self.clock = SharedClock(shared.clock, True)
             self.pages = StatusPages(shared.pages, 0, count)
             self.pages.wipe()
+            self.balancer = self._balancer(part, configs.cores)
             for order in orders:
                 self.post(order)
             told, planned = (
@@ -129,6 +131,11 @@ class ProcessGroup:
         for own in sockets:
             own.close()
 
+    def _balancer(self, part: Part, dealt: list[int]) -> Balancer | None:
+        layout, plants = part.layout, part.layout.plants_on(part.host)
+        served = {one.worker: [own.worker for own in layout.served_by(one)] for one in plants}
+        return Balancer(self.clock, self.pages, dealt, served) if part.waits and dealt else None
+
     def written(self) -> list[float]:
         """The date of each controller's last synced write."""
         return self.pages.column(WRITTEN)[: self._controllers]
@@ -171,12 +178,14 @@ class ProcessGroup:
         self.pages.wipe()
         self.clock.set(epoch, period)
         self.clock.set_first(first)
-        self.clock.set_roaming(first + ROAMING_ROUNDS if self._crowded else 0)
+        self.clock.set_roaming(first + ROAMING_ROUNDS if self._crowded and not self._held else 0)
         self.clock.set_overloaded(first + FULL_ROUNDS)
         self.clock.set_end(end)
         if self._held:
             apart = math.floor(self._apart_s / period)
             self.clock.hold_at([first + phase for phase in self._held], first, due, apart)
+        if self.balancer:
+            self.balancer.deal()
 
     def start(self) -> None:
         os.eventfd_write(self._start_gate, 1)

@@ -12,13 +12,10 @@ from dataclasses import dataclass
 from itertools import cycle
 from typing import NamedTuple
 
-from gridsieve.engine.live.processes.affinity import ANYWHERE
 from gridsieve.records.segment import backups_of, cells_of, peers_of
 
 PLANT_PROCESS_SIZE = 64  # controllers; an island that is larger has a process to itself
 SHIFT_SIZE = 8  # the most controllers that wake together on one core
-_WAITING_SHIFTS = 2  # where time waits: the most on one core, however long they are
-_FLOATING = 6  # and one controller in so many has no core of its own
 LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
 GROUP_SIZE = 8  # hosts over which an island is spread, if the numbers work out
 LARGEST_GROUP = 2 * GROUP_SIZE - 1
@@ -125,13 +122,12 @@ def deal_cores(controllers: int, cores: list[int], waits: bool = False) -> list[
     They are dealt in shifts, equally many to each core. Workers next to each other mostly share
     an island, and a core's shifts lie evenly over the round and over the sizes of islands.
 
-    Where time ``waits``, a late start within a round costs nothing. So shifts are long, which keeps
-    most datagrams on one core. But all wait for the fullest core, so some go where there is room.
+    Where time ``waits``, a late start within a round costs nothing. So each core has one shift,
+    which keeps most datagrams there, and most islands clear of the other cores' stalls.
     """
     each = math.ceil(controllers / (len(cores) * SHIFT_SIZE))
-    shifts = len(cores) * (min(each, _WAITING_SHIFTS) if waits else each)
-    dealt = [cores[worker * shifts // controllers % len(cores)] for worker in range(controllers)]
-    return [ANYWHERE if waits and at % _FLOATING == 0 else core for at, core in enumerate(dealt)]
+    shifts = len(cores) * (1 if waits else each)
+    return [cores[worker * shifts // controllers % len(cores)] for worker in range(controllers)]
 
 
 def rejoining_delays(controllers: int, cores: float) -> list[int]:

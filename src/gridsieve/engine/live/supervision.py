@@ -202,6 +202,8 @@ class Supervision:
             if behind := self._lag.behind():
                 running.recorder.add(behind)
                 self._unshared.append(behind)
+            if running.group.balancer:
+                running.group.balancer.look(behind is not None)
 
     def _end(self, group: ProcessGroup) -> End | None:
         """How the run has ended, if every worker has had time for its last round."""

@@ -8,6 +8,7 @@ import math
 import time
 
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.scenario.model import Event
 
 LEAD_ROUNDS = 50  # an order is for a round at least so far ahead,
@@ -35,7 +36,8 @@ class Timetable:
 
     def ahead(self, round: float) -> int:
         """The round for an order to a host that is in this one."""
-        return math.ceil(max(round, 0.0) + max(LEAD_ROUNDS, LEAD_S / self.period))
+        shortest_s = self.period / CATCH_UP if self.waits else self.period
+        return math.ceil(max(round, 0.0) + max(LEAD_ROUNDS, LEAD_S / shortest_s))
 
     def hosts(self, event: Event) -> set[int]:
         """Those of each cell that the event touches."""

@@ -12,7 +12,6 @@ LATE: Final = 0.4  # of a round
 AWAY_ROUNDS: Final = 3  # a longer stay costs more than it saves
 CROWDED_ROUNDS: Final = 3.0  # one worker so late, while a core has room, means other busy programs
 ROAMING_ROUNDS: Final = 300  # for which none is pinned after that
-ANYWHERE: Final = -1  # in place of a core: it takes its turn on any
 TURN_NS: Final = 1_000_000  # fits nearly any round; a longer one gives busy programs too much
 MOST_YIELDS: Final = 10  # in a row: about the rounds from a lie to its last isolation
 ROUNDS_PER_YIELD: Final = 16  # after those: lasting turns double a full core's misses
@@ -40,7 +39,7 @@ class Affinity:
         anywhere = os.sched_getaffinity(0)
         self._usual = os.sched_getscheduler(0) == os.SCHED_OTHER  # a user's own policy stays
         self._has_core = core is not None
-        self._home = _mask(anywhere if core is None or core == ANYWHERE else {core})
+        self._home = _mask(anywhere if core is None else {core})
         self._anywhere = _mask(anywhere)
         self._away: i64 = 0  # rounds left
         self._is_home = False
@@ -94,7 +93,7 @@ def put_first(thread: int, core: int | None, strict: bool) -> None:
     raised = _raise_priority(thread, STORE_PRIORITY)
     if not raised:
         syscalls.set_slice(thread, STORE_SLICE_NS)
-    if core is not None and core != ANYWHERE and (raised or strict):
+    if core is not None and (raised or strict):
         _place(thread, _mask({core}), os.SCHED_BATCH if raised else _SAME_POLICY)
 
 

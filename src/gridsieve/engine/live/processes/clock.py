@@ -1,7 +1,7 @@
 """Shared memory that tells a host's workers which round it is, and which rounds to run.
 
-The launcher sets it going. After that only the launcher changes the end and the orders, and
-only the monitor the rest. Controllers cannot write to it.
+The launcher sets it going. After that only the launcher changes the end, the orders and the
+deals, and only the monitor the rest. Controllers cannot write to it.
 
 Strict time follows the wall clock. Time that waits is also kept back by a *hold* of each plant
 process, which lets it go on to just before the next round of that plant's controllers. Each hold
@@ -34,7 +34,8 @@ _WAITS: Final = 8
 _SHUNNED: Final = 9
 _FLOOR: Final = 10
 _APART: Final = 11
-_CELLS: Final = 12
+_DEALS: Final = 12
+_CELLS: Final = 13
 SIZE: Final = 8 * _CELLS
 # The cells of each hold, which follow those.
 _LIMIT: Final = 0  # the position that time may reach; the next cell is for waking
@@ -44,7 +45,7 @@ _HOLD_CELLS: Final = 4
 HOLD_SIZE: Final = 8 * _HOLD_CELLS
 
 PLANT_LEAD: Final = 0.3  # a plant steps this part of a round before its controllers wake
-CATCH_UP: Final = 1.25  # times the pace. Any faster, a real disk's syncs would take many rounds.
+CATCH_UP: Final = 2.0  # times the pace. Any faster, a real disk's syncs would take many rounds.
 ALL: Final = -1  # in place of a plant process's number
 POLL_ROUNDS: Final = 0.05  # between two looks of the few processes that wait for all the holds
 _JUST_BEFORE: Final = 1e-6  # of a round
@@ -81,6 +82,7 @@ class SharedClock:
         self.orders: i64 = 0  # how many bytes the file of orders holds
         self.roaming: i64 = 0  # the round until which no controller is to be pinned
         self.overloaded: i64 = 0  # the round until which no core has room for a late one
+        self.deals: i64 = 0  # how often the launcher has dealt the cores
         self.waits = False  # whether the holds count
         self.shunned: i64 = 0  # a bit for the seat of each host to which nothing is to be sent
         self.floor = -math.inf  # the position to which time has skipped, whatever the holds say
@@ -115,6 +117,9 @@ class SharedClock:
 
     def set_overloaded(self, round: int) -> None:
         self._store(_OVERLOADED, round)
+
+    def count_deal(self) -> None:
+        self._store(_DEALS, int(self._shared[_DEALS]) + 1)
 
     def shun(self, seats: i64) -> None:
         if seats != self.shunned:
@@ -238,7 +243,7 @@ class SharedClock:
                 self.first, self.end = i64(cells[_FIRST]), i64(cells[_END])
                 self.orders, self.roaming = i64(cells[_ORDERS]), i64(cells[_ROAMING])
                 self.overloaded, self.waits = i64(cells[_OVERLOADED]), cells[_WAITS] != 0.0
-                self.shunned = i64(cells[_SHUNNED])
+                self.shunned, self.deals = i64(cells[_SHUNNED]), i64(cells[_DEALS])
                 self.floor = cells[_FLOOR] if cells[_FLOOR] > 0.0 else -math.inf
                 return
 

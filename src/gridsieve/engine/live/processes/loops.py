@@ -25,6 +25,7 @@ from gridsieve.engine.live.processes import footprint, wires
 from gridsieve.engine.live.processes.affinity import Affinity
 from gridsieve.engine.live.processes.barrier import Barrier
 from gridsieve.engine.live.processes.clock import CATCH_UP, PLANT_LEAD, SharedClock
+from gridsieve.engine.live.processes.home import Home
 from gridsieve.engine.live.processes.lockstep import FarControllers
 from gridsieve.engine.live.processes.observer import Observer
 from gridsieve.engine.live.processes.spool import PlantLog, Ring
@@ -111,6 +112,7 @@ class ControllerLoop:
         self._affinity = Affinity(core, strict)
         self._page = page
         self._lag = Lag(page, 0)
+        self._go_home: Callable[[], None] = Home(page, 0, core).follow
         self.stopwatch = Stopwatch(page)
         self._observer = observer
         self._name = name
@@ -143,6 +145,7 @@ class ControllerLoop:
         round = first
         count: i64 = 0
         obeyed: i64 = 0
+        deals: i64 = 0
         self.stopwatch.post_cpu()
         unthreaded = threading.active_count() == 1
         drops = self._dropped()
@@ -169,7 +172,8 @@ class ControllerLoop:
                 skipped = max(0, i64(clock.position() - phase) - round)
             began = clock.began(float(round + skipped) + phase)
             waited = (clock.woke - began) / clock.period  # for a core, in rounds
-            self._lag.note(skipped + i64(waited))
+            if not clock.waits:
+                self._lag.note(skipped + i64(waited))
             node.set_stride(i64(1) if clock.waits else stride_for(float(skipped) + waited))
             if skipped and self._dropped() != drops:
                 drops, until = self._dropped(), round + skipped + 1
@@ -219,6 +223,9 @@ class ControllerLoop:
                 if walk.step():
                     walk, self._survey_at = None, count + _SURVEY_ROUNDS
             self._affinity.end_turn(lateness)
+            if clock.deals != deals:
+                deals = clock.deals
+                self._go_home()
         clock.alone = False
         return count
 
@@ -328,6 +335,7 @@ class PlantLoop:
     ) -> None:
         self._clock = clock
         self._lag = Lag(pages, worker)
+        self._go_home: Callable[[], None] = Home(pages, worker, None).follow
         self._pages = pages
         self._worker = worker
         self._port = port
@@ -361,6 +369,7 @@ class PlantLoop:
         logs = [PlantLog(ring, self._plants[number]) for number, ring in enumerate(rings)]
         clock.read()
         obeyed: i64 = 0
+        deals: i64 = 0
         for round in range(first, end):
             due = float(round) + self._phase
             clock.wait(due)
@@ -385,6 +394,9 @@ class PlantLoop:
             if self.barrier is not None:
                 self.barrier.release(round)
             pages.set(self._worker, DONE, float(round + 1))
+            if clock.deals != deals:
+                deals = clock.deals
+                self._go_home()
         return end - first
 
     def _await_setpoints(self, far: FarControllers, taken: list[bytes], round: i64) -> list[bytes]:

@@ -81,7 +81,7 @@ class MonitorConfig(NamedTuple):
         wait_for(birth.gate)
         now = math.floor(clock.position())  # the clocks are to agree before the first round
         real = monitor(observer, clock.first)
-        real.repins = True
+        real.repins = not clock.waits
         if self.peers:
             slots = {host: len(self.ends) + slot for slot, host in enumerate(self.peers)}
 
