@@ -47,3 +47,8 @@ The long tables are still made by host 0 alone: 78 s for 120 million rows on 8 c
 
 `experiments/judge_as_it_runs.py hosts` killed, restarted, wiped, froze or cut off a host in 100 runs at 90dade55. At d4b00ff3 it made 120 more, in 20 of which host 0 stayed away. Every verdict equalled `verify`'s.
 Under `screened`, 126 held, none broke, and 22 were inconclusive. In 19 of those a host was lost for good. The other three were in strict time on crowded cores; repeated, they lacked rows when crowded, and held when not.
+
+## Shared cores, or host 0's work?
+
+On loopback, each host's judge needs about 0.1 s of CPU for its last rounds, and all share one machine's cores. No run on 32 cores can tell that apart from host 0's own work for 64 hosts.
+So this question needs 64 small machines: by how much does the wait grow from 8 hosts to 64, if each has its own cores?

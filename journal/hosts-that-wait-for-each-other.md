@@ -32,3 +32,7 @@ No run has a slowdown for each cell any more, so that went from the terms, the t
 - After a skip, I had the monitor wait for the next sample before it lifted a hold. With three hosts at three different rounds, that was a deadlock: a plant slept on the hold, and the host that owed the sample waited for that plant.
   One of the first 12 live runs with faults found it. The simulation had not, as its plants polled where real ones sleep. They now sleep too.
 - Any freeze of over 10 rounds at first allowed a skip. In the same run, a monitor that had been stopped for 0.4 s thus skipped 48 rounds towards a host that had merely been cut off. Only a freeze that the others would not have waited out counts now.
+
+## On real machines
+
+Loopback has no delay and no hypervisor. So one question needs the ten machines of one cell: does a cell of 5,000 controllers give a verdict there, and what sets its pace?

@@ -114,7 +114,7 @@ def conclude(
 def supply(judge: Judge, needed: Iterable[KeySpan], held: Mapping[Judge, Holdings]) -> None:
     """Give a judge those of these segments that it lacks, and that another has."""
     wanted = lacking(needed, held[judge].spans)
-    for holder, holdings in held.items():
+    for holder, holdings in held.items() if wanted else ():
         rest = lacking(wanted, holdings.spans)
         keys, wanted = list(from_spans(lacking(wanted, rest))), rest
         for first in range(0, len(keys), _FRAMES_AT_ONCE):

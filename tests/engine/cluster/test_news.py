@@ -1,20 +1,19 @@
 """Host 0 hears each piece of another host's news once."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import suppress
 from random import Random
 
 from gridsieve.engine.cluster.news import KEPT, Newsroom
 from gridsieve.records.observations import Contact, Note
 
 
-class Way(nullcontext):
+class Way:
     """In place of a client. Answers overtake each other, and some are lost."""
 
     host = 1
 
     def __init__(self, random, loss):
-        super().__init__()
         self.far, self.random, self.loss = Newsroom(), random, loss
 
     async def ask(self, request, expected):
@@ -27,6 +26,10 @@ class Way(nullcontext):
 
 
 def test_no_piece_is_lost_or_repeated_through_broken_connections_and_restarts():
+    async def attempt(asking):
+        with suppress(ConnectionError):
+            await asking
+
     async def listen(seed):
         near, way, told = Newsroom(), Way(Random(seed), 0.0), []
         for _ in ("a start", "and the next"):
@@ -35,7 +38,7 @@ def test_no_piece_is_lost_or_repeated_through_broken_connections_and_restarts():
                 for _ in range(50):
                     told.append(Note(len(told), ""))
                     way.far.exchange(told[-1:])
-                    askers.create_task(near.catch_up(way))
+                    askers.create_task(attempt(near.catch_up(way)))
                     await asyncio.sleep(0)
             way.loss = 0.0
             await near.catch_up(way)

@@ -19,6 +19,7 @@ GREETING = b"gridsieve hosts 7\n"
 LONGEST = 256 << 20
 _NONCE = 32
 _LENGTH = struct.Struct("!I")
+_READ_AHEAD = 1 << 14
 _SENT_AT_ONCE = 1 << 14  # so that the timeout is for a lack of progress
 
 _decoder: msgspec.msgpack.Decoder[Request | Answer] = msgspec.msgpack.Decoder(Request | Answer)
@@ -39,6 +40,7 @@ class Channel:
         self.timeout_s = timeout_s  # without a byte
         self._connection = connection
         self._sent = self._received = 0
+        self._unread = bytearray()
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with suppress(OSError):  # at 5% loss, CUBIC carries a third of a host's log
@@ -95,13 +97,16 @@ class Channel:
             await within(self.timeout_s, send(self._connection, whole[at : at + _SENT_AT_ONCE]))
 
     async def _read(self, size: int) -> bytes:
-        receive, data = asyncio.get_running_loop().sock_recv, bytearray()
-        while wanted := min(size - len(data), 1 << 20):
+        """It reads ahead, so that a short message and its length take one call."""
+        receive, data = asyncio.get_running_loop().sock_recv, self._unread
+        while len(data) < size:
+            wanted = min(size - len(data) + _READ_AHEAD, 1 << 20)
             more = await within(self.timeout_s, receive(self._connection, wanted))
             if not more:
                 raise ConnectionError("the connection was closed")
             data += more
-        return bytes(data)
+        self._unread = data[size:]
+        return bytes(memoryview(data)[:size])
 
 
 async def within(timeout_s: float, call: Awaitable[Result]) -> Result:

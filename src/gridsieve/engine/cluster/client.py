@@ -161,12 +161,15 @@ class Pool:
         return self._loop.run(self.ask(host, Judging(request), Judging)).body
 
     async def ask(self, host: int, request: Request, expected: type[Expected]) -> Expected:
+        return await self.use(host, lambda client: client.ask(request, expected))
+
+    async def use(self, host: int, step: Callable[[Client], Awaitable[Result]]) -> Result:
         client = self._idle.pop(host, None) or Client(self._caller, host)
         try:
             if client.is_connected:
                 with suppress(ConnectionError):  # it may have hung up long ago
-                    return await client.ask(request, expected)
-            return await client.ask(request, expected)
+                    return await step(client)
+            return await step(client)
         finally:
             if self._idle.setdefault(host, client) is not client:
                 client.close()

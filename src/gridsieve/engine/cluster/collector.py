@@ -137,6 +137,8 @@ class Collector:
 
     async def _keep(self, host: int) -> None:
         """A host that is not asked gives up, and it may hold the only copy of another's log."""
+        heard = (self._last_heard or {}).get(host, -math.inf)
+        await asyncio.sleep(max(0.0, heard + self._wait_s - time.monotonic()))
         with Client(self._caller, host) as client:
             while True:
                 with suppress(OSError):

@@ -3,7 +3,6 @@
 import secrets
 import time
 from collections import deque
-from contextlib import suppress
 from itertools import islice
 
 from gridsieve.engine.cluster.client import Client
@@ -65,8 +64,7 @@ class Newsroom:
 
     async def catch_up(self, client: Client) -> None:
         """Hear all that a host has told so far."""
-        with suppress(OSError), client:
-            await self._ask(client, waits=False)
+        await self._ask(client, waits=False)
 
     async def _ask(self, client: Client, waits: bool, was_silent: bool = False) -> None:
         host = client.host

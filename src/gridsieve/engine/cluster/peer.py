@@ -296,8 +296,12 @@ class Cluster(Peers):
             self._loop, self._caller, self._held, lambda: book.stop, True, heard
         )
         ended = self._collector.await_ends(self._interrupts)
-        hearing = each(ended, lambda host: self._news.catch_up(Client(self._caller, host)))
-        with closing(self._loop.start(hearing)) as job:
+
+        async def hear(host: int) -> None:
+            with suppress(OSError):
+                await self._pool.use(host, self._news.catch_up)
+
+        with closing(self._loop.start(each(ended, hear))) as job:
             job.is_done(ASKING_S)
         return ended
 
