@@ -13,6 +13,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from gridsieve.engine.live.lag import Laggards, LagWatch
 from gridsieve.engine.live.layout import Layout
 from gridsieve.engine.live.processes import clock, kernel, status
 from gridsieve.engine.live.processes.affinity import Overload
@@ -316,3 +317,19 @@ def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead
     assert cell.has_ended()
     for host in cell.hosts:
         assert cell.skipped(host) <= away[host] | rounds_of(cell.seen(host)[MonitorGap], 2)
+
+
+def test_the_user_is_told_how_many_hosts_are_behind_and_which_held_them_up_most():
+    watch, laggards = LagWatch(0.01, 0), Laggards(list("abcd"), lambda host: [0, 1, 2], 0.01)
+    for laggard in (None, 2, 1, 2):
+        watch.blame(laggard)
+    watch.marks(100, 3.0)
+    laggards.add(watch.behind(), 0.0)
+    assert laggards.words(0.0) == "2.0 s behind, held back by host 2 (c) (3 hosts are behind)"
+
+
+def test_a_host_that_has_skipped_is_no_longer_taken_to_be_behind():
+    watch = LagWatch(0.01)
+    watch.marks(102, 11.0)
+    watch.marks(820, 11.25, skipped_to=800.0)
+    assert watch.behind().seconds == pytest.approx(3.05)

@@ -63,7 +63,7 @@ class Supervision:
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
-        self._laggards = Laggards(part.names, part.period())
+        self._laggards = Laggards(part.names, part.layout.cell, part.period())
         self._lag_words = ""  # as they were last shown
         self._slowest = 0  # the rounds that every cell has done, as far as is known here
         self._sound = 0  # the rounds that are known to have been run before any failure
