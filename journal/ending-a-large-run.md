@@ -52,3 +52,16 @@ Under `screened`, 126 held, none broke, and 22 were inconclusive. In 19 of those
 
 On loopback, each host's judge needs about 0.1 s of CPU for its last rounds, and all share one machine's cores. No run on 32 cores can tell that apart from host 0's own work for 64 hosts.
 So this question needs 64 small machines: by how much does the wait grow from 8 hosts to 64, if each has its own cores?
+
+Host 0 had four cores and each other host one, with an island of 16 on each, for 300 rounds. The builds took turns, and all runs held in real time.
+
+| seconds from the last round to the verdict | 8 hosts | 64 hosts |
+|---|---|---|
+| c8601e07 | 0.50, 0.44, 0.47 | 0.93, 0.90, 1.05 |
+| with two connections fewer to each host, and one read for a short message | 0.44, 0.40, 0.46 | 0.92, 0.94, 0.92, 0.91 |
+
+So the wait doubles, and the rest of the three or four times was the shared cores. That still misses the aim of half more, by a quarter of a second.
+
+I had expected the handshakes to be most of it, but the change gains hardly more than runs vary. I did not measure its two parts apart.
+A host adds about 8 ms, and on loopback host 0 spends about as much CPU on each. That is spread thin: about half goes to three calls to the host's judge, and a third to three questions on its end and its news.
+To halve it, each host would have to announce its end with its outlines, unasked. That would be a second way beside the one that a lost host needs, for 0.2 s at 64 hosts, so I left it.

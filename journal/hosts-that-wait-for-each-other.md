@@ -33,6 +33,28 @@ No run has a slowdown for each cell any more, so that went from the terms, the t
   One of the first 12 live runs with faults found it. The simulation had not, as its plants polled where real ones sleep. They now sleep too.
 - Any freeze of over 10 rounds at first allowed a skip. In the same run, a monitor that had been stopped for 0.4 s thus skipped 48 rounds towards a host that had merely been cut off. Only a freeze that the others would not have waited out counts now.
 
+## On loopback
+
+`experiments/spread_cell.py` at c8601e07 has three hosts, of which one gets a third of the time. Five such runs shared four cores.
+
+| faults, one after another for 24 s | runs | result |
+|---|---|---|
+| A host or its monitor is frozen for up to 1.5 s. | 10 | All held, at a slowdown of 1.8 to 2.3. None logged a fault but a slow sync. |
+| Hosts are frozen, cut off, lossy, killed and wiped, for up to 7 s. | 40 | All held. |
+
+In all 50, `verify` gave the same verdict, and the hosts stopped in one round.
+The seeded simulation fails in 21 of its 51 cases if nothing is shunned, in 6 without the limit of 2 rounds, and in 13 if any host that is behind may skip.
+
 ## On real machines
 
 Loopback has no delay and no hypervisor. So one question needs the ten machines of one cell: does a cell of 5,000 controllers give a verdict there, and what sets its pace?
+
+Each had 8 cores and 500 controllers, at c8601e07, with a round trip of at least 2 ms. All 365 liars were isolated in both runs, with a median of 1 round and a p99 of 5, and no honest node.
+
+| seed | rounds | faults | verdict | slowdown | start, s | s to the verdict |
+|---|---|---|---|---|---|---|
+| 41 | 1,200 | none | held | 6.4 | 13 | 6.9 |
+| 42 | 1,500 | A host lost power 20 rounds before the attack, and came back. Two others were cut off for the last 180 rounds. | held | 4.1 | 10 | 4.7 |
+
+In the first, the hypervisor took 277 s from one host's cores in about 95 s, and 1.5 to 81 s from the others. The verdict named that host. Another that I looked at was idle for 58% of the time, and its monitor took a fifth of a core.
+So the pace is set by stalls and not by work: each stall of any of 80 cores stops them all. Plant processes may be apart only on a host that is its own cell. Between hosts, heartbeats would then no longer witness the rounds of each island.
