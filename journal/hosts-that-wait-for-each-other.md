@@ -17,7 +17,7 @@ A host already had a hold and a barrier for each of its plant processes. Its mon
 | Who waits for a far plant's controllers? | The monitor, which polls all those barriers ten times in a round. | A process for each could block, but 10 hosts of 500 would each need about 70 more. |
 | What if a sample or a setpoint is lost? | It stays lost. Each heartbeat says how far its host has sent both, and so ends the wait. | Sending again needs timers on both ends, and would hide a lossy network from the plant but not from the neighbors. |
 | What ties two hosts whose plant's host is dead? | Neither gives out a round that is over 2 ahead of the other's last heartbeat. | Nothing else does, and controllers drop a message that is over 5 rounds ahead. |
-| When is a host given up? | After 3 s without an echo of a new heartbeat, counted in beats that the monitor ran. | By the wall clock, a host that thaws would give up on all the others. Without the echo, a host that is deaf would be waited for, but would not wait. |
+| When is a host given up? | After 3 s without an echo of a new heartbeat, counted in beats that the monitor ran. An echo gives back ten beats. | By the wall clock, a host that thaws would give up on all the others. Without the echo, a host that is deaf would be waited for, but would not wait. |
 | What is sent to it then? | Only heartbeats, until it is within 2 rounds again. Those stand for no round, so it logs a silence. | A host that thaws reads its sockets before its monitor can move the clock. It would isolate a liar in a round before the hijack, which is a false isolation. The receiver cannot sort datagrams by date, since garbage has none. |
 | Who gives way when times have parted? | A host skips only rounds for which it stood still. For any others, the side that is ahead waits. | If the slower side always skipped, one host that is cut off, and so has less to do, would make nine others miss the attack. If it never did, an hour's freeze would stop the cell for 48 minutes more. |
 | Which heartbeat witnesses a round? | Only the first in it. | If any would do, a loss of 30% would be logged as 1% at a slowdown of 4, and the judge would ask too much. |
@@ -32,6 +32,7 @@ No run has a slowdown for each cell any more, so that went from the terms, the t
 - After a skip, I had the monitor wait for the next sample before it lifted a hold. With three hosts at three different rounds, that was a deadlock: a plant slept on the hold, and the host that owed the sample waited for that plant.
   One of the first 12 live runs with faults found it. The simulation had not, as its plants polled where real ones sleep. They now sleep too.
 - Any freeze of over 10 rounds at first allowed a skip. In the same run, a monitor that had been stopped for 0.4 s thus skipped 48 rounds towards a host that had merely been cut off. Only a freeze that the others would not have waited out counts now.
+- At first, any echo gave back all of the 3 s. A way that lost 95% then never counted as cut, and an independent check found the whole cell crawling at 0.5 to 1.2 s a round.
 
 ## On loopback
 

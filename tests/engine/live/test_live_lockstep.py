@@ -123,7 +123,7 @@ class Host:
         layout, index, first = self.cell.layout, self.index, self.clock.first
         routes = {at: one for at, one in enumerate(layout.routes) if one.host == index}
         peers, worker = layout.peers(index), layout.monitors[index]
-        mates = Mates({host: host for host in peers}, PATIENCE_S / PATIENCE)
+        mates = Mates({host: host for host in peers}, PATIENCE_S / self.cell.patience)
         for slot, (at, route) in enumerate(routes.items()):
             workers, link = [one.worker for one in route.controllers], PlantLink(at, b"key", first)
             end = LinkEnd(link, slot, route.plant.phase, workers, [0] * len(workers))
@@ -158,6 +158,7 @@ class Cell:
         sizes = [draw.randint(count, 6), *(draw.randint(2, 4) for _ in range(draw.randrange(3)))]
         self.layout = Layout(sizes, count, True)
         self.wall, self.loss, self.delay = -2.0, 0.0, draw.choice([0.0, 0.2, 1.5])
+        self.patience = PATIENCE
         self.cuts = set()  # of senders and receivers
         self.stalls = defaultdict(lambda: -math.inf)  # until when, by host or by a process's turns
         self.told, self.ran = defaultdict(list), defaultdict(set)
@@ -248,6 +249,14 @@ def test_lost_datagrams_cost_no_round_and_as_many_heartbeats_are_logged(cell):
     assert cell.has_ended() and not any(map(cell.skipped, cell.hosts))
     missed = rounds_of(one for one in cell.seen(0)[MissedBeats] if one.peer == 1)
     assert 0.15 < len(missed) / ROUNDS < 0.5
+
+
+def test_a_way_that_loses_nearly_all_counts_as_cut(cell):
+    cell.patience = 150  # so some answer always comes in time
+    cell.hosts = {index: Host(cell, index, 0) for index in cell.hosts}
+    cell.loss = 0.94
+    cell.run(cell.patience + 4 * ROUNDS)
+    assert cell.has_ended() and not any(map(cell.skipped, cell.hosts))
 
 
 def test_a_frozen_host_skips_the_rounds_that_the_others_ran_and_logs_them(cell):

@@ -20,6 +20,7 @@ from gridsieve.engine.live.processes.clock import CATCH_UP
 from gridsieve.system.rounds import TIMELY_ROUNDS
 
 PATIENCE_S: Final = 3.0  # a hypervisor takes a core for up to about half of that
+_ANSWER_WORTH: Final = 10  # beats of patience, so a way that loses over nine in ten is cut
 # How far a host may be ahead of a mate's last word. With the round that its controllers are then
 # allowed, that is within the skew of clocks that they and the judge put up with.
 WINDOW_ROUNDS: Final = 2.0
@@ -49,7 +50,7 @@ class Mate:
         self.seat = seat
         self.heard = Progress()
         self.is_awaited = True
-        self.unanswered: i64 = 0  # beats of this host
+        self.unanswered: i64 = 0  # beats of this host, less the worth of its answers
         self.left_at = -math.inf  # how far time here has gone without it
 
     def is_shunned(self) -> bool:
@@ -81,8 +82,9 @@ class Mates:
         if frozen > float(self._patience):  # for less, they would have waited
             self._excused = max(self._excused, self.own.position) + CATCH_UP * frozen
         for mate in self._all:
-            mate.unanswered += 1
-            if mate.unanswered > self._patience:
+            if mate.unanswered < self._patience:
+                mate.unanswered += 1
+            else:
                 mate.is_awaited = False
 
     def word(self, host: int, since: i64, until: i64) -> bytes:
@@ -101,7 +103,7 @@ class Mates:
         heard.stepped, heard.answered = max(heard.stepped, stepped), max(heard.answered, answered)
         if answers:
             mate.left_at = mate.left_at if mate.is_awaited else here
-            mate.unanswered, mate.is_awaited = 0, True
+            mate.unanswered, mate.is_awaited = max(0, mate.unanswered - _ANSWER_WORTH), True
         if min(left_at, self._excused) > here + TIMELY_ROUNDS:
             self.floor = min(left_at, self._excused)
             for other in self._all:
