@@ -32,3 +32,10 @@ The gaps that the verdict lists first begin in round 5. No fixed slowdown is saf
 
 - A controller cannot leave a core that the hypervisor has taken, since the guest does not see that it is gone. Each such stall stops its whole host.
 - With `--spread`, the start and the verdict take two to four times their targets.
+
+## The second series
+
+Since then, plant processes may be apart, controllers stay with their plant on one core, and the hosts of a cell wait for each other. One machine cannot show what that gains under a real hypervisor, nor the slowest of twenty. So, again on 20 hosts:
+
+1. Do three runs of ten minutes, each to its end and with a host that loses power at the attack, keep the pace and give their verdict in time? In one, that is host 0.
+2. Is `--spread` conclusive with two cells of ten, and what does `--slowdown 1` miss now?
