@@ -74,6 +74,9 @@ class Agenda:
     def due(self, worker: int, step: Step) -> float:
         return self._clock.due(self._position(worker, step), self._plan.children[worker].hold)
 
+    def next_due_of(self, worker: int) -> float:
+        return next((self.due(worker, step) for step in self._later(worker)), math.inf)
+
     def fork_due(self, worker: int, step: Step) -> float:
         return self.due(worker, step) - SPARE_LEAD_S * (1 + worker / len(self._plan.children))
 
@@ -125,11 +128,13 @@ class Agenda:
 
     def _post_next_stop(self, worker: int) -> None:
         """Where time waits, the controller cannot begin that round before the signal."""
+        stops = (step.round for step in self._later(worker) if step.action in ("kill", "pause"))
+        self._pages.set(worker, NEXT_STOP, float(next(stops, math.inf)))
+
+    def _later(self, worker: int) -> Iterator[Step]:
         steps = self._steps[worker]
         ahead = bisect(steps, self._taken[worker], key=lambda step: step.round)
-        later = (steps[at] for at in range(ahead, len(steps)))
-        stops = (step.round for step in later if step.action in ("kill", "pause"))
-        self._pages.set(worker, NEXT_STOP, float(next(stops, math.inf)))
+        return (steps[at] for at in range(ahead, len(steps)))
 
     def _position(self, worker: int, step: Step) -> float:
         lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0

@@ -43,6 +43,7 @@ from gridsieve.records.observations import (
 
 ACCOUNT_S = 1.0
 LOOK_S = 0.1  # for new orders
+ASIDE_S = 1.0  # a killed process waits so long for idle time, which outlasts a storm
 FORK_S = 0.005  # no spare is forked this close to a step, which it could delay
 _LOOK_ROUNDS = 3  # a controller that lags by more is looked into, at most this often
 _CHANGES = os.WNOHANG | os.WUNTRACED | os.WCONTINUED
@@ -189,7 +190,8 @@ class ForkServer:
             if step.action == "kill":
                 self._spent_s += kernel.cpu_seconds(pid)
                 if stand_aside(pid):
-                    self._aside[worker] = time.monotonic() + LOOK_S
+                    needed = self._agenda.next_due_of(worker) - LOOK_S
+                    self._aside[worker] = min(time.monotonic() + ASIDE_S, needed)
             os.kill(pid, signal.SIGKILL if step.action == "kill" else signal.SIGSTOP)
             first = max(int(self._pages.get(worker, DONE)), self._clock.first)  # it ran until now
             if self._pages.get(worker, SKIPPING) > first:
