@@ -13,7 +13,7 @@ from gridsieve.engine.live.balancing import Balancer
 from gridsieve.engine.live.configs import Config, Configs
 from gridsieve.engine.live.orders import Move, Order
 from gridsieve.engine.live.part import Part
-from gridsieve.engine.live.processes import ancestor, clock, status
+from gridsieve.engine.live.processes import clock, forkserver_root, status
 from gridsieve.engine.live.processes.affinity import FULL_ROUNDS, ROAMING_ROUNDS
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.controller_worker import ControllerConfig
@@ -221,9 +221,9 @@ def _hold(config: Config) -> int:
 def _start_server(plan: Plan, planned: int, forked: bool) -> Fork | subprocess.Popen[bytes]:
     """A small, fresh interpreter, unless a class of the caller's needs all that the caller has."""
     if forked:
-        return Fork(partial(ancestor.main_in_fork, os.getpid(), planned))
+        return Fork(partial(forkserver_root.main_in_fork, os.getpid(), planned))
     return subprocess.Popen(
-        [*python(ancestor.__name__), str(os.getpid()), str(planned)],
+        [*python(forkserver_root.__name__), str(os.getpid()), str(planned)],
         stdin=subprocess.DEVNULL,
         stdout=2,  # what a plug-in prints must not spoil --json
         pass_fds=[planned, *plan.descriptors()],
