@@ -25,6 +25,7 @@ from gridsieve.control.params import (
     clip,
 )
 from gridsieve.control.readings.board import Board
+from gridsieve.control.readings.vouching import HIGH, LOW
 from gridsieve.control.site import Site
 
 _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the voltmeters' errors
@@ -32,9 +33,9 @@ _MEAN_ROOM: Final = 0.8 * MARGIN  # of the mean's tolerance; the rest is for the
 
 def pull(last: float, message: Message, quantity: i64, aim: float) -> float:
     """Of the ``VOLTAGE`` or ``SHARE`` in the message's quotes."""
-    total = 0.0
+    total, low, high = 0.0, min(last, aim), max(last, aim)
     for place in range(message.quote_count):
-        total += between(message.of_quote(place, quantity), last, aim) - last
+        total += min(max(message.of_quote(place, quantity), low), high) - last
     return total
 
 
@@ -50,6 +51,15 @@ def average(
 
 def average_share(message: Message) -> float:
     return average(message.last_share, message.input_share, message, SHARE, message.aim_share)
+
+
+def _room(board: Board, share: float, end: float, reach: float, wanted: float) -> float:
+    """As much of the wanted room toward that end as the board allows, beyond a node's reach."""
+    counted = share - board.low_share if end == LOW else board.high_share - share
+    if reach + max(counted, 0.0) >= wanted:  # as at rest, where asking the links would be dear
+        return wanted
+    # The links vouch for nothing at a hijacked node, whose converter is on the grid too.
+    return min(reach + max(counted, clip(board.vouched_room(share, end), 0.0, REACH_SHARE)), wanted)
 
 
 @final
@@ -110,20 +120,19 @@ class Estimator:
         self._hasten_when_full(message)
 
         message.lift = self._lift
-        low, high = board.vouched_shares(share)
         gains = self._make.gains  # what the damping takes of a move must not slow a creep further
         reach = REACH_SHARE / gains.pace + gains.noise_room(message.sender)
-        message.room_down, message.room_up = -reach, reach
-        if not doubts_itself:  # or a broken sample that passes by chance could kick the island
-            # The links vouch for nothing at a hijacked node, whose converter is on the grid too.
-            message.room_down -= max(share - board.low_share, clip(share - low, 0.0, REACH_SHARE))
-            message.room_up += max(board.high_share - share, clip(high - share, 0.0, REACH_SHARE))
         # The wires show a load step at once and the estimate later, so at first every converter
         # would shed, and the voltage sag. Only a gap that has lasted, or that neighbors pull
         # toward, counts.
         theirs = pull(message.last_share, message, SHARE, message.aim_share)
-        message.room_down = max(message.room_down, min(lasting, -REACH_SHARE) + min(theirs, 0.0))
-        message.room_up = min(message.room_up, max(lasting, REACH_SHARE) + max(theirs, 0.0))
+        down = -(min(lasting, -REACH_SHARE) + min(theirs, 0.0))
+        up = max(lasting, REACH_SHARE) + max(theirs, 0.0)
+        if doubts_itself:  # or a broken sample that passes by chance could kick the island
+            message.room_down, message.room_up = -min(reach, down), min(reach, up)
+        else:
+            message.room_down = -_room(board, share, LOW, reach, down)
+            message.room_up = _room(board, share, HIGH, reach, up)
 
     def _hasten_when_full(self, message: Message) -> None:
         """The filter sheds until the estimate says that all are as loaded, which deepens a sag.

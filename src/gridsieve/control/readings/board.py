@@ -25,7 +25,7 @@ from gridsieve.control.readings.past import Past
 from gridsieve.control.readings.profile import Profile
 from gridsieve.control.readings.ranks import Ranks
 from gridsieve.control.readings.reading import FROZEN
-from gridsieve.control.readings.vouching import HIGH, LOW, Vouching
+from gridsieve.control.readings.vouching import LOW, Vouching
 from gridsieve.control.site import Site
 
 _NOT_YET: Final = 1 << 60
@@ -62,14 +62,15 @@ class Board:
         self._changed = False
         self._regrouped = True
 
-    def vouched_shares(self, share: float) -> tuple[float, float]:
-        """With many nodes missing, counting alone vouches for too little, and the links must."""
-        low, high = self.low_share, self.high_share
-        if self.median_share < min(low, share):
-            low = min(low, self.vouching.share(LOW))
-        elif self.median_share > max(high, share):
-            high = max(high, self.vouching.share(HIGH))
-        return low, high
+    def vouched_room(self, share: float, end: float) -> float:
+        """How far from this share a node may steer toward the ``LOW`` or ``HIGH`` end.
+
+        With many nodes missing, counting alone vouches for too little, and the links must.
+        """
+        counted = end * (self.low_share if end == LOW else self.high_share)
+        if end * self.median_share < min(counted, end * share):
+            counted = min(counted, end * self.vouching.share(end))
+        return end * share - counted
 
     def post(
         self,

@@ -65,29 +65,37 @@ class Profile:
         self.high_inside_offset = max(mean, high_inside)
 
     def find_stand_ins(self) -> None:
-        """A voltage needs none if it is undisputed, or an undisputed one bears it out.
+        any_disputed = False
+        for node in range(self._grid.size):
+            entry = self._entries[node]
+            heard = entry.is_heard()
+            self._lines_away[node] = i64(0) if heard else i64(_UNREACHED)
+            self._blamed[node] = self._astray[node] = False
+            self._doubtful[node] = entry.disputed or not heard
+            any_disputed |= heard and entry.disputed
+        if any_disputed:
+            self._weigh_disputes()
+        self._outward = _search_outward(self._grid, self._lines_away)
+
+    def _weigh_disputes(self) -> None:
+        """A disputed voltage needs no stand-in if an undisputed one bears it out.
 
         Liars side by side bear each other out too, so that counts only in the bulk of the island,
         or where the fewest lies that explain the disputes are all of its opponents'.
         """
         entries, wired, size = self._entries, self._grid.wired, self._grid.size
         disputed = [entry.is_heard() and entry.disputed for entry in entries]
-        tied = _tied_to_most(wired, disputed) if True in disputed else disputed
+        tied = _tied_to_most(wired, disputed)
         sound = [entry.is_heard() and not entry.disputed for entry in entries]
         borne_out = [any(sound[far] for far in row) for row in wired]
-        blamed = _blamed(wired, disputed, borne_out) if True in disputed else disputed
+        blamed = _blamed(wired, disputed, borne_out)
         for node in range(size):
-            entry = entries[node]
-            full = entry.is_heard()
-            self._blamed[node] = blamed[node]
             if disputed[node]:
                 opponents = [blamed[far] for far in wired[node] if disputed[far]]
                 cleared = bool(opponents) and all(opponents) and not blamed[node]
-                full = cleared or (tied[node] and borne_out[node])
-            self._lines_away[node] = 0 if full else _UNREACHED
-            self._astray[node] = disputed[node] and not tied[node]
-            self._doubtful[node] = entry.disputed or not full
-        self._outward = _search_outward(wired, self._lines_away)
+                if not (cleared or (tied[node] and borne_out[node])):
+                    self._lines_away[node] = _UNREACHED
+                self._blamed[node], self._astray[node] = blamed[node], not tied[node]
 
     def _stand_in(self, node: i64, offset: float, typical: float) -> float:
         """An absent voltage is rebuilt from the nearest that count in full, by Ohm's law where
@@ -159,17 +167,20 @@ def _tied_to_most(wired: list[list[int]], disputed: list[bool]) -> list[bool]:
     return [False] * len(wired)
 
 
-def _search_outward(wired: list[list[int]], lines_away: vec[i64]) -> vec[i64]:
+def _search_outward(grid: Grid, lines_away: vec[i64]) -> vec[i64]:
     """Count the lines from the nodes at 0 to all others. Gives those, the nearest first."""
-    outward = vec[i64]()
-    for node in range(i64(len(wired))):
-        if lines_away[node] == _UNREACHED and any(lines_away[far] == 0 for far in wired[node]):
-            lines_away[node] = 1
-            outward = append(outward, node)
+    outward, rows, width = vec[i64](), grid.wired_rows, grid.wired_row_bytes
+    for node in range(grid.size):
+        for end in range(i64(rows[node * width])):
+            far = i64(rows[node * width + 2 * end + 1])
+            if lines_away[node] == _UNREACHED and lines_away[far] == 0:
+                lines_away[node] = 1
+                outward = append(outward, node)
     at: i64 = 0
     while at < len(outward):
         near = outward[at]
-        for far in wired[near]:
+        for end in range(i64(rows[near * width])):
+            far = i64(rows[near * width + 2 * end + 1])
             if lines_away[far] == _UNREACHED:
                 lines_away[far] = lines_away[near] + 1
                 outward = append(outward, far)

@@ -20,7 +20,7 @@ class Supposition:
         self._compromised = vec[bool]([False] * grid.size)
         self._counts = vec[u8]([0] * grid.size)  # of compromised neighbors
         # Those with over f such neighbors, in the order in which they came to have them.
-        self.crowded = vec[u8]([0] * grid.size)
+        self.crowded = vec[u8]([0] * (grid.size + 1))
         self.crowded_count: i64 = 0
 
     def clear(self) -> None:
@@ -32,7 +32,7 @@ class Supposition:
         """It is compromised, and so is anybody who then has over ``f`` such neighbors."""
         compromised, counts, crowded = self._compromised, self._counts, self.crowded
         rows, width, f = self._grid.link_rows, self._grid.link_row_bytes, self._grid.f
-        followed = self.crowded_count
+        followed = found = self.crowded_count
         while True:
             if not compromised[node]:
                 compromised[node] = True
@@ -41,11 +41,11 @@ class Supposition:
                 first = node * width + 1
                 for at in range(first, first + i64(rows[first - 1])):
                     other = i64(rows[at])
-                    if i64(counts[other]) == f:
-                        crowded[self.crowded_count] = u8(other)
-                        self.crowded_count += 1
-                    counts[other] += 1
-            if followed == self.crowded_count:
+                    count = counts[other]
+                    crowded[found], counts[other] = u8(other), count + 1
+                    found += i64(i64(count) == f)  # no processor could guess a branch
+            if followed == found:
+                self.crowded_count = found
                 return
             node = i64(crowded[followed])
             followed += 1

@@ -25,7 +25,8 @@ from gridsieve.control.readings.board import Board
 from gridsieve.control.readings.past import SHARE, VOLTAGE
 from gridsieve.control.readings.ranks import Ranks
 from gridsieve.control.readings.supposition import Supposition
-from gridsieve.control.readings.vouching import HIGH, LOW, place_of_least
+from gridsieve.control.readings.tournament import Tournament
+from gridsieve.control.readings.vouching import HIGH, LOW
 from gridsieve.control.site import Site
 
 _NOT_YET: Final = 1 << 60
@@ -49,8 +50,8 @@ class Survey:
         self._low_share = self._high_share = nan  # until they are asked for
         self._supposed = Supposition(site.grid, site.index)
         self._dates = Ranks(site.grid.size)
-        self._values = vec[float]([inf] * site.grid.size)  # by node, times the sign of an end
-        self._ends = vec[float]([inf] * site.grid.size)  # the same
+        self._order = Tournament(site.grid.size)  # by their values, times the sign of an end
+        self._ends = vec[float]([inf] * site.grid.size)  # by node, times that sign
 
     def take(self, round: i64, board: Board) -> None:
         """The last one stands until the board changes."""
@@ -86,7 +87,7 @@ class Survey:
         return self._low_share if end == LOW else self._high_share
 
     def _end(self, board: Board, sign: float, quantity: i64) -> float:
-        """This node's. Every other node's is then in ``_ends``.
+        """This node's. Every other node's voltage is then in ``_ends``.
 
         Every node has spoken since the oldest reading, but one slow node can keep that old. So the
         date of the median reading serves as a second moment.
@@ -109,7 +110,7 @@ class Survey:
 
     def _sweep(self, board: Board, since: i64, until: i64, sign: float, quantity: i64) -> None:
         """Lower each node's end by what was said in all of this time."""
-        grid, values, ends, supposed = self._grid, self._values, self._ends, self._supposed
+        grid, values, supposed = self._grid, self._order.values, self._supposed
         supposed.clear()
         sheet, past, start = grid.accuracy, board.past, float(since)
         step = 2.0 * (sheet.voltage_rounding if quantity == VOLTAGE else sheet.current_rounding)
@@ -125,14 +126,22 @@ class Survey:
                 values[node] = lasting
             if self._excluded_at[node] <= since:
                 supposed.add(node)
+        self._suppose(for_all=quantity == VOLTAGE)
+
+    def _suppose(self, for_all: bool) -> None:
+        """Take the values for false from the least up, for as long as that can lower an end."""
+        grid, order, ends, supposed = self._grid, self._order, self._ends, self._supposed
         enough = grid.size if grid.robust else (grid.size + 1) // 2
         crowded: i64 = 0
+        widest = -inf
+        for end in ends:
+            widest = max(widest, end)
+        order.play()
         while supposed.count < enough:
-            signer = place_of_least(values)
-            value, values[signer] = values[signer], inf
-            if value == inf:
-                return
-            supposed.add(signer)
+            value = order.least()
+            if value >= (widest if for_all else ends[self._me]):
+                break
+            supposed.add(order.take())
             while crowded < supposed.crowded_count:
                 node = i64(supposed.crowded[crowded])
                 crowded += 1

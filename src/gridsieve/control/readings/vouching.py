@@ -13,6 +13,7 @@ from mypy_extensions import i64
 from gridsieve.control.params import LARGEST
 from gridsieve.control.readings.entry import Entry
 from gridsieve.control.readings.supposition import Supposition
+from gridsieve.control.readings.tournament import Tournament
 from gridsieve.control.site import Grid
 
 LOW: Final = 1.0
@@ -33,7 +34,7 @@ class Vouching:
         self._spare: i64 = 0
         self._answers = vec[float]([nan] * _ANSWERS)
         self._supposed = Supposition(grid, me)
-        self._values = vec[float]([inf] * grid.size)  # the newest, times the sign of an end
+        self._order = Tournament(grid.size)  # by the newest values, times the sign of an end
 
     def reset(self, spare: i64) -> None:
         """The board has changed. It counts so many nodes more than a healthy majority has on it."""
@@ -57,7 +58,8 @@ class Vouching:
 
     def _least_that_is_no_lie(self, question: i64, sign: float) -> float:
         entries, size, of_voltage = self._entries, self._grid.size, question == _VOLTAGE
-        values, supposed, value = self._values, self._supposed, LARGEST
+        order, supposed, value = self._order, self._supposed, LARGEST
+        values = order.values
         for node in range(size):
             entry = entries[node]
             present = entry.counted and not entry.hijacked if of_voltage else entry.live
@@ -65,6 +67,7 @@ class Vouching:
             supposed.in_reach[node], values[node] = present, sign * newest if entry.counted else inf
         most_liars = min(self._minority, self._spare) if of_voltage else self._minority
         values[self._me] = inf  # its own entry is an old sample
+        order.play()
         supposed.clear()
         for node in range(size):
             if entries[node].hijacked:
@@ -73,18 +76,7 @@ class Vouching:
         while supposed.reachable <= most_liars and supposed.count + 1 < size:
             if supposed.takes_in_the_healthy():
                 break
-            node = place_of_least(values)
-            if values[node] == inf:
+            if (value := order.least()) == inf:
                 return LARGEST
-            supposed.add(node)
-            value, values[node] = values[node], inf
+            supposed.add(order.take())
         return value
-
-
-def place_of_least(values: vec[float]) -> i64:
-    place: i64 = 0
-    least = inf
-    for at in range(i64(len(values))):
-        if values[at] < least:
-            place, least = at, values[at]
-    return place

@@ -213,6 +213,9 @@ class Doubts:
         if round <= self._signed_until and isolation.version == self._isolation_version:
             return False
         self._isolation_version = isolation.version
+        if not self._any_signed:
+            self._signed_until = _NOT_YET
+            return False
         oldest = round - READING_LIFE_ROUNDS
         self._signed = {node: each for node, each in self._signed.items() if each[0] >= oldest}
         self._signed_until, self._any_signed = _NOT_YET, len(self._signed) > 0
