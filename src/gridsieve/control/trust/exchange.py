@@ -113,6 +113,7 @@ class Exchange:
         self._offers = Offers(site.index, len(site.neighbors))
         self._version: i64 = -1  # of the isolation, when the digests were last worked out
         self._has_unchecked = False
+        self._out = BytesWriter()
         self._turn: i64 = 0  # the slot whose records were checked last
         self._unsealed_at: i64 = NEVER
         self._woke_at: i64 = 0
@@ -172,7 +173,8 @@ class Exchange:
         due = self._due(round, peer, readings_wait, lean)
         if lean and not due:
             return b""
-        out = BytesWriter()
+        out = self._out
+        out.truncate(0)
         self._offers.write_page(out, peer.pages_sent)
         peer.pages_sent += 1
         self._write_pieces(out, round, peer, due, packet)

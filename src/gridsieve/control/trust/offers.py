@@ -7,7 +7,7 @@ from typing import Final, final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 from librt.vecs import vec
-from mypy_extensions import i64
+from mypy_extensions import i64, u8
 
 from gridsieve.control.trust.records import BARE_BYTES, Record, short_at, write_short
 from gridsieve.control.trust.screen import LONGEST_REASON
@@ -100,7 +100,7 @@ class Offers:
         end = min(start + PAGE_ENTRIES, count)
         write_short(out, offers[start].topic if start else i64(0))
         write_short(out, offers[end].topic - 1 if end < count else i64(_LAST_TOPIC))
-        out.append(end - start)
+        out.append(u8(end - start))
         for at in range(start, end):
             write_short(out, offers[at].topic)
             write_i64_le(out, offers[at].rank)
@@ -145,8 +145,8 @@ def write_piece(out: BytesWriter, data: bytes, number: i64, room: i64) -> bool:
     if len(out) + PIECE_HEAD_BYTES + length > room:
         return False
     write_i64_le(out, read_i64_le(data, 0))
-    out.append(number)
-    out.append(pieces_in(data))
+    out.append(u8(number))
+    out.append(u8(pieces_in(data)))
     write_short(out, length)
     out.write(data if length == len(data) else data[start : start + length])
     return True

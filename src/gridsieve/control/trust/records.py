@@ -7,8 +7,8 @@ docs/run-folder.md gives their layout byte by byte.
 from hashlib import blake2b
 from typing import Final, final
 
-from librt.strings import BytesWriter, read_u16_le, read_u32_le
-from mypy_extensions import i64
+from librt.strings import BytesWriter, read_u16_le, read_u32_le, write_u16_le
+from mypy_extensions import i64, u8, u16
 
 from gridsieve.control.wire.frame import LARGEST_BODY, Malformed
 from gridsieve.control.wire.keys import PUBLIC_KEY_BYTES, Keyring
@@ -26,7 +26,10 @@ _PARTS: Final = _REST + 4
 _LENGTH_BYTES: Final = 2
 _REASON_BYTES: Final = 200
 _DIGEST_BYTES: Final = 16
-_OF_NO_EVIDENCE: Final = blake2b(digest_size=_DIGEST_BYTES).digest()
+_new_hash: Final = blake2b(digest_size=_DIGEST_BYTES).copy  # that parses no arguments
+_OF_NO_EVIDENCE: Final = _new_hash().digest()
+_update: Final = blake2b.update
+_finish: Final = blake2b.digest
 
 ORDER_BYTES: Final = _REST + PUBLIC_KEY_BYTES
 BARE_BYTES: Final = _PARTS + 2 * _LENGTH_BYTES + _DIGEST_BYTES  # without the reason
@@ -51,8 +54,7 @@ def short_at(data: bytes, at: i64) -> i64:
 
 
 def write_short(out: BytesWriter, number: i64) -> None:
-    out.append(number & 255)
-    out.append(number >> 8)
+    write_u16_le(out, u16(number))
 
 
 @final
@@ -133,9 +135,9 @@ def sign_isolation(
 def _head(kind: i64, accuser: i64, subject: i64, accusers: i64, subjects: i64) -> BytesWriter:
     """The last two are their generations."""
     out = BytesWriter()
-    out.append(kind)
-    out.append(accuser)
-    out.append(subject)
+    out.append(u8(kind))
+    out.append(u8(accuser))
+    out.append(u8(subject))
     _write_long(out, accusers)
     _write_long(out, subjects)
     return out
@@ -153,7 +155,9 @@ def _printable(reason: bytes) -> str:
 
 
 def _digest(attached: bytes) -> bytes:
-    return blake2b(attached, digest_size=_DIGEST_BYTES).digest()
+    hashed = _new_hash()
+    _update(hashed, attached)
+    return _finish(hashed)
 
 
 def _with_parts(out: BytesWriter, parts: list[bytes]) -> bytes:

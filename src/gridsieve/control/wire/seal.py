@@ -1,9 +1,10 @@
 """Authentication: a MAC on each datagram, and a signature on whatever is passed on."""
 
 from functools import lru_cache
-from typing import Final
+from typing import Final, cast
 
-from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_PUBLICKEYBYTES
+from nacl._sodium import ffi, lib  # type: ignore[import-not-found]
+from nacl.bindings import crypto_sign_open, crypto_sign_PUBLICKEYBYTES
 from nacl.exceptions import BadSignatureError
 
 from gridsieve._native import curve, siphash
@@ -11,12 +12,19 @@ from gridsieve.control.wire.frame import Frame
 
 TAG_BYTES: Final = 8
 SIGNATURE_BYTES: Final = 64
+_SIGNING_KEY_BYTES: Final = 64
 
 # Bound once, so that compiled callers look nothing up.
 _seal: Final = siphash.seal
 _unseal: Final = siphash.unseal
 _check: Final = curve.check
 _check_frame: Final = curve.check_frame
+# PyNaCl's wrapper of this call needs the interpreter, which is cold in a live controller.
+_sign: Final = lib.crypto_sign
+_NULL: Final = ffi.NULL
+_BYTES: Final = ffi.typeof("unsigned char[]")
+_new: Final = ffi.new
+_buffer: Final = ffi.buffer
 
 # A check needs a table of its key's multiples, which takes as long to make as a hundred checks.
 # A process keeps enough of them for the largest island and its operator.
@@ -36,7 +44,11 @@ def unseal(key: bytes, datagram: bytes) -> bytes | None:
 
 def sign(signing_key: bytes, payload: bytes) -> bytes:
     """An Ed25519 signature followed by its payload."""
-    return crypto_sign(payload, signing_key)
+    if len(signing_key) != _SIGNING_KEY_BYTES:
+        raise ValueError("a signing key has 64 bytes")
+    signed = _new(_BYTES, SIGNATURE_BYTES + len(payload))
+    _sign(signed, _NULL, payload, len(payload), signing_key)
+    return cast(bytes, _buffer(signed)[:])
 
 
 def lend_tables(tables: dict[bytes, memoryview]) -> None:
