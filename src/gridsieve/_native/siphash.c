@@ -95,6 +95,28 @@ static PyObject *tag(PyObject *module, PyObject *const *args, Py_ssize_t count) 
     Py_RETURN_NONE;
 }
 
+/* Tells datagrams apart at a fixed cost: by their values, their length, and their tag if any. */
+static uint32_t fingerprint_of(const char *bytes, size_t size) {
+    enum { HEAD_BYTES = 40 };
+    char key[KEY_BYTES] = {0};
+    uint64_t length = htole64(size);
+    size_t tail = Py_MIN(size, TAG_BYTES);
+    memcpy(key, bytes + size - tail, tail);
+    memcpy(key + TAG_BYTES, &length, sizeof length);
+    return siphash(key, bytes, Py_MIN(size, HEAD_BYTES));
+}
+
+/* Like a tag, that of a frame is left in the place of its length. */
+static PyObject *fingerprint(PyObject *module, PyObject *datagram) {
+    Frame frame;
+    if (PyBytes_Check(datagram))
+        return PyLong_FromUnsignedLong(
+            fingerprint_of(PyBytes_AS_STRING(datagram), PyBytes_GET_SIZE(datagram)));
+    if (!open_frame(datagram, &frame)) return NULL;
+    *frame.length = fingerprint_of(frame.bytes, frame.size);
+    Py_RETURN_NONE;
+}
+
 static PyObject *check(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Frame frame;
     if (!open_keyed(args, count, &frame)) return NULL;
@@ -125,6 +147,7 @@ static PyMethodDef methods[] = {
     {"tag", (PyCFunction)(void (*)(void))tag, METH_FASTCALL, NULL},
     {"check", (PyCFunction)(void (*)(void))check, METH_FASTCALL, NULL},
     {"load", (PyCFunction)(void (*)(void))fill, METH_FASTCALL, NULL},
+    {"fingerprint", fingerprint, METH_O, NULL},
     {"dump", dump, METH_O, NULL},
     {"seal", (PyCFunction)(void (*)(void))seal, METH_FASTCALL, NULL},
     {"unseal", (PyCFunction)(void (*)(void))unseal, METH_FASTCALL, NULL},

@@ -1,3 +1,5 @@
+from typing import overload
+
 def seal(key: bytes, body: bytes, /) -> bytes: ...
 def unseal(key: bytes, datagram: bytes, /) -> bytes | None: ...
 
@@ -8,3 +10,10 @@ def load(frame: memoryview, data: bytes, /) -> None: ...
 def dump(frame: memoryview, /) -> bytes: ...
 def tag(key: bytes, frame: memoryview, /) -> None:
     """Put the tag's low 32 bits in place of the length, so that no object is made for them."""
+
+@overload
+def fingerprint(datagram: bytes, /) -> int:
+    """32 bits that tell a link's datagrams apart, at a cost that does not grow with their size."""
+
+@overload
+def fingerprint(frame: memoryview, /) -> None: ...

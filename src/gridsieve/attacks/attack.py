@@ -12,7 +12,7 @@ from mypy_extensions import mypyc_attr
 from gridsieve import plugins
 from gridsieve.control.policy import Policy
 from gridsieve.control.site import Site
-from gridsieve.control.wire.frame import Malformed
+from gridsieve.control.wire.frame import Frame, Malformed
 from gridsieve.control.wire.packet import Packet, decode_packet, encode_packet, sender_of
 from gridsieve.control.wire.seal import seal, unseal
 from gridsieve.faults.seeds import derive
@@ -59,6 +59,7 @@ class Attack:
         self.accomplices = [index for index, name in enumerate(island.nodes) if name in named]
         self._seed = derive(scenario.seed, island.name, "attack", event.at, *self.accomplices)
         self.random = self.shared("node", self.site.index)
+        self._spare = Frame()
         self.round = -1
         self.sample: Sample | None = None  # this round's
         self.inbox: list[bytes] = []  # this round's datagrams, as they arrived
@@ -106,13 +107,14 @@ class Attack:
             return None
         body = unseal(self.keys.links[self.site.neighbors.index(sender)], datagram)
         try:
-            return decode_packet(body or b"", self.site.grid)
+            return decode_packet(body or b"", self.site.grid, self._spare)
         except Malformed:
             return None
 
     def seal(self, slot: int, body: Packet | bytes) -> bytes:
         """An authentic datagram for this neighbor, whatever the body is."""
-        return seal(self.keys.links[slot], body if isinstance(body, bytes) else encode_packet(body))
+        encoded = body if isinstance(body, bytes) else encode_packet(body, self._spare)
+        return seal(self.keys.links[slot], encoded)
 
     def new_policy(self, node: int | None = None) -> Policy:
         """Another instance of this node's policy, or of that node's, as at its start."""

@@ -45,11 +45,12 @@ class Byzantine(Disguised):
 
     def choose_tactic(self) -> Tactic:
         strategy, rounds = self.strategy, self.round - self.event.at
-        second = {
-            "never": False,
-            "once": rounds >= strategy.period,
-            "clock": rounds % strategy.period >= strategy.duty * strategy.period,
-        }.get(strategy.switch, self.rising)
+        if (switch := strategy.switch) == "clock":
+            second = rounds % strategy.period >= strategy.duty * strategy.period
+        elif switch == "once":
+            second = rounds >= strategy.period
+        else:
+            second = switch != "never" and self.rising
         return strategy.second if second else strategy.first
 
     def plan(self, truth: Message) -> None:

@@ -8,7 +8,7 @@ from typing import Final, TypeVar
 from gridsieve.attacks.attack import Attack, below
 from gridsieve.attacks.disguise import bounded
 from gridsieve.control.message import Message
-from gridsieve.control.wire.frame import LARGEST_BODY, WORD_BYTES, Frame
+from gridsieve.control.wire.frame import LARGEST_BODY, WORD_BYTES
 from gridsieve.control.wire.packet import Packet, decode_packet, encode_packet
 
 _NUMBERS: Final = (nan, inf, -inf, 1e308, -1e308, 1e30)
@@ -17,13 +17,6 @@ _SIZES: Final = (LARGEST_BODY + 1, 2500, 2500, 9000, 9000, 65000)
 _EXTRAS: Final = 4  # datagrams for each neighbor and round, beside the one with the estimates
 
 _T = TypeVar("_T")
-
-
-def _falsified(packet: Packet) -> Packet:
-    message = packet.message
-    message.est_voltage = nextafter(message.est_voltage, inf)
-    message.est_share = nextafter(message.est_share, inf)
-    return packet
 
 
 class Garbage(Attack):
@@ -35,7 +28,6 @@ class Garbage(Attack):
     """
 
     def start(self) -> None:
-        self.spare = Frame()
         self.makers: list[Callable[[bytes], bytes]] = [
             self.wild_round,
             self.cut_short,
@@ -52,7 +44,7 @@ class Garbage(Attack):
         message.est_voltage = bounded(2 * message.est_voltage) / 2
         message.est_share = bounded(2 * message.est_share) / 2
         body = self.body_of(packet)
-        wrong = self.body_of(_falsified(decode_packet(body, self.site.grid, self.spare)))
+        wrong = self.falsified(packet)
         datagrams = [self.seal(slot, make(wrong)) for make in self.some_makers()]
         datagrams.append(self.one_of((b"", body[:1], body, self.noise(body))))  # without a MAC
         worst = Message(message.sender, message.incarnation, message.serial, message.round)
@@ -60,6 +52,14 @@ class Garbage(Attack):
         worst.est_share = _NUMBERS[int(draw.random() * len(_NUMBERS))]
         datagrams.insert(below(draw, _EXTRAS + 1), self.seal(slot, self.body_of(Packet(worst))))
         return datagrams
+
+    def falsified(self, packet: Packet) -> bytes:
+        message = packet.message
+        true = voltage, share = message.est_voltage, message.est_share
+        message.est_voltage, message.est_share = nextafter(voltage, inf), nextafter(share, inf)
+        wrong = self.body_of(packet)
+        message.est_voltage, message.est_share = true
+        return wrong
 
     def some_makers(self) -> list[Callable[[bytes], bytes]]:
         """Different ones, for all extras but one."""
@@ -94,7 +94,7 @@ class Garbage(Attack):
 
     def bad_tail(self, body: bytes) -> bytes:
         """A well-formed message, with records that are noise."""
-        packet = decode_packet(body, self.site.grid, self.spare)
+        packet = decode_packet(body, self.site.grid, self._spare)
         packet.records = self.random_bytes(1 + below(self.random, 299))
         return self.body_of(packet)
 
@@ -102,7 +102,7 @@ class Garbage(Attack):
         return body[:WORD_BYTES] + self.random_bytes(below(self.random, 600))
 
     def body_of(self, packet: Packet) -> bytes:
-        return encode_packet(packet, self.spare)
+        return encode_packet(packet, self._spare)
 
     def one_of(self, choices: Sequence[_T]) -> _T:
         return choices[below(self.random, len(choices))]

@@ -8,7 +8,11 @@ from gridsieve.control.message import JOINING, Message
 from gridsieve.control.wire.packet import Packet
 
 
-class Constant(Attack):
+class FalseEstimates(Attack):
+    """It changes only the estimates and keeps nothing, so it can work in the datagram itself."""
+
+
+class Constant(FalseEstimates):
     def start(self) -> None:
         self.voltage, self.share = self.event.voltage, self.event.share
 
@@ -19,7 +23,7 @@ class Constant(Attack):
             packet.message.est_share = self.share
 
 
-class Offset(Attack):
+class Offset(FalseEstimates):
     def start(self) -> None:
         self.voltage, self.share = self.event.voltage, self.event.share
 
@@ -46,7 +50,7 @@ class TwoFaced(Offset):
         return 1 if slot % 2 == self.first else -1
 
 
-class Plausible(Attack):
+class Plausible(FalseEstimates):
     """Random values that a working grid could have, fresh for each neighbor and round."""
 
     def tamper(self, slot: int, packet: Packet) -> None:

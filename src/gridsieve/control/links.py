@@ -39,7 +39,7 @@ from gridsieve.control.trust.screen import (
     evidence_of,
     evidence_of_malformed,
 )
-from gridsieve.control.wire.frame import Frame
+from gridsieve.control.wire.frame import LARGEST_BODY, TAG_BYTES, Frame
 from gridsieve.control.wire.keys import Keyring
 from gridsieve.control.wire.packet import Packet, read_packet, sender_in, write_packet
 
@@ -90,11 +90,13 @@ class Links:
         neighbor = self._neighbor(sender)
         if neighbor is None:
             return
+        # An isolation that came back without its evidence is no proof, so a new lie needs one.
+        proven = neighbor.accused and self._isolation.has_accused(sender)
+        if proven and frame.size() > LARGEST_BODY + TAG_BYTES:
+            return  # its tag alone could cost as much as a round
         if not frame.unseal(self._keyring.links[neighbor.slot]):
             self.exchange.unsealed(round, frame.dump())  # anybody can send that: it proves nothing
             return
-        # An isolation that came back without its evidence is no proof, so a new lie needs one.
-        proven = neighbor.accused and self._isolation.has_accused(sender)
         packet = self._incoming
         if read_packet(frame, self._site.grid, packet) is not None:
             if self._screens and not proven:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, Final, final
 
 from librt.vecs import extend, vec
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.params import NEVER
 
@@ -31,6 +31,7 @@ _NO_FIELDS: Final[dict[str, int]] = {}
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Message:
     """Filled anew in each round. A plug-in's own fields are ``message["name"]``."""
 

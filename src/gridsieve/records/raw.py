@@ -15,7 +15,6 @@ from typing import TYPE_CHECKING, Any, Final, final
 
 from librt.strings import (
     BytesWriter,
-    read_u32_le,
     write_f64_le,
     write_i32_le,
     write_i64_le,
@@ -47,9 +46,8 @@ CLAIM_START: Final = 8
 CLAIM: Final = Struct("16s16s")
 # Round, liar, to, event, whether it has values, those, and the honest datagram's two estimates.
 CLAIM_ROW: Final = Struct("<qHHi?32s16s")
-# A datagram on its way: round, the event whose lie it carries, its hash, sender and receiver.
+# A datagram on its way: round, the event whose lie it carries, fingerprint, sender and receiver.
 TRACE: Final = Struct("<IiIHH")
-TRACE_KEY: Final = bytes(16)  # that hash is the low half of its tag under this key
 RECEIVED: Final = -1  # in place of an event, in the receiver's trace
 OLDEST_LIE_ROUNDS: Final = 200  # one that takes this long is not recorded as having arrived
 CLOCK_SKEW_ROUNDS: Final = 5  # by which a receiver's round may be behind its sender's
@@ -58,7 +56,7 @@ _CLAIM_END: Final = _ESTIMATES_START + 16
 _UNKNOWN: Final = b"\xff" * _CLAIM_END  # not numbers
 _NO_VALUES: Final = bytes(CLAIM.size)
 _DIGITS: Final = b"0123456789abcdef"
-_seal: Final = siphash.seal
+_fingerprint: Final = siphash.fingerprint
 _pack_mark: Final = Struct("<d").pack
 _append: Final = memory.append
 
@@ -156,7 +154,7 @@ def plant_equipment(row: bytes, island: Island) -> list[float]:
 
 def trace(round: i64, sender: i64, receiver: i64, event: i64, datagram: bytes) -> bytes:
     """A row of ``TRACE``."""
-    row, hashed = BytesWriter(), read_u32_le(_seal(TRACE_KEY, datagram), len(datagram))
+    row, hashed = BytesWriter(), _fingerprint(datagram)
     write_trace(row, round, sender, receiver, event, i64(hashed))
     return row.getvalue()
 

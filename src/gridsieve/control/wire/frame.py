@@ -18,6 +18,7 @@ _load: Final = siphash.load
 _dump: Final = siphash.dump
 _stamp: Final = siphash.stamp
 _tag: Final = siphash.tag
+_fingerprint: Final = siphash.fingerprint
 _check: Final = siphash.check
 
 
@@ -60,6 +61,12 @@ class Frame:
         _tag(key, self.buffer)
         tag, self.words[0] = self.words[0], size
         return i64(tag)
+
+    def fingerprint(self) -> i64:
+        size = self.words[0]
+        _fingerprint(self.buffer)
+        found, self.words[0] = self.words[0], size
+        return i64(found)
 
     def unseal(self, key: bytes) -> bool:
         """If the datagram's tag is right, take it off and leave the body."""

@@ -9,7 +9,7 @@ from typing import Final, final
 
 from librt.strings import read_f64_le
 from librt.vecs import vec
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from gridsieve.control.message import (
     AGE,
@@ -45,6 +45,7 @@ _QUOTE_WORDS: Final = 3
 _UNFRAGMENTED_WORDS: Final = 175  # a frame of 1,400 bytes, without its tag
 _FEWEST_READINGS: Final = 2  # a pair for one turn travels together
 _FEWEST_RECORD_BYTES: Final = 600
+_PADDINGS: Final = [bytes(size) for size in range(WORD_BYTES)]
 
 # The bits of the message's state, after its two flags.
 _AT_FLOOR: Final = 4
@@ -57,6 +58,7 @@ _OUT_OF_BOUNDS: Final = "a value is not a number, or out of all bounds"
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Packet:
     def __init__(self, message: Message) -> None:
         self.message = message
@@ -156,7 +158,7 @@ def write_packet(packet: Packet, frame: Frame) -> None:
             words[at] = word
             at += 1
     if records:
-        padded = bytes(-records % WORD_BYTES) + packet.records
+        padded = _PADDINGS[-records & WORD_BYTES - 1] + packet.records
         for i in range(_in_words(records)):
             words[at] = read_f64_le(padded, WORD_BYTES * i)
             at += 1
@@ -361,7 +363,12 @@ def decode_packet(body: bytes, grid: Grid, spare: Frame | None = None) -> Packet
     frame.load(body)
     if (flaw := read_packet(frame, grid, packet)) is not None:
         raise Malformed(flaw)
+    list_readings(packet, frame, grid)
+    return packet
+
+
+def list_readings(packet: Packet, frame: Frame, grid: Grid) -> None:
+    """Take them out of the frame from which the packet was read."""
     for row in range(packet.rows):
         packet.readings.append(reading_at(frame.words, packet.row_at(row), grid))
     packet.rows = 0
-    return packet

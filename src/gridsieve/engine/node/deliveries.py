@@ -14,7 +14,6 @@ from gridsieve.records.raw import (
     CLOCK_SKEW_ROUNDS,
     OLDEST_LIE_ROUNDS,
     RECEIVED,
-    TRACE_KEY,
     Notes,
     write_trace,
 )
@@ -71,7 +70,7 @@ class Deliveries:
             bit = self._bits[sender]
             self.senders |= bit
             if bit & self._traced:
-                hashed = frame.tag(TRACE_KEY)
+                hashed = frame.fingerprint()
                 write_trace(self._traces, self._round, sender, self._place, RECEIVED, hashed)
 
     def note(self, notes: Notes) -> None:

@@ -38,9 +38,9 @@ class Box(Frame):
         self._add_tag()
         return super().dump()
 
-    def tag(self, key: bytes) -> i64:
+    def fingerprint(self) -> i64:
         self._add_tag()
-        return super().tag(key)
+        return super().fingerprint()
 
     def clear(self) -> None:
         self._owed_key = None
