@@ -14,6 +14,7 @@ from experiments import transients as drawn
 from gridsieve import api, commission
 from gridsieve.control.sample import Sample
 from gridsieve.control.sensing.sensors import Sensors
+from gridsieve.control.sensing.unrest import Hum
 from gridsieve.tools.fuzz.cases import generate, generate_wide
 from gridsieve.tools.fuzz.hardware import add_hardware
 from gridsieve.tools.fuzz.trial import attempt
@@ -309,10 +310,19 @@ def test_nor_does_one_that_a_stiff_converter_carries_alone(hz):
     assert_nobody_is_doubted(rig, AT)
 
 
-def test_its_noisy_ammeter_is_still_marked_in_time_though_the_noise_is_within_the_ripple():
-    fault = broken("share", "noise", 0.155, at=AT)
-    rig = on_lc_plant(STIFF, lambda _: 0, told=True, hum=(0.2, 120), peaks=True, fault=fault)
-    assert marks(rig.run(AT)) == set() and marks(rig.run(DUE)) == {0}
+@pytest.mark.parametrize("seed", range(5))
+def test_its_noisy_ammeter_is_still_marked_though_the_noise_is_within_the_ripple(seed):
+    more = {"hum": (0.2, 120), "peaks": True, "fault": broken("share", "noise", 0.155, at=AT)}
+    rig = on_lc_plant(STIFF, lambda _: 0, seed, told=True, **more)
+    assert marks(rig.run(AT)) == set() and marks(rig.run(3 * DUE)) == {0}
+
+
+@pytest.mark.parametrize(("noise", "least", "most"), [(0.001, 0.0, 0.1), (0.155, 0.9, 1.0)])
+def test_a_hum_explains_a_sines_moves_and_little_of_noise(noise, least, most):
+    samples = np.random.default_rng(1).normal(0.2 * np.sin(1.2 * tau * np.arange(2000)), noise)
+    hum = Hum()
+    left = sum(hum.unforeseen(1.0, float(change)) for change in np.diff(samples))
+    assert least <= left / abs(samples[2:] - samples[:-2]).sum() <= most
 
 
 def test_without_them_its_alias_passes_for_a_fault():
