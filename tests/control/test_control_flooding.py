@@ -1,7 +1,7 @@
 """Connected nodes come to hold the same board, and a liar controls its own entry alone."""
 
 from collections import Counter
-from itertools import count, pairwise, permutations
+from itertools import pairwise, permutations
 from random import Random
 from statistics import median
 
@@ -22,7 +22,7 @@ from gridsieve.control.params import (
     TURNS_AHEAD,
 )
 from gridsieve.control.readings.ranks import Ranks
-from gridsieve.control.readings.reading import is_outdated
+from gridsieve.control.readings.reading import is_news, is_on_beat
 from gridsieve.control.trust.screen import FORGED_READING
 from gridsieve.control.wire import seal
 from gridsieve.control.wire.frame import Frame
@@ -198,7 +198,9 @@ def dates_signed(rig, rounds):
 
 
 def age_at_renewal(last, grid, voltage, share):
-    return next(age for age in count() if is_outdated(last, grid, last.date + age, voltage, share))
+    dates = range(last.date, last.date + HEARTBEAT_ROUNDS)
+    due = (d for d in dates if is_news(last, grid, d, voltage, share) or is_on_beat(last, grid, d))
+    return next(due, dates.stop) - last.date
 
 
 def ring_with_chords(size):
@@ -213,6 +215,23 @@ def test_a_large_island_starts_with_a_few_readings_and_commits_a_round():
     synced = [sum(n.disk.setpoint is not None for n in rig.nodes.values()) for _ in rig.each(20)]
     assert max(later - earlier for earlier, later in pairwise([0, *synced])) <= 4
     assert {node.status for node in rig.nodes.values()} == {"ok"}
+
+
+@pytest.mark.parametrize("stride", [1, 2])
+def test_a_small_island_borrows_turns_at_its_start_only_with_time_to_spare(stride):
+    rig = Rig(16, chain(16))
+    for node in rig.nodes.values():
+        node.controller.stride = stride
+    assert (len(dates_signed(rig, rig.grid.turn_rounds)) > 2 * 16) == (stride == 1)
+
+
+def test_while_news_comes_more_often_than_heartbeats_none_comes_early():
+    swings = [
+        {"at": at, "do": "load", "nodes": NAMES, "scale": 0.8 + at % 120 / 300}
+        for at in range(120, 720, 60)
+    ]
+    rig = Rig(33, ring_with_chords(33), events=swings, lines=ring_with_chords(33)).run(240)
+    assert len(dates_signed(rig, 480)) == 8 * 33
 
 
 def test_a_node_that_restarts_as_its_island_starts_signs_within_a_turn():

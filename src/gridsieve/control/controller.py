@@ -229,13 +229,10 @@ class Controller:
             return
         if self._full_at == round:
             links.flooding.check_some(round)
-        if (
-            self._full_at == round
-            or not self.own.board.entries[turn].live
-            or near_a_limit(self.site.grid, message)
-        ):
+        can_wait = stride > 1 and not near_a_limit(self.site.grid, message)
+        if self._full_at == round or not (can_wait and self.own.board.entries[turn].live):
             links.flooding.frozen = self.mode is FALL_BACK or self.mode is OVERDUE
-            links.flooding.publish(round, message.voltage, self.sensors.steady_share)
+            links.flooding.publish(round, message.voltage, self.sensors.steady_share, can_wait)
         else:
             links.doubts.mine(round)  # these follow every sample
 

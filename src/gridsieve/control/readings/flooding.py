@@ -17,6 +17,7 @@ from mypy_extensions import i64, mypyc_attr
 from gridsieve.control.params import (
     CHECKS_PER_ROUND,
     FLOOD_ROUNDS,
+    HEARTBEAT_ROUNDS,
     NEVER,
     READING_LIFE_ROUNDS,
     RESEND_ROUNDS,
@@ -39,7 +40,8 @@ from gridsieve.control.readings.reading import (
     copy_row,
     doubts_in,
     in_turn,
-    is_outdated,
+    is_news,
+    is_on_beat,
     reading_at,
     say_the_same,
     sign_reading,
@@ -135,6 +137,8 @@ class Flooding:
         self._last_number: i64 = 0
         self._spent_turn: i64 = NEVER
         self._even_at: i64 = 0
+        self._news_at: i64 = NEVER  # the date of the last that it signed
+        self._restless = False  # news comes more often than heartbeats, which then need no beat
         # At the island's start all have news at once, and time to spare. They sign in the order
         # of their turns, and once more when the voltage is restored, before any borrows a turn.
         spread = min(site.grid.patience_rounds, site.grid.turn_rounds)
@@ -206,18 +210,24 @@ class Flooding:
                 self._check(round, origin)
                 checks += 1
 
-    def publish(self, round: i64, voltage: float, share: float) -> None:
+    def publish(self, round: i64, voltage: float, share: float, short_of_time: bool) -> None:
         """Sign this node's newest sample, if it is news or the last is old, and a turn is open.
 
         Beside a converter that does not follow, the others can leave the aim only by what their
         readings move it. So while shares stay uneven, no turn goes unused.
+        All islands start at once, so a node that is then short of time borrows no turn for news.
         """
         grid, me, date = self._site.grid, self._site.index, self._sensors.round
         last, doubts = self.mine, self._doubts.mine(round)
         if not self._board.uneven:
             self._even_at = round
+        news = last is not None and is_news(last, grid, date, voltage, share)
+        if news and short_of_time and date < HEARTBEAT_ROUNDS:
+            news = grid.turn(me, date) > self._spent_turn
         if last is not None and not (
-            is_outdated(last, grid, date, voltage, share)
+            news
+            or date - last.date >= HEARTBEAT_ROUNDS
+            or (not self._restless and is_on_beat(last, grid, date))
             or last.date < self._doubts.summoned_at
             or (round - self._even_at > FLOOD_ROUNDS and grid.turn(me, date) > self._spent_turn)
             or self.frozen != (last.drops & FROZEN != 0)
@@ -229,6 +239,8 @@ class Flooding:
         last_turn = open_turn + TURNS_AHEAD if date >= self._borrows_from else open_turn
         if turn <= last_turn and date >= self._signs_from:
             self._spent_turn = turn
+            self._restless = news and date - self._news_at < HEARTBEAT_ROUNDS
+            self._news_at = date if news else self._news_at
             key, generation = self._keyring.signing, self._keyring.generations[me]
             reading = sign_reading(
                 key, grid, me, generation, turn, date, voltage, share, doubts, self.drops()

@@ -118,7 +118,7 @@ def with_drop(drops: i64, place: i64, drop: float, flows: bool = True) -> i64:
         return drops
     most = float(_MOST_STEPS)
     steps = i64(clip(drop / DROP_STEP_VOLTAGE, -most, most) + 256.5) & 255
-    return drops & ~(255 << 8 * place) | (steps if flows else _IDLE) << 8 * place
+    return drops & ~(255 << 8 * place) | (steps if flows else i64(_IDLE)) << 8 * place
 
 
 def drop_at(drops: i64, place: i64) -> float:
@@ -133,7 +133,7 @@ def is_measured(drops: i64, place: i64) -> bool:
 
 
 def _steps_at(drops: i64, place: i64) -> i64:
-    byte = drops >> 8 * place & 255 if place < _MOST_DROPS else _IDLE
+    byte = drops >> 8 * place & 255 if place < _MOST_DROPS else i64(_IDLE)
     return byte - 256 if byte > _MOST_STEPS else byte
 
 
@@ -142,19 +142,23 @@ def in_turn(grid: Grid, origin: i64, turn: i64, date: i64) -> bool:
     return 0 <= turn - grid.turn(origin, date) <= TURNS_AHEAD
 
 
-def is_outdated(last: Reading, grid: Grid, date: i64, voltage: float, share: float) -> bool:
+def is_news(last: Reading, grid: Grid, date: i64, voltage: float, share: float) -> bool:
     """Whether a sample is worth a new reading, which costs every node of the island a check.
 
     The least news waits until the last reading is as old as the island's patience, and a move ten
-    times as large until it is a tenth as old. A heartbeat comes up to that much early to fall on
-    the node's own beat, or all that have reported one step would go on signing in the same round.
+    times as large until it is a tenth as old.
     """
-    age = date - last.date
-    on_beat = (date + last.origin * HEARTBEAT_ROUNDS // grid.size) % HEARTBEAT_ROUNDS == 0
-    if age >= HEARTBEAT_ROUNDS or (on_beat and age > HEARTBEAT_ROUNDS - grid.patience_rounds):
-        return True
     move = max(abs(voltage - last.voltage) / NEWS_VOLTAGE, abs(share - last.share) / NEWS_SHARE)
-    return move > 1.0 and move * float(age) >= float(grid.patience_rounds)
+    return move > 1.0 and move * float(date - last.date) >= float(grid.patience_rounds)
+
+
+def is_on_beat(last: Reading, grid: Grid, date: i64) -> bool:
+    """A heartbeat comes up to the island's patience early, to fall on the node's own beat.
+
+    Otherwise all that have reported one step would go on signing in the same round.
+    """
+    on_beat = (date + last.origin * HEARTBEAT_ROUNDS // grid.size) % HEARTBEAT_ROUNDS == 0
+    return on_beat and date - last.date > HEARTBEAT_ROUNDS - grid.patience_rounds
 
 
 def sign_reading(
