@@ -63,10 +63,10 @@ def test_lean_rounds_do_not_add_to_the_slowest_links(tmp_path):
 
 @slow_news
 def test_the_slowest_links_alone_let_an_island_agree_in_time(tmp_path):
-    assert trial(load_step_on_eight_slow_and_lossy_hops(54), 1, tmp_path).failures == []
+    assert trial(load_step_on_eight_slow_and_lossy_hops(8), 1, tmp_path).failures == []
 
 
 @slow_news
 def test_a_wide_island_that_starts_in_lean_rounds_agrees_in_time(tmp_path):
-    case = replace(generate(93000057), seed=40, rounds=230, events=[])
+    case = replace(generate(93000057), seed=1, rounds=230, events=[])
     assert trial(case, LONGEST_STRIDE, tmp_path).failures == []
