@@ -56,15 +56,26 @@ def test_events_and_orders_go_by_each_islands_own_round(parted, tmp_path):
     assert run.summary["promises"]["caught"] == "held" and not run.faults("skipped")
 
 
-@pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL])
-def test_a_run_that_ends_meanwhile_is_judged_as_far_as_all_have_got(parted, start, end):
-    run = parted()
+WIPE = {"at": 42, "until": 44, "do": "crash", "disk": "empty", "nodes": ["isle-0/2", "isle-1/2"]}
+
+
+def test_ctrl_c_meanwhile_ends_the_run_in_the_furthest_round(parted):
+    run = parted(WIPE)
+    run.process.send_signal(signal.SIGINT)
+    run.ends(3, 130)
+    assert run.manifest["rounds_run"] == FRONT + 1 and run.isolations()
+    assert "broken" not in run.summary["promises"].values()
+    assert "rows of the plant of isle-0 are missing from round 41" in str(
+        run.summary["inconclusive"]
+    )
+
+
+def test_a_killed_run_is_judged_as_far_as_all_its_islands_have_got(parted, start):
+    run = parted(WIPE)
     logged = len(log.index([run.out]))
     wait_for(lambda: len(log.index([run.out])) > logged + 1)
-    run.process.send_signal(end)
-    run.process.wait()
-    if end == signal.SIGKILL:
-        run = start("gathered", run.out, verb=["gather"])
-    run.ends(3, 130)
-    assert "broken" not in run.summary["promises"].values() and run.manifest["rounds_run"] <= 41
-    assert not run.summary["false_isolations"]
+    run.kill()
+    gathered = start("gathered", run.out, verb=["gather"])
+    gathered.ends(3)
+    assert gathered.manifest["rounds_run"] <= 41 and not gathered.summary["false_isolations"]
+    assert "broken" not in gathered.summary["promises"].values()

@@ -162,6 +162,10 @@ class ProcessGroup:
         """The first round that another host of its cell is not to run; 0 if none has said."""
         return int(self.pages.get(len(self._names) - 1, MATES_END))
 
+    def furthest(self) -> int:
+        """The most rounds that any of those has done. Some stores are as new as that."""
+        return int(max(self.pages.column(DONE)[self._controllers :]))
+
     def failure(self) -> str | None:
         status = self._server.poll()
         return None if status is None else f"the fork server ended early, with status {status}"

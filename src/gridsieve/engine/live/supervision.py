@@ -85,7 +85,7 @@ class Supervision:
         if early:
             self._cut_short(group)
         self._dispatcher.detach()
-        rounds = min(max(group.slowest()[0], group.clock.first), group.clock.end)
+        rounds = min(max(group.furthest(), group.clock.first), group.clock.end)
         self._mark_lag(running)
         group.end()
         try:
