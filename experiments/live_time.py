@@ -37,7 +37,19 @@ from live_crowded import LOOPS, fleet, freeze
 CORES = sorted(os.sched_getaffinity(0))
 STALLS = """
 import os, random, sys, time
-share, parent = float(sys.argv[1]), os.getpid()
+from contextlib import suppress
+import psutil
+share, parent, trial = float(sys.argv[1]), os.getpid(), psutil.Process(os.getppid())
+while len(workers := trial.children(recursive=True)) < int(sys.argv[2]):
+    time.sleep(0.5)
+def trap(core):  # Linux moves tasks away from this loop, as it cannot from a hypervisor
+    held = {}
+    for worker in random.sample(workers, min(60, len(workers))):
+        with suppress(psutil.Error):
+            if len(held) < 3 and worker.cpu_num() == core:
+                held[worker] = worker.cpu_affinity()
+                worker.cpu_affinity([core])
+    return {worker: cores for worker, cores in held.items() if len(cores) > 1}
 for core in os.sched_getaffinity(0):
     if os.fork() == 0:
         os.sched_setaffinity(0, {core})
@@ -45,8 +57,12 @@ for core in os.sched_getaffinity(0):
         while os.getppid() == parent:
             time.sleep(random.expovariate(share / (1 - share) / 0.04))
             until = time.monotonic() + min(random.expovariate(1 / 0.04), 0.23)
+            held = trap(core)
             while time.monotonic() < until:
                 pass
+            for worker, cores in held.items():
+                with suppress(psutil.Error):
+                    worker.cpu_affinity(cores)
         os._exit(0)
 sys.stdin.read()
 """
@@ -159,7 +175,7 @@ def stalled() -> None:
     seeds = range(OPTIONS.runs or 3)
     for seed, per_core, share in product(seeds, OPTIONS.per_core or (30, 60), (0.05, 0.2)):
         for python, text in product(OPTIONS.python, [sized(per_core, seed)]):
-            with beside(STALLS, share):
+            with beside(STALLS, share, per_core * len(CORES)):
                 live = run(python, text)
             tell(f"{per_core} a core, {share:.0%} stolen", python, text, live)
 

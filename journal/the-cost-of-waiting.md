@@ -24,7 +24,7 @@ The rows on four cores are from a shared machine, where the same build varied by
 | One controller in 8 is not pinned, and lateness moves none (16 cores). | 85 to 86% busy | as one in 6 |
 | None is pinned (16 cores). | 79% busy | no |
 | Plants are batch tasks, so that a poll interrupts no controller. | 7% slower, in 12 pairs within one run. I had taken those interruptions for the cause of the stragglers. | no |
-| A plant may get 2 or 8 rounds ahead of the others (`experiments/plants-run-ahead.patch`). | 87 to 88% and 90 to 91% busy, from 84 to 85, for about half as many sleeps again. Crashes, orders and stops are dated by one round for the host, and would each need another rule. | no |
+| A plant may get 2 or 8 rounds ahead of the others. | 87 to 88% and 90 to 91% busy, from 84 to 85, for about half as many sleeps again. Crashes, orders and stops are dated by one round for the host, and would each need another rule. | [later](noisy-hosts.md) |
 
 I did not build a way to move controllers off a core that a hypervisor has taken. The one that is running there cannot move, and on a full host there nearly always is one.
 
