@@ -15,6 +15,8 @@ A stand-in can never know that. Host 0 knows it once half of all hosts have vote
 Counting the hosts that answer was not enough: a host that came back while host 0 made the tables could count the same ones again.
 Host 0 asks for votes only if it lacks an end. So in a run without a lost host, another can still stand in if host 0 dies while it collects.
 
+A host that leaves, and hands its log to host 0, leaves its vote there too. It has that back once it has rejoined and reached host 0 before the end. At first that had to happen while it joined, so some runs had no stand-in.
+
 `run.json` records this as `contested`, so `verify` agrees. The price is that a run whose host 0 died for good is inconclusive until you `gather` it, unless a promise broke.
 
 The tests are in `tests/runfolder/test_one_verdict.py`.

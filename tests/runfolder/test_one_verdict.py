@@ -99,3 +99,24 @@ def test_host_0_and_a_stand_in_never_both_win_the_vote(tmp_path, count, claims):
             with closing(Collector(loop, callers[host], held, lambda: None, True)) as collector:
                 assert collector.await_ends(Interrupts()) == reached
                 assert collector.wins_vote(servers[host]) == wins
+
+
+@pytest.mark.parametrize("position", [5.0, math.inf])
+def test_a_host_that_had_left_gets_its_vote_back_while_host_0_still_runs(tmp_path, position):
+    async def answer(hello, request):
+        return Welcome(position=position)
+
+    names, port = ["127.0.0.1", "127.0.0.2"], free_port()
+    first, second = (
+        Caller(Hosts(names, at, port=port), names, b"secret", "digest", Mark(run="a run"))
+        for at in (0, 1)
+    )
+    with ExitStack() as exits:
+        loop = exits.enter_context(closing(Loop()))
+        held = exits.enter_context(closing(HostLog(tmp_path, 0)))
+        back = exits.enter_context(closing(Server(loop, second, held, answer)))
+        asking = loop.start(back.take_back_vote())
+        assert not loop.run(back.votes_for(1))
+        exits.enter_context(closing(Server(loop, first, held, answer)))
+        asking.result()
+        assert loop.run(back.votes_for(1)) == (position < math.inf)

@@ -131,8 +131,8 @@ class Cluster(Peers):
         turned_away = self._server.turned_away
         self._joining = Joining(self._outset(), roll_call, turned_away, time.monotonic())
         found = asking.find_run(self._loop, self._caller, self._joining, interrupts)
-        if saved is not None and saved.left and 0 not in self._heard_at_joining():
-            self._loop.run(self._server.votes_for(0))  # which may still count on that
+        if saved is not None and saved.left:
+            self._start(self._server.take_back_vote(), self._exits)
         self._caller.mark = part.mark(found.nonce)
         copies.require_own(part.folder, self._caller.mark)
         self._terms, self._origin = found.terms, found.origin

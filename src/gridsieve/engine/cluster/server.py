@@ -1,6 +1,7 @@
 """The answering end: every host serves the segments that it holds, on one TCP port."""
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from gridsieve.engine.cluster.backup import synced
 from gridsieve.engine.cluster.channel import Channel, WrongSecret
-from gridsieve.engine.cluster.client import RETRY_S, Caller
+from gridsieve.engine.cluster.client import RETRY_S, Caller, Client
 from gridsieve.engine.cluster.loop import Loop, Tasks, until
 from gridsieve.engine.cluster.messages import (
     Answer,
@@ -70,6 +71,7 @@ class Server:
         self.judge: Callable[[bytes], bytes] | None = None  # answers ``Judging``, and may block
         self._is_dismissed = False
         self._is_for_host_0: bool | None = None
+        self._has_left_vote = False
         self._collected = 0.0  # when somebody last asked for records, on the monotonic clock
         self._needed = 0.0  # when somebody last showed that it will
         self._looking_up: set[int] = set()
@@ -90,8 +92,16 @@ class Server:
         self._serve_until(lambda: self._is_dismissed, interrupts)
         return self._is_dismissed
 
+    async def take_back_vote(self) -> None:
+        """After a ``Leave``. Once host 0 has ended, it may have counted that vote."""
+        self._has_left_vote, client = True, Client(self._caller, 0)
+        welcome = await client.insist(lambda: client.ask(Status(terms=True), Welcome), lambda: True)
+        self._has_left_vote = welcome is None or welcome.position == math.inf
+
     async def votes_for(self, host: int) -> bool:
         """The answer to a ``Claim``. The first one settles the side."""
+        if self._has_left_vote and host:
+            return False
         if self._is_for_host_0 is None:
             self._is_for_host_0 = host == 0
         return self._is_for_host_0 == (host == 0)
