@@ -8,9 +8,9 @@ from threading import Event, Thread
 import pytest
 
 from gridsieve.engine.live import balancing
-from gridsieve.engine.live.layout import deal_cores
 from gridsieve.engine.live.processes import clock, status
 from gridsieve.engine.live.processes.home import Home
+from gridsieve.engine.live.shifts import deal_cores
 from gridsieve.system.processes import memory_file
 
 CORES = [6, 7, 4, 5]
@@ -29,7 +29,7 @@ def host(pages):
     descriptor = memory_file("clock", clock.SIZE)
     own = clock.SharedClock(descriptor, True)
     os.close(descriptor)
-    balancer = balancing.Balancer(own, pages, deal_cores(256, CORES, waits=True), PLANTS)
+    balancer = balancing.Balancer(own, pages, deal_cores(256, CORES), PLANTS)
     balancer.deal()
     return balancer, own
 

@@ -12,7 +12,6 @@ import sys
 import time
 from collections import Counter
 from contextlib import closing
-from itertools import groupby
 
 import pytest
 from hypothesis import given
@@ -27,7 +26,7 @@ from gridsieve.control.wire.frame import Frame
 from gridsieve.engine.cluster.hosts import Hosts
 from gridsieve.engine.live import limits
 from gridsieve.engine.live.configs import Configs
-from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, SHIFT_SIZE, Layout, deal_cores
+from gridsieve.engine.live.layout import PLANT_PROCESS_SIZE, Layout
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes import drill, spool, wires
 from gridsieve.engine.live.processes.keytables import KeyTables
@@ -77,15 +76,6 @@ def test_an_island_stays_with_its_plant_unless_it_is_spread(sizes, hosts):
         shares = Counter(one.host for one in island)
         assert len(shares) == min(hosts, len(island))
         assert max(shares.values()) - min(shares.values()) <= 1
-
-
-@given(st.integers(0, 2000), st.sets(st.integers(0, 99), min_size=1))
-def test_controllers_are_dealt_evenly_to_the_cores_in_short_shifts(controllers, cores):
-    dealt = deal_cores(controllers, list(cores))
-    loads = [dealt.count(core) for core in cores]
-    assert sum(loads) == controllers
-    assert max(loads) - min(loads) <= math.ceil(controllers / len(cores) / SHIFT_SIZE)
-    assert len(cores) == 1 or all(len(list(shift)) <= SHIFT_SIZE for _, shift in groupby(dealt))
 
 
 @pytest.mark.parametrize("hosts", [8, 27, 100])

@@ -12,10 +12,8 @@ from nacl.secret import SecretBox
 from gridsieve import scenario as scenarios
 from gridsieve.commission import keying
 from gridsieve.engine.live.layout import (
-    SHIFT_SIZE,
     Placement,
     PlantProcess,
-    deal_cores,
     rejoining_delays,
 )
 from gridsieve.engine.live.orders import Amendment, Order
@@ -25,6 +23,7 @@ from gridsieve.engine.live.processes.monitor_worker import LinkEndConfig, Monito
 from gridsieve.engine.live.processes.plant_worker import LeftOff, PlantConfig
 from gridsieve.engine.live.processes.spool import Spool
 from gridsieve.engine.live.processes.worker import Address, Hold, LinkConfig
+from gridsieve.engine.live.shifts import CROWD, deal_cores, deal_shifts
 from gridsieve.engine.node import outfit
 from gridsieve.firmware.program import of_node
 from gridsieve.records import log, raw
@@ -50,7 +49,6 @@ class Configs:
         self._numbers = {island.name: at for at, island in enumerate(part.scenario.islands)}
         self._controllers = part.layout.controllers_on(part.host)
         count = len(self._controllers)
-        self.cores = self._deal()
         self._holds = self._make_holds() if part.waits else {}
         in_turns = left_off is not None and not part.waits
         self.delays = rejoining_delays(count, cgroups.cores()) if in_turns else [0] * count
@@ -61,6 +59,7 @@ class Configs:
             number: outfit.kits(self._islands[number], self._secret, events[number])
             for number in sorted(here)
         }
+        self.cores = self._deal()
         self._warm_up_keys = {  # the same in every island, so that they need few tables
             number: keying.keys(warm_up, replace(part.scenario.islands[number], name=""))
             for number in here
@@ -128,10 +127,14 @@ class Configs:
         Traffic between hosts takes cores in bursts, which the pinned would have to wait out.
         """
         count, cores = len(self._controllers), sorted(os.sched_getaffinity(0))
-        if self._layout.routes or count < SHIFT_SIZE * len(cores):
+        if self._layout.routes or count < CROWD * len(cores):
             return []
         first = random.randrange(len(cores))  # so that runs side by side differ
-        return deal_cores(count, cores[first:] + cores[:first], self._part.waits)
+        cores = cores[first:] + cores[:first]
+        if self._part.waits:
+            return deal_cores(count, cores)
+        islands = dict.fromkeys(one.island for one in self._controllers)
+        return deal_shifts([[kit.neighbors for kit in self._kits[at]] for at in islands], cores)
 
     def _controller(self, one: Placement, spool: Spool) -> ControllerConfig:
         kit = self._kits[one.island][one.place]

@@ -15,7 +15,6 @@ from typing import NamedTuple
 from gridsieve.records.segment import backups_of, cells_of, peers_of
 
 PLANT_PROCESS_SIZE = 64  # controllers; an island that is larger has a process to itself
-SHIFT_SIZE = 8  # the most controllers that wake together on one core
 LINK_SIZE = 16  # controllers; about so many samples fill a datagram that needs no fragments
 GROUP_SIZE = 8  # hosts over which an island is spread, if the numbers work out
 LARGEST_GROUP = 2 * GROUP_SIZE - 1
@@ -114,20 +113,6 @@ class Layout:
     def cell(self, host: int) -> list[int]:
         """The hosts with which it shares its time, and itself."""
         return self._cells[host]
-
-
-def deal_cores(controllers: int, cores: list[int], waits: bool = False) -> list[int]:
-    """A core for each of a host's controllers, by worker number.
-
-    They are dealt in shifts, equally many to each core. Workers next to each other mostly share
-    an island, and a core's shifts lie evenly over the round and over the sizes of islands.
-
-    Where time ``waits``, a late start within a round costs nothing. So each core has one shift,
-    which keeps most datagrams there, and most islands clear of the other cores' stalls.
-    """
-    each = math.ceil(controllers / (len(cores) * SHIFT_SIZE))
-    shifts = len(cores) * (1 if waits else each)
-    return [cores[worker * shifts // controllers % len(cores)] for worker in range(controllers)]
 
 
 def rejoining_delays(controllers: int, cores: float) -> list[int]:
