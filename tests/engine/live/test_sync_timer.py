@@ -54,6 +54,9 @@ def test_skipped_rounds_neither_hide_a_slow_call_nor_make_one(looks, rounds, fou
     assert recorded(looks, rounds, found_in) == spans
 
 
-@pytest.mark.parametrize(("wall_rounds", "found_in", "spans"), [(50, 12, []), (8, 90, [(10, 21)])])
+@pytest.mark.parametrize(
+    ("wall_rounds", "found_in", "spans"),
+    [(50, 12, []), (8, 90, [(10, int(START + 8 * clock.CATCH_UP) + 1)])],
+)
 def test_time_that_waits_may_have_stood_still_or_caught_up(wall_rounds, found_in, spans):
     assert recorded([10], wall_rounds, found_in, waits=True) == spans
