@@ -81,7 +81,9 @@ A round still has two budgets of six checks, for readings and for records. A nod
 | `no-root`, 250 controllers | 1, 1 (3, 3) | 4.6, 5.4 (4.8, 8) | 0.21, 0.11 (0.68, 0.82) | 2 of 2 (1) |
 | `reinstated`, 331 | 2.5, 2 (3, 4.5) | 12.5, 6.7 (6.7, 10.2) | 2.1, 1.8 (3.7, 5.3) | 1 of 2 (0) |
 
-## What is left
+## What was left
+
+[A later entry](the-peaks.md) takes these up.
 
 - A fleet-wide reinstatement still has rounds of over 1.2 ms, and a controller can then lose over 10 in a row.
 - For 15 rounds a storm takes the median turn from 60 µs to about 110, and a core with 83 controllers is idle for only a sixth of the time at rest. No order of turns mends that, nor the start, where every node signs and commits within 15 rounds.
