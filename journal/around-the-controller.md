@@ -2,6 +2,7 @@
 
 This continues [a cheaper round](calm-round.md). A round at rest cost 2.5 floors, and the target is 1.7.
 These changes leave the controller, the protocol and the commits alone. They take off about an eighth, so **they do not reach the target.**
+[Pages, not lines](pages-not-lines.md) continues this entry.
 
 ## Together
 
@@ -65,7 +66,7 @@ A function that calls a cold one on every path is itself compiled for size. That
 | Clearing the AVX-512 registers before the sleep | nothing |
 | The traced functions marked hot; x86-64-v3 | nothing |
 | Profile-guided compilation | 2 to 7% of a controller, and 10% of a virtual round beyond the new flags. Not kept: it needs the runtime libraries and a second compilation at each install. |
-| Each island on one core, not on three | 0.5 to 4%, and its last node starts later. Not kept for strict time. |
+| Each island on one core, not on three | 0.5 to 4%, and its last node starts later. Not kept then, but [on more cores it gains far more](shifts.md). |
 | In the C floor: connected sockets, `sendto`, one `iovec`, no thread, no checksum, a bound device, 120 bytes | each under 2 µs and near the noise; the best of them together 2 to 3 |
 
 ## What is left
