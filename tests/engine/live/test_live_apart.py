@@ -65,9 +65,9 @@ def test_ctrl_c_meanwhile_ends_the_run_in_the_furthest_round(parted):
     run.ends(3, 130)
     assert run.manifest["rounds_run"] == FRONT + 1 and run.isolations()
     assert "broken" not in run.summary["promises"].values()
-    assert "rows of the plant of isle-0 are missing from round 41" in str(
-        run.summary["inconclusive"]
-    )
+    reasons = str(run.summary["inconclusive"])
+    assert "rows of the controller isle-0/1 are missing from round 40" in reasons
+    assert "rows of the plant of isle-0 are missing" in reasons  # it may step once that is killed
 
 
 def test_a_killed_run_is_judged_as_far_as_all_its_islands_have_got(parted, start):
