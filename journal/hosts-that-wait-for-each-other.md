@@ -44,6 +44,7 @@ No run has a slowdown for each cell any more, so that went from the terms, the t
 | Hosts are frozen, cut off, lossy, killed and wiped, for up to 7 s. | 40 | All held. |
 
 In all 50, `verify` gave the same verdict, and the hosts stopped in one round.
+With today's rule for echoes, 8 and 32 more such runs all held. In one, the hosts obeyed the `stop` in different rounds, so the tables ended at the first. I did not trace that; a launcher that hears of a stop late can cause it.
 The seeded simulation fails in 21 of its 51 cases if nothing is shunned, in 6 without the limit of 2 rounds, and in 13 if any host that is behind may skip.
 
 ## On real machines

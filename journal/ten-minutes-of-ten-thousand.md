@@ -39,3 +39,11 @@ Since then, plant processes may be apart, controllers stay with their plant on o
 
 1. Do three runs of ten minutes, each to its end and with a host that loses power at the attack, keep the pace and give their verdict in time? In one, that is host 0.
 2. Is `--spread` conclusive with two cells of ten, and what does `--slowdown 1` miss now?
+
+The machines were of the same kind, and one set of them served for all runs. None was replaced. *Steal* is the share of a host's CPU time that the hypervisor took during the command.
+
+| seed, commit | rounds | what happened | verdict | rounds to isolation: median, p99, most | wall ms: median, p99, most | slowdown: median, worst | µs a round | start, s | s to the verdict, and from that to the exit | steal, %: least, median, most |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 4101, 9f66051d | 1,500 | `--spread` | held | 1, 5, 6 | 106, 696, 787 | two cells, at 5.1 and 5.6 | 246 | 17 | 11.5, 8.9 | 0.5, 9.1, 20 |
+| 4102, 9f66051d | 2,000 | `--slowdown 1` | inconclusive, 5.3% of rounds missed | 2, 15, 24 | 28, 160, 241 | 1 | 118 | 10 | 3.2, 7.5 | 0.1, 3.3, 13 |
+| 4103, 9f66051d | 60,000 | host 0 lost power 107 rounds into the attack, and was back 920 later | held | 1, 5, 5 | 25, 113, 131 | 1.00, 1.06 | 112 | 8.3 | 3.9, 9.7 | 1.0, 3.4, 18 |
