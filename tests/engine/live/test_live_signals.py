@@ -278,14 +278,17 @@ def test_a_node_that_is_late_for_round_0_reads_what_was_sent_since(start, write,
     assert min(run.rounds_of(A)) >= 4 and (A, "isle-0/0") in run.isolations()
 
 
-def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write):
+LATE_SERVER = """
+from gridsieve.engine.live.processes.forkserver import ForkServer
+apply = ForkServer._apply
+ForkServer._apply = lambda self, *step: (self._clock.wait(66.0), apply(self, *step))
+"""
+
+
+def test_a_node_is_down_for_a_round_however_late_its_kill_came(start, write, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(LATE_SERVER)
     write(scenario(120, CRASH | {"at": 60, "until": 61, "disk": "old"}))
-    run = start("out", *FIXED)
-    run.reach(20)
-    server = run.controllers()[A].parent()
-    server.suspend()
-    run.reach(66)
-    server.resume()
+    run = start("out", *FIXED, env={"PYTHONPATH": str(tmp_path)})
     run.ends(0)
     (crash,) = run.rows("events")
     assert 61 < crash["round"] < crash["until"] and crash["round"] not in run.rounds_of(A)
