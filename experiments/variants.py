@@ -101,7 +101,7 @@ class NoFarEnds(Screened):
 class Spelled(Screened):
     """The setpoint law written out, so that a subclass can switch a term off."""
 
-    boost, haste = params.BOOST_PER_ROUND, 2.0
+    boost, haste = params.URGE_PER_ROUND, 2.0
     impedance = blocked = collapse = bounds = True
 
     def steer(self, own, m):

@@ -67,7 +67,7 @@ LIFT_PER_ROUND: Final = 0.7
 """Of the voltage's error, times the droop. More parts the shares, as nodes differ on that error."""
 SAG_VOLTAGE: Final = 0.02
 """Beyond this error of the mean, safety matters more than equal shares."""
-BOOST_PER_ROUND: Final = 0.5
+URGE_PER_ROUND: Final = 0.5
 """Of the error beyond that. At 0.3, a sagging bus outstays its 20 rounds."""
 SHED_PER_ROUND: Final = 0.85
 """Of the room to a limit: under 1, so that a droop that is 10% off does not overshoot."""

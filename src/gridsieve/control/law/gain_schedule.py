@@ -12,7 +12,6 @@ from gridsieve.control.law.secondary import is_limited
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.own import Own
 from gridsieve.control.params import (
-    BOOST_PER_ROUND,
     LASTING_PER_ROUND,
     MARGIN,
     NEVER,
@@ -21,6 +20,7 @@ from gridsieve.control.params import (
     STRIDE_SHARE,
     TIMELY_ROUNDS,
     UNSEEN_SHARE,
+    URGE_PER_ROUND,
     clip,
 )
 from gridsieve.control.site import Site
@@ -109,7 +109,7 @@ class GainSchedule:
         part = error / (MARGIN / 2.0)
         pace *= clip(part * part, 1.0 - self._gains.noise_discount(message.sender, 0.0), 1.0)
         # Far from its converter a node steers once in each round trip, and makes up for the rest.
-        message.lift *= min(pace * float(waited), BOOST_PER_ROUND / self._gains.lift)
+        message.lift *= min(pace * float(waited), URGE_PER_ROUND / self._gains.lift)
 
 
 def _narrow(message: Message, down: float, up: float) -> None:

@@ -8,13 +8,13 @@ from typing import Final
 
 from gridsieve.control.message import SENSOR_FAULT, Message
 from gridsieve.control.params import (
-    BOOST_PER_ROUND,
     MARGIN,
     OVERDRAW_SHARE,
     PULL_PER_ROUND,
     REACH_SHARE,
     SAG_VOLTAGE,
     SHED_PER_ROUND,
+    URGE_PER_ROUND,
     between,
     clip,
 )
@@ -40,11 +40,11 @@ def wanted_move(grid: Grid, message: Message, error_share: float) -> float:
     # filters. So a sag counts only as far as its own bus shows one, and the share has a stride.
     error = clip(1.0 - message.est_voltage, -SAG_VOLTAGE, SAG_VOLTAGE)
     sag = between(1.0 - message.est_voltage - error, 0.0, 1.0 - message.voltage)
-    lift = message.lift * (gains.lift * (error + sag) + BOOST_PER_ROUND * sag)
+    lift = message.lift * (gains.lift * (error + sag) + URGE_PER_ROUND * sag)
     if sag != 0.0 and not message.flags & SENSOR_FAULT:
         low, high = grid.low_voltage + 2.0 * MARGIN, grid.high_voltage - 2.0 * MARGIN
         beyond = clip(message.est_voltage, low, high) - message.est_voltage
-        lift += (1.0 - message.lift) * BOOST_PER_ROUND * between(beyond, 0.0, sag)
+        lift += (1.0 - message.lift) * URGE_PER_ROUND * between(beyond, 0.0, sag)
     if is_limited(message):
         # Its share answers by the droop alone. Were it not to move as the converters that set the
         # voltage do, it would swing the median that they follow.
