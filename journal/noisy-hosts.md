@@ -64,3 +64,16 @@ Hosts that share islands still keep all their plants together. The lead brought 
 | 100, on 16 cores | nothing | 1.29; 1.18 | 111; 109 | 129; 169 |
 
 All held. In the second and fourth rows, isolation took 33 to 46 rounds at p99 with both designs, in all four runs that shared the disk. Probably the loops starved the kernel's own disk threads; I did not trace it. Elsewhere it took 5 at most.
+
+## The trials again
+
+`experiments/live_time.py` at 823f05f2, on the same kind of machine. No older build took turns.
+
+| trial | result |
+|---|---|
+| `cost`, 1,920 controllers on 16 cores, 500 rounds | 79, 86 and 90% busy, where the target is 85. A round cost 117, 100 and 102 µs, against 102, 89 and 90 at `--slowdown 3`: 1.12 to 1.15 times, where the target is 1.1. |
+| `crowded`, ten at a time on 3 cores each | 60 of 60 right. The median isolation took at most 1 round, and no p99 was over the virtual engine's. |
+| `policies` | None of 16 was real time, and each named a controller. One was inconclusive: a thread that works in every round on every node. |
+| `hosts`, three runs | All held. The slow host took 1.4, and the seven others were real time. |
+| Tarnvale on 16 cores, three runs | Real time in all, at 1.000. Isolation: median 1, p99 4.6 to 4.7. |
+| surge's first 1,100 rounds, 500 controllers on 8 cores | 1.000, 1.000 and 1.008 |
