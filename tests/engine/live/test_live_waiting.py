@@ -299,6 +299,15 @@ def test_a_node_never_begins_the_round_in_which_it_is_to_stop(start, write, do):
 
 
 @pytest.mark.serial
+def test_nor_is_it_stopped_before_it_has_ended_the_round_before(start, write, tmp_path):
+    write(scenario(60, {"at": 40, "until": 50, "do": "crash", "nodes": [A]}))
+    late = f"if (me, round) == ('{A}', 39): time.sleep(0.1), open('ended', 'w').close()"
+    run = start("out", *policy(tmp_path, late))
+    run.ends(0)
+    assert (tmp_path / "ended").exists() and run.rows("events")[0]["round"] == 40
+
+
+@pytest.mark.serial
 @pytest.mark.parametrize("how", ["time.sleep", "burn"])
 def test_code_that_is_slow_once_is_waited_for_and_named(start, write, tmp_path, how):
     """Time is back with the wall clock long before the end."""

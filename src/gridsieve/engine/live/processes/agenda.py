@@ -56,7 +56,7 @@ class Agenda:
 
     def take_due(self) -> Iterator[tuple[int, Step]]:
         for hold, ahead in self._ahead.items():
-            while ahead and self._position(*ahead[0]) <= self._clock.position_of(hold):
+            while ahead and self._moment(*ahead[0]) <= self._clock.position_of(hold):
                 worker, step = ahead.popleft()
                 if step.round < self._clock.end:
                     self._taken[worker] = step.round
@@ -72,7 +72,7 @@ class Agenda:
         return min((self.due(*own[0]) for own in self._ahead.values() if own), default=math.inf)
 
     def due(self, worker: int, step: Step) -> float:
-        return self._clock.due(self._position(worker, step), self._plan.children[worker].hold)
+        return self._clock.due(self._moment(worker, step), self._plan.children[worker].hold)
 
     def next_due_of(self, worker: int) -> float:
         return next((self.due(worker, step) for step in self._later(worker)), math.inf)
@@ -135,6 +135,13 @@ class Agenda:
         steps = self._steps[worker]
         ahead = bisect(steps, self._taken[worker], key=lambda step: step.round)
         return (steps[at] for at in range(ahead, len(steps)))
+
+    def _moment(self, worker: int, step: Step) -> float:
+        """Where time waits for a controller's last round, so does the signal that stops it."""
+        done = max(self._clock.first, *(self._pages.get(worker, at) for at in (DONE, EXPECTED)))
+        if self._clock.waits and done < step.round:
+            return step.round + self._plan.children[worker].phase
+        return self._position(worker, step)
 
     def _position(self, worker: int, step: Step) -> float:
         lead = STOP_LEAD if step.action in ("kill", "pause") else 0.0
