@@ -98,6 +98,43 @@ def test_no_meter_blames_itself_as_its_island_collapses_beside_a_liar():
     assert attempt(case).false_alarms == 0
 
 
+def blames(near, far):
+    """The rounds in which a meter calls itself faulty. Each end moves by {round: step}."""
+    meter, sensors = between_two_far_ends()
+    for round in range(AT + 200):
+        mine, theirs = (
+            1 + round * 1e-7 + sum(step for at, step in steps.items() if at <= round)
+            for steps in (near, far)
+        )
+        sensors.sense(Sample(round, mine, round * 1e-7, 1.0, 1.0, [-0.1, -0.1], True, True))
+        meter.compare(0, round, theirs)
+        if meter.fails(round):
+            yield round
+
+
+@pytest.mark.parametrize("later", [-0.03, 0.03])
+@pytest.mark.parametrize("hidden", [-0.15, 0.15])
+def test_a_passing_move_that_a_liar_hid_does_not_make_a_later_one_the_meters_own(hidden, later):
+    true = {AT: hidden, AT + 3: -hidden, AT + 100: later}
+    assert not list(blames(true, true | {AT: 0.0}))
+
+
+def test_a_bias_that_a_long_sag_has_offset_is_still_marked_when_the_sag_ends():
+    true = {AT + 3: -0.05, AT + 100: 0.05}
+    assert next(blames(true | {AT: 0.05}, true)) == next(blames({AT + 100: 0.05}, {}))
+
+
+def test_a_sag_that_offsets_most_of_a_bias_does_not_delay_its_mark():
+    true = {AT + 3: -0.08}
+    assert list(blames(true | {AT: 0.1}, true)) == list(blames({AT: 0.1}, {})) != []
+
+
+def test_no_meter_blames_itself_long_after_a_lie_began_as_all_loads_fell_away():
+    case = generate_wide(42000757)
+    case.rounds, case.events = 300, fitting(case.events, 300)
+    assert attempt(case).false_alarms == 0
+
+
 def test_no_voltmeter_is_called_dead_while_exact_ammeters_see_a_dark_island_discharge():
     case = add_hardware(generate_wide(99300087))
     case.rounds, case.events = 740, fitting(case.events, 740)

@@ -63,6 +63,7 @@ class End:
         self.disagreed_at: i64 = NEVER
         self.leapt_at: i64 = NEVER
         self._blamed = False  # the meter, which alone had moved when they disagreed
+        self._blamed_at: i64 = NEVER
         self._back_at: i64 = NEVER  # when the meter was last near the anchor
         self._still_at: i64 = NEVER  # or else borne out
         self._lasted = False
@@ -111,6 +112,7 @@ class End:
             self.forget()
         elif not agrees and alone:
             self._blamed = now.far != last.far  # or the far end may be stuck
+            self._blamed_at = now.date
         elif (loaded and not alone) or (agrees and self._miss(now) < self._miss(anchor)):
             self._anchor = now
 
@@ -143,13 +145,19 @@ class End:
         self._near, self._drop = near, drop
         if self._blamed and heard_at < min(self._jumped_at, round - READING_LIFE_ROUNDS):
             self.forget()
-        if self._move_from(self._anchor, near, current) <= _LEAST_MOVE:
+        move = self._move_from(self._anchor, near, current)
+        if move <= _LEAST_MOVE:
             self._back_at = self._still_at = round
-        elif borne_until > self._back_at:
+        elif borne_until > self._back_at or self._has_strayed_further(move):
             self._still_at = round
         lasts = self._blamed and round - self._still_at >= _PASSING_ROUNDS
         self._lasted = lasts or (self._lasted and borne_until < round)
         return self._lasted
+
+    def _has_strayed_further(self, move: float) -> bool:
+        """Once the move that it was blamed for has passed, the meter's next is weighed afresh."""
+        passed = self._blamed and self._back_at - self._blamed_at > _PASSING_ROUNDS
+        return passed and abs(self._newest.far - self._anchor.far) > move + self._blur
 
     def _note(self, word: Pair, bears_out: bool) -> None:
         if word.date >= self._word.date:
