@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gridsieve.engine.live.orders import OrderReader
 from gridsieve.engine.live.processes.clock import SharedClock
 from gridsieve.engine.live.processes.plan import Plan
-from gridsieve.engine.live.processes.status import NEXT_STOP, StatusPages
+from gridsieve.engine.live.processes.status import DONE, EXPECTED, NEXT_STOP, StatusPages
 from gridsieve.faults.timeline import Step, steps_of
 from gridsieve.records.observations import Postponed
 from gridsieve.scenario.model import Event
@@ -138,8 +138,8 @@ class Agenda:
 
     def _moment(self, worker: int, step: Step) -> float:
         """Where time waits for a controller's last round, so does the signal that stops it."""
-        done = max(self._clock.first, *(self._pages.get(worker, at) for at in (DONE, EXPECTED)))
-        if self._clock.waits and done < step.round:
+        done = max(self._pages.get(worker, DONE), self._pages.get(worker, EXPECTED))
+        if self._clock.waits and max(done, float(self._clock.first)) < step.round:
             return step.round + self._plan.children[worker].phase
         return self._position(worker, step)
 
