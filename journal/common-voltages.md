@@ -36,3 +36,9 @@ One survey without own proof also gives the shares' ends. It supposes less, so t
 
 Three of the ten are on robust links. In one, a reading lasts at only some nodes. In another, a lean toward nominal runs out before it is renewed. In two others the sent estimates part.
 The kept cases are `own-proof-widens-the-common-voltages` and `the-common-ends-cross`.
+
+## On fresh seeds
+
+[The manual](../docs/fuzz.md#results) has the table of the seeds 77,000,000 to 77,004,999, which guided no change. At 0d08d7d8, voltage estimates part in 8 of the 10,000 runs, and in 18 with the release.
+In all, 104 runs fail against 133. Of those, 75 fail under both controllers, 58 only under the release's, and 29 only under the new one.
+At 9f66051d, before nodes signed fewer readings under swinging loads, 103 failed.

@@ -113,7 +113,25 @@ The next controller also [eases its reported share](../docs/controller.md#what-a
 The eased one fails 61 of those, 1e1ff3a 81 and 9cd4876 68. The easing was chosen on them, so that is no fresh figure.
 On fresh seeds, it fails 12 of 1,345 usual runs and 29 of 1,200 wide ones, and 9cd4876 fails 13 and 29. Voltage estimates part in 8 of those runs, against 4.
 
-**The second has fewer,** by too little to call it a gain: 109 against 118 of 10,000. [The manual](../docs/fuzz.md#results) has its table. 82 runs fail under both controllers, 36 only under the release's, and 27 only under 204cc685's.
+**The second has fewer,** by too little to call it a gain: 109 against 118 of 10,000. Its table is below, for the seeds 88,000,000 to 88,004,999. 82 runs fail under both controllers, 36 only under the release's, and 27 only under 204cc685's.
 All 27 break `agreement`, most by under 0.001. Voltage estimates part in 26 runs against 11, which is too many for chance, and share estimates in 52 against 71.
 
 The release's runs were judged at 97bd1b81. The judge then allowed more in two places, so its 119 failures were run and judged again at 204cc685, where one passed. The first 403 pairs had been run before, and nothing was tuned to them.
+
+| runs, of 5,000 | usual | 9cd4876 | wide | 9cd4876 |
+|---|---|---|---|---|
+| **failed** | **40** | 43 | **69** | 75 |
+| failed, with no hijack and no `disk` event | 0 | 0 | 8 | 8 |
+| `range`: an estimate | 0 | 1 | 0 | 2 |
+| `range`: an asked share | 0 | 0 | 0 | 1 |
+| `stale` | 0 | 0 | 0 | 1 |
+| `hold` or `durable` | 0 | 0 | 0 | 0 |
+| `caught`: a broken sensor stayed trusted | 2 | 2 | 3 | 3 |
+| `agreement`: share estimates apart | 23 | 30 | 29 | 41 |
+| `agreement`: voltage estimates apart | 11 | 6 | 15 | 5 |
+| `agreement`: true shares apart | 3 | 3 | 17 | 16 |
+| `agreement`: mean voltage off | 0 | 0 | 4 | 4 |
+| `safe`: a bus, with no cause | 4 | 4 | 5 | 5 |
+| `safe`: a converter, with no cause | 1 | 1 | 4 | 4 |
+
+[A later entry](common-voltages.md) mends the voltage estimates, and has the third campaign.
