@@ -42,3 +42,6 @@ The kept cases are `own-proof-widens-the-common-voltages` and `the-common-ends-c
 [The manual](../docs/fuzz.md#results) has the table of the seeds 77,000,000 to 77,004,999, which guided no change. At 0d08d7d8, voltage estimates part in 8 of the 10,000 runs, and in 18 with the release.
 In all, 104 runs fail against 133. Of those, 75 fail under both controllers, 58 only under the release's, and 29 only under the new one.
 At 9f66051d, before nodes signed fewer readings under swinging loads, 103 failed.
+
+The release's runs were first judged by a slightly earlier judge. Its 133 failures were run and judged again at 0d08d7d8, and each failed in the same ways.
+One later change to a meter's check of itself is not in these figures. The failures of the attack search at that commit were not traced.
