@@ -53,3 +53,24 @@ On the 4 busy cores, three or four runs each showed no sure gain from any of the
 - a slice of 3 ms, roaming only from a lateness of 0.7, or roaming even while every core is behind.
 
 The yields stay. With root, one series favored them and one did not. Without root the medians were 4, 2 and 4 without them, and 3, 1 and 2 with them.
+
+## What is left
+
+[The manual](../docs/performance.md) has three runs of each section at `32312b58`. **No section meets all its targets.** 13 of 18 runs were conclusive, and none of `9cd4876`'s.
+`41335778` was measured on another day, so its figures in brackets are no paired comparison.
+
+| | CPU, µs | of which the floor | the target allows | % missed | median | conclusive of 3 |
+|---|---|---|---|---|---|---|
+| `calm` | 81–87 (80–95) | 40–44 | 68–74 | 0.24–0.42 (0.44–1.3) | | 3 (1) |
+| `squall` | 103–105 (103–117) | 39–44 | 82–93 | 1.1–1.6 (1.8–5.2) | 1–2 (2–3) | 3 (2) |
+| `killed` | 106–109 (109–116) | 39–44 | 83–92 | 1.4–3.2 (2.9–4.8) | 2 (3) | 1 (2) |
+| `surge` | 111–118 (119–158) | 43 | 98–100 | 0.098–0.21 (0.32–6.9) | 1 (1–2) | 3 (2) |
+| `no-root` | 115–125 (125–151) | 42–43 | 97–99 | 0.16–0.41 (0.30–3.1) | 1–2 (1–3) | 2 (3) |
+
+- **The start still costs verdicts.** Three runs had their gap from round 4, 29 or 43. One of them missed 46% of a second, which looks like a stall of the machine. Their records were not kept.
+  At rest, nearly all misses lie in one second. On the Zen 5 that is the first, where rounds 0 to 7 fill the cores.
+- **A fleet-wide reinstatement** left two runs of three inconclusive. Every node checks and commits the orders in one round, and the liars' neighbors work out new keys. Before these changes that turn took a median of 460 µs, and nothing spreads it.
+- **A storm asks for more than the cores have for about 12 rounds.** The targets allow one round's worth of misses in any second. No order of turns that I tried gave both that and a median of 1, so the work itself must shrink.
+  The stores' threads take a tenth of the cores then, and the rest of the profile is flat.
+- The squall's p99 of 6.7 to 11 is no better than the 6.3 to 9.0 before.
+- A restart's cost was not timed again. Eight cores have 80 µs for a round, which is less than one costs at rest.
