@@ -28,7 +28,7 @@ So the answer to the first question is no, on these machines. I did not repeat t
 **`--spread` gave no verdict,** where four hosts had. A cell of several hosts keeps strict time, so a controller that loses its core for a second leaves a gap of over 10 rounds even at a slowdown of 10.
 The gaps that the verdict lists first begin in round 5. No fixed slowdown is safe on such hosts: the cell's time would have to wait, as one host's does.
 
-## What is left
+## What was left
 
 - A controller cannot leave a core that the hypervisor has taken, since the guest does not see that it is gone. Each such stall stops its whole host.
 - With `--spread`, the start and the verdict take two to four times their targets.
@@ -47,3 +47,20 @@ The machines were of the same kind, and one set of them served for all runs. Non
 | 4101, 9f66051d | 1,500 | `--spread` | held | 1, 5, 6 | 106, 696, 787 | two cells, at 5.1 and 5.6 | 246 | 17 | 11.5, 8.9 | 0.5, 9.1, 20 |
 | 4102, 9f66051d | 2,000 | `--slowdown 1` | inconclusive, 5.3% of rounds missed | 2, 15, 24 | 28, 160, 241 | 1 | 118 | 10 | 3.2, 7.5 | 0.1, 3.3, 13 |
 | 4103, 9f66051d | 60,000 | host 0 lost power 107 rounds into the attack, and was back 920 later | held | 1, 5, 5 | 25, 113, 131 | 1.00, 1.06 | 112 | 8.3 | 3.9, 9.7 | 1.0, 3.4, 18 |
+| 4104, e116b2b8 | 60,000 | host 7 lost power 11 rounds before the attack, and was back 970 later | held | 1, 5, 5 | 24, 120, 201 | 1.00, 1.19 | 112 | 10 | 5.4, 13 | 1.1, 2.8, 17 |
+| 4105, 32312b58 | 60,000 | host 12 lost power 6 rounds before the attack, and was back 1,080 later | held | 1, 5, 7 | 27, 302, 452 | 1.00, 1.72 | 119 | 11 | 5.9, 14 | 1.2, 2.9, 17 |
+
+These are all the runs of the series. Each ran to its end, and isolated all 730 liars and no honest node. None fetched the long tables, so `verify` has not judged them again.
+
+**Two of the three long runs met every target.** The third missed two: its slowest host took 1.72, and isolation took 302 ms at p99. Rounds to isolation were as usual, so rounds were longer. I did not check on which hosts.
+
+**The two series do not compare cleanly.** The worst host now lost 18% where four had lost a quarter to a half. And the first series' wall ms are too high, as the judge then counted a growing lag twice.
+
+**A mean of 1.00 is not real time.** No cell kept that for ten minutes. The median host was at some time 1.3 to 2.1 s behind, and then caught up.
+
+**Steal does not explain the slowest hosts.** Host 14 lost 18% in 4103, fell 59 s behind and made all of that up. It lost 17% in 4105, and took 1.72. Host 15 lost only 2 to 7%, and took 1.06 to 1.21.
+Midway, host 15 used 85 to 97% of its cores and the median host 70 to 72%, for the same work. So I suspect cores that run slower beside busy neighbors. I did not measure that.
+
+**`--spread` is now conclusive,** in about half the time. Its start and its verdict are each 1.5 s over the targets of the long runs. [Stalls set its pace](hosts-that-wait-for-each-other.md#on-real-machines).
+
+**`--slowdown 1` still gives no verdict here.** Five of the 20 hosts kept real time. In strict time, a core that is gone for over 0.1 s leaves a gap that nothing excuses.
