@@ -52,8 +52,23 @@ After that, 128 controllers for 12 minutes peaked at 23.7 MB of 33.3, and held. 
 
 At full size (f46eca6b), 640 controllers ran for an hour on 8 cores of a busy machine, and held. The folder peaked at 670 MB of 833, and `verify` agreed on the 14% of the rounds that were kept.
 The memory of the launcher and the controllers was flat. The judge's was not, though the script's check passed, since it compares only the second quarter with the last.
-It rose from 300 to 1,030 MB in the ninth minute, after other programs had slowed the disk for 45 s, and ended at about 1,100. [A third of that has since gone](judge-cost.md), by replays; the soak was not repeated.
+It rose from 300 to 1,030 MB in the ninth minute, after other programs had slowed the disk for 45 s, and ended at about 1,100.
 Finishing the folder took about 50 s, in which the resident sizes of the judge and its workers summed to 9.9 GB at most.
+
+The hour was run again at e116b2b8, once the judge [folded its slow syncs](judge-cost.md#folding). To repeat the accident, a preloaded `fdatasync` delayed each sync of a store by 0.3 s, for 45 s of the ninth minute.
+The run had 61,176 slow syncs and 2,437 changes of pace. Other programs shared its cores in the first minutes, and time fell up to 50 s behind before it caught up. It held, and `verify` agreed on the 12% of the rounds that were kept.
+
+| one run each | f46eca6b | e116b2b8 |
+|---|---|---|
+| the folder's peak, MB | 670 | 572 |
+| the judge before the slow disk, after it and at the end, MB | 300, 1,030, 1,100 | 288, 294, 294 |
+| finishing: the resident sizes summed, GB | 9.9 | 3.0 |
+| the same, with shared pages counted once | not measured | 1.4 |
+
+The judge's new figures are medians of four minutes. Its peaks rose from 312 MB to between 386 and 457 from the ninth minute on. Thinning began at about that time too, and I did not find out which is the cause.
+The script now compares the first quarter with the last.
+
+A soak of 96 controllers for three minutes, with the same slow disk, peaked at 9.0 MB for a budget of 6.3. It had passed that before the disk was slow.
 
 ## Events
 
