@@ -84,3 +84,54 @@ Of the 165 scripts that reproduce older bugs, 147 passed as they are at 41335778
 | sweep-with-class-cannot-resume | [Resuming a class's sweep in another process is now refused](a-class-means-a-fork.md). |
 | explain-cries-tampering | It was starved on busy cores, and passes on quiet ones. |
 | storm-on-loopback-hosts | It needs 22 cores, and was not run. |
+
+## The check of 0.4.0
+
+A tester who wrote none of the code listed the promises afresh. The load scripts record each `inject` and `stop` with its answer, the terminals and the exit statuses, and on several hosts every feed.
+Meanwhile controllers are killed, stopped and given slow disks, and two to four loopback hosts are killed, wiped, frozen and cut off. All of that shares three cores.
+
+| promised | checked against the record |
+|---|---|
+| The seven promises | The verdict, and a checker that shares no code with the judge. No honest node is isolated. |
+| A confirmed event outlasts a disk | It is in `scenario.toml`, also a stand-in's, and hit its nodes if they ran. There are no more events than were confirmed or left open. |
+| `stop` ends the run | All hosts exit, and a confirmed event has begun or is named. |
+| A host rejoins on any disk | Its rows go on, none is repeated, and `durable` holds. |
+| Backups | A wiped host's rows are in the tables, or the verdict names them. `gather` gives the same tables from the parts, and on each host. |
+| A stand-in for host 0 | Exactly one gives a verdict if over half of the hosts answer, and else none. |
+| Feeds | Each isolation that was told is in `verdicts`. Host 0 tells of each whose host ran on. The last `verdict` line is the summary's. |
+| Exit statuses | They follow the summary, and no command ends in a traceback. |
+| `verify` gives the live verdict | Every key of the summary, also after `--no-tables`. |
+| A budget of disk | With a tiny one, `verify` gives the same status, promises and liars. These runs are short and eventful, so they do not show that a budget is kept. |
+| Old folders open | Only by the older bugs' scripts and the test suite. |
+
+| commit | runs on one machine | on hosts | of those, `--spread` that waits | confirmed events | wiped disks | inconclusive, on hosts |
+|---|---|---|---|---|---|---|
+| 1d8676b3 | 62 | 56 | 0 | 161 | 60 | 5 |
+| 7fb1a473 | 56 | 38 | 0 | 121 | 52 | 2 |
+| c8601e07 | 37 | 45 | 20 | 147 | 61 | 6 |
+| 72034954 | 17 | 43 | 20 | 161 | 50 | 4 |
+| 9219bc1b | 17 | 16 | 8 | 55 | 16 | 0 |
+| 9f66051d | 27 | 26 | 13 | 69 | 27 | 3 |
+| e116b2b8 | 159 | 84 | 36 | 259 | 83 | 11 |
+| 9ae4b502 | 59 | 36 | 15 | 102 | 40 | 1 |
+
+No run was `broken` or lost a confirmed event, and each verdict equalled `verify`'s. The inconclusive runs on hosts name an outage, rows lost with both copies, or once a rejoin without an event.
+At 9ae4b502, the release's code, live Tarnvale and `gauntlet` held all seven promises on eight shared cores, at slowdowns of 1.6 and 1.9, with no false alarm.
+Six of its strict runs on one machine lacked a core, and were inconclusive. Its parent b2ada155 failed at each live crash or pause, for a missing import; those 70 runs are not in the table.
+
+| found | outcome |
+|---|---|
+| A tap excused a policy that blamed a silent neighbor, which gave a false `held`. | Mended. The rule for tapped links in `agreement` was right: five planted marks beside it stay `broken`. |
+| Ctrl-C while one plant process stalled gave a false `broken` of `durable`. | Mended. |
+| `attack` lost its search if the attack to be kept was a man in the middle. | Mended. |
+| A way that lost 95% of its datagrams held a cell to about two rounds a second. | Mended. |
+| No host stood in for host 0, after one had left and rejoined. | Mended. |
+| `gather --hosts` on host 1 printed its verdict, and then failed with status 3 for a missing draft in `records/`. | Open. It was seen once, and a second `gather` worked. |
+| Just after a partition, `stop` printed round 1,700, but host 0 was behind and the verdict ends at 1,586. | Open. It was seen once. |
+| On starved cores in strict time, with a crash every 20 rounds, `caught` was `broken` seven rounds before that node's rows broke off. | Not traced. It was seen once at 9219bc1b, and not in ten more runs. |
+
+Where time waits, an injected event now begins up to 60 rounds ahead. The older checker allows 52, and so objects to about a fifth of those runs.
+Twice the judge counted a little less of a run as judged for `agreement` than the second checker. Delay between hosts was tried only by one older script, as the kernel had no `netem`.
+
+Of the 165 scripts for older bugs, 142 passed at 9ae4b502 on cores that were shared with the test suite. Six more, all in strict time, were inconclusive there, and passed at a second try.
+Fourteen pass with the changes in the section above, and two do not apply for the reasons given there. The one that needs 22 cores was not run.
