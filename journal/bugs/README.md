@@ -5,7 +5,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 ## Open, wholly or in part
 
 - [A collapse lasts although the converters' limits would just suffice](a-collapse-lasts-at-the-converters-limits.md)
-- [A crash, a pause or the end hid a live policy's hang](a-crash-hides-a-hung-policy.md)
+- [A crash, a pause, a host's failure or the end hid a live policy's hang](a-crash-hides-a-hung-policy.md)
 - [A false majority overloads an honest converter](a-false-majority-overloads-a-converter.md)
 - [A far converter swung an island whose other converters were at a limit](a-far-converter-swings-a-dark-island.md)
 - [A node that cannot move keeps its share estimate apart](a-frozen-node-keeps-its-estimate-apart.md)
@@ -13,6 +13,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [An ammeter that is off from the first round is never named, if the voltmeter's stated error can hide that](a-hidden-fault-from-the-start-is-never-named.md)
 - [A meter's small bias is marked late if a load steps just after it](a-load-step-delays-a-meters-mark.md)
 - [On a rig with inductors and capacitors, a load step marked healthy converters `faulty`](a-load-step-marked-real-converters-faulty.md)
+- [A plant that runs in bursts lets the true shares wander](a-plant-in-bursts-lets-shares-wander.md)
+- [A reinstated meter waited for its far ends' heartbeats](a-reinstated-meter-waited-for-a-heartbeat.md)
 - [A node forgets a well-hidden fault of its own sensor when it restarts](a-restart-forgets-a-hidden-fault.md)
 - [A node that had restarted was slow to isolate a replayer](a-restarted-node-was-slow-to-isolate-a-replayer.md)
 - [A rig that acted 100 to 200 ms late was kept swinging](a-rig-that-acts-late-was-kept-swinging.md)
@@ -36,7 +38,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Safe ends outlast the repair of a broken majority](safe-ends-outlast-a-repair.md)
 - [Share estimates part by a little over 0.005 when the board's median jumps](share-estimates-part-as-the-median-jumps.md)
 - [A one-round lie that meets its observer's reinstatement goes uncaught](short-lies-go-uncaught.md)
+- [The law assumes a converter that is on its droop line within a round](the-law-assumes-a-quick-droop.md)
 - [Two sensor faults that cancel on the droop line went unnoticed](two-sensor-faults-cancel.md)
+- [Two spikes and a loss make a node hold](two-spikes-and-a-loss-make-a-node-hold.md)
 - [With very noisy ammeters, true shares took over 200 rounds to meet](very-noisy-ammeters-share-late.md)
 
 ## Mended
@@ -102,6 +106,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A mended node doubted nobody for 130 rounds](a-mended-node-doubts-nobody.md)
 - [A mended node stayed `suspect` for up to 260 rounds behind a cut](a-mended-node-stays-suspect-behind-a-cut.md)
 - [A healthy meter blamed itself as its island collapsed beside a liar](a-meter-blames-itself-in-a-collapse.md)
+- [A healthy meter called itself `faulty` 230 rounds after a liar hid a passing move](a-meters-blame-outlived-its-move.md)
 - [A node had a row in the middle of a pause](a-node-runs-a-round-inside-a-late-pause.md)
 - [A node that started while its plant was away isolated nobody](a-node-without-a-sample-isolated-nobody.md)
 - [From a notebook, a default of `file=sys.stderr` barred a live run](a-notebooks-stream-bars-a-live-run.md)
@@ -153,6 +158,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [A large island that split had its voltage estimates apart](a-split-island-took-the-missing-for-far.md)
 - [A stop in the round of an injection made other hosts count as lost](a-stop-beside-an-event-made-hosts-lost.md)
 - [A `stop` that most hosts obeyed cut off events that host 0 had confirmed behind a partition](a-stop-of-most-hosts-cuts-off-confirmed-events.md)
+- [A crash or a pause could take the round before it](a-stop-took-the-round-before-it.md)
 - [A plant's process that was stopped kept the rig for a minute after the run](a-stopped-plant-kept-the-rig-for-a-minute.md)
 - [A sealed store that a crash event had emptied was named damaged](a-store-that-an-event-emptied-was-named-damaged.md)
 - [A sweep ends if a plug-in's option names its own log](a-sweep-ends-on-a-plug-ins-log.md)
@@ -172,18 +178,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [`Meter 2 kW (avg)` was read as multiples of the load](a-unit-after-a-meters-number-passed-unseen.md)
 - [`run --hosts` and `gather` took a user's folder for a run's, and deleted or overwrote files](a-users-folder-is-taken-for-a-run.md)
 - [In a live run, a view no longer followed an array that was changed after its import](a-view-is-cut-from-its-changed-array.md)
+- [A wait counted twice in the wall time to an isolation](a-wait-counted-twice-in-the-time-to-isolation.md)
 - [`agreement` was `held`, and passed a gate, although it was judged in no round](agreement-held-though-judged-in-no-round.md)
 - [An isolation was announced, and then lost with its host](an-announced-isolation-was-lost-with-its-host.md)
 - [A routine backup of a destroyed host turned a sound run `broken` for good](an-earlier-copy-of-a-host-makes-the-run-broken.md)
 - [A host from an earlier roll call was counted at a meeting](an-earlier-roll-call-counted-at-a-meeting.md)
+- [An early end left stores that were newer than the run](an-early-end-left-stores-newer-than-the-run.md)
 - [An empty datagram beside an oversized one ended a live run](an-empty-datagram-ended-a-live-run.md)
 - [An injected `load` event switched off a bus's generation profile](an-injected-load-erased-generation.md)
 - [An injected option beyond 64 bits ended the run](an-injected-option-beyond-64-bits-ends-the-run.md)
+- [An inverter's ripple passed for a noisy ammeter](an-inverters-ripple-passed-for-a-noisy-ammeter.md)
 - [An isolation that a neighbor had heard of came back only as `suspect`](an-isolation-was-heard-without-its-evidence.md)
 - [A unit that was not known counted as none](an-unknown-unit-counted-as-none.md)
 - [Another converter's steps biased an asked share, which broke `range`](another-converters-steps-biased-an-asked-share.md)
 - [In an ASCII locale, a name with an accent ended the run in a traceback](ascii-locale-crashes-a-run.md)
 - [`attack` and `study` failed if another island had a program](attack-and-study-fail-with-a-program-on-another-island.md)
+- [`attack` lost its search when it kept a man in the middle](attack-lost-its-search-to-an-intercept.md)
 - [A backup given as a PART did not give a finished run its lost store back](backup-does-not-restore-a-finished-runs-store.md)
 - [A backup that sent heartbeats but did not answer was never passed over](backup-without-tcp-is-never-passed-over.md)
 - [A liar could cost its neighbor six signature checks in every round, for good](bad-signatures-cost-time-for-good.md)
@@ -573,6 +583,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 - [Two liars of one hijack that were reinstated in one round spoiled the run](two-reinstatements-in-one-round.md)
 - [Two `stealth` liars of 16 held the mean voltage at 1.012](two-stealth-liars-hold-the-mean-off.md)
 - [Two stops or freezes in one gap were no measured fault](two-stops-in-one-gap-were-no-fault.md)
+- [One run was both `held` and `broken`](two-verdicts-after-a-partition.md)
 - [Two tables with Unix times were shifted against each other in silence](unix-times-not-lined-up.md)
 - [A built-in policy ignored an option that it did not have](unknown-option-is-ignored.md)
 - [Figures that were never measured read 0](unmeasured-figures-read-zero.md)
