@@ -261,16 +261,27 @@ def _judge(
     shown: "Verdict | None" = None,
 ) -> Answer:
     """A live run has ``given`` its verdict, unless more records came after the one ``shown``."""
+    from gridsieve.judge import judge, saved
+
     try:
         if given is None:
             terminal.note("judging the records" + " again, as other logs have come" * bool(shown))
-        result = api.Run(folder, given) if given else api.open_run(folder, workers=workers)
-        result.save()
-        closing = _absent(folder) or (_report(result, workers) if report else [])
+            given = judge(folder, workers=workers)
+        result = api.Run(folder, saved.fullest(given, folder))
+        closing = _save(result)
+        ending = _absent(folder) or (_report(result, workers) if report else [])
+        closing += [*_correct_report(result, workers), *ending]
         answer = _answer(result, *closing)
         return answer._replace(words="\n".join(closing)) if result.verdict == shown else answer
     except (KeyboardInterrupt, OSError) as error:
         raise _with_advice(error, folder) from None
+
+
+def _save(result: api.Run) -> list[str]:
+    from gridsieve import judge
+
+    kept = judge.save(result.verdict, result.folder)
+    return [f"The earlier verdict is kept as {path}" for path in kept]
 
 
 def _absent(folder: Path) -> list[str]:
@@ -314,7 +325,7 @@ def _report(result: api.Run, workers: int | None) -> list[str]:
     "--outside",
     type=shell.PATH,
     metavar="FILE",
-    help="Faults that hit the run from outside the program. DIR keeps them, and the new verdict.",
+    help="Faults that hit the run from outside the program. DIR adds them to those that it has.",
 )
 @shell.workers_option
 @junit.option
@@ -330,7 +341,7 @@ def verify(folder: Path, outside: Path | None, workers: int | None) -> Answer:
     if outside is not None and not result.verdict.islands:
         closing.append("No island could be judged, so these outside faults were not kept.")
     elif outside is not None:
-        judge.save(result.verdict, folder)
+        closing += _save(result)
         closing.append("The folder now holds these outside faults, and this verdict.")
     return _answer(result, *closing, *_correct_report(result, workers, outside is not None))
 
@@ -370,6 +381,8 @@ def _comparison(result: api.Run) -> str:
     try:
         saved = msgspec.json.decode((result.folder / "summary.json").read_bytes(), type=dict)
     except (OSError, msgspec.DecodeError):
+        saved = {}
+    if "promises" not in saved:
         return "There is no readable summary.json to compare with."
     fresh = msgspec.json.decode(msgspec.json.encode(result.verdict))
     if saved.get("format") != fresh["format"] and saved.get("promises") == fresh["promises"]:

@@ -28,6 +28,10 @@ class Verdicts:
 
     def on(self, folder: Path) -> Verdict | None:
         """The verdict that the hosts gave, if it is the one on the finished folder."""
+        from gridsieve.judge import outside
+
+        if outside.stored(folder):  # no host knew of those
+            return None
         if self.conclusion and self.sealed:
             return self.conclusion.verdict
         if (info := saved_info(folder)) and info.absent and not manifest.problems(folder):

@@ -25,7 +25,6 @@ from gridsieve.gathering.island import IslandRecords, IslandResult, summed_up
 from gridsieve.gathering.judged import fault_spans
 from gridsieve.gathering.outlines import Outlines, lacking
 from gridsieve.gathering.sources import Sources
-from gridsieve.judge import outside
 from gridsieve.judge.fleet import Fleet, merge
 from gridsieve.judge.verdict import Verdict
 from gridsieve.records.info import PublicKeys, RunInfo, saved_info
@@ -68,7 +67,7 @@ class Conclusion:
 
     def stands(self, folder: Path) -> bool:
         """Whether the folder was gathered from the same segments. A late host may have had more."""
-        saved = None if (folder / outside.FILE_NAME).exists() else saved_info(folder)
+        saved = saved_info(folder)
         return saved is not None and saved.encode() == self.info.encode()
 
 

@@ -15,7 +15,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gridsieve.gathering import copies
-from gridsieve.runfolder import manifest, names, series
+from gridsieve.records.info import saved_info
+from gridsieve.runfolder import manifest, names, results, series
 from gridsieve.system import folders
 
 _UNREADABLE = OSError, ValueError, pa.ArrowException
@@ -58,8 +59,11 @@ def move_in(draft: Path, *, sync: bool) -> None:
     folder, listed = draft.parent, manifest.listed(draft)
     if sync:
         folders.sync_path(folder)
-    for name in (*names.VERDICT, names.MANIFEST):
-        (folder / name).unlink(missing_ok=True)
+    before, info = saved_info(folder), saved_info(draft)
+    if not (before and info and info.tells_the_same(before)):
+        for name in names.VERDICT:
+            results.publish(folder / name, None, info=info, sync=sync)
+    (folder / names.MANIFEST).unlink(missing_ok=True)
     if sync:
         folders.sync_path(folder)
     holders = list(_merge(draft, ".", manifest.with_folders(listed)))

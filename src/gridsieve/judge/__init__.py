@@ -4,7 +4,8 @@ Nothing here comes from the controller, the engines or the attacks, so that a mi
 theirs cannot be shared.
 """
 
-from gridsieve.judge.fleet import judge, save
+from gridsieve.judge.fleet import judge
+from gridsieve.judge.saved import save
 from gridsieve.judge.verdict import PROMISES, Verdict
 
 __all__ = ["PROMISES", "Verdict", "judge", "save"]

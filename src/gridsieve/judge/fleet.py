@@ -33,10 +33,9 @@ from gridsieve.judge.verdict import (
 from gridsieve.judge.words import fraction
 from gridsieve.legacy.folders import is_format_1, unrecorded
 from gridsieve.records.faults import THINNED
-from gridsieve.records.info import RunInfo, as_json
+from gridsieve.records.info import RunInfo
 from gridsieve.runfolder import manifest
 from gridsieve.scenario import Scenario, classes, read_resolved
-from gridsieve.system import folders
 from gridsieve.system.workers import cores, each
 
 _ROWS_PER_WORKER = 100_000  # below this, a worker costs more than it saves
@@ -85,7 +84,7 @@ class Fleet(NamedTuple):
 def judge(folder: Path, *, outside: Path | None = None, workers: int | None = None) -> Verdict:
     """Judge a run folder from its files alone. Nothing is written.
 
-    ``outside`` tells of faults from outside the program, in place of what the folder has stored.
+    ``outside`` tells of faults from outside the program, beside those that the folder has stored.
     Missing or damaged records make the verdict inconclusive; only a folder that holds no run
     at all, or a wrong ``outside`` file, is an ``InputError``.
     """
@@ -98,11 +97,14 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     damage = [line for line in altered if line.startswith(("run.json", "scenario.toml"))]
     run = hosts.read(folder, damage)
     scenario = _scenario(folder, damage)
-    told = outside or folder / outside_file.FILE_NAME
-    outside_faults = outside_file.read(told) if outside or told.exists() else []
+    stored = outside_file.stored(folder)
+    told = outside_file.read(outside) if outside else []
     placed, faults, cases = [], [], []
     if not damage and (run.rounds_run or is_format_1(folder)):
-        placed = outside_file.place(outside_faults, told, scenario, run)
+        placed = outside_file.place(stored, folder / outside_file.FILE_NAME, scenario, run)
+        if outside:
+            more = outside_file.place(told, outside, scenario, run)
+            placed += [one for one in more if one not in placed]
         faults = measured.read(folder, scenario, run, damage)
         cases = case.split(folder, scenario, run, outside_file.added(placed, faults), damage)
     rows = sum(one.rounds * one.island.size for one in cases)
@@ -112,6 +114,7 @@ def judge(folder: Path, *, outside: Path | None = None, workers: int | None = No
     # The digests name the file and say what is wrong with it, which no reader can do better.
     damage = altered or [*damage, *(line for o in outcomes for line in o.damage)]
     words, notes = [one.words for one in placed], unrecorded(folder).notes
+    outside_faults = stored + [fault for fault in told if fault not in stored]
     return merge(Fleet(scenario, run, faults, outside_faults, words, damage, notes), outcomes)
 
 
@@ -262,14 +265,6 @@ def merge(fleet: Fleet, given: Iterable[IslandOutcome]) -> Verdict:
             scenario.expect, scenario, verdict, unrun, run.island_rounds, bool(unseen)
         )
     return verdict
-
-
-def save(verdict: Verdict, folder: Path, *, sync: bool = True) -> None:
-    """Write ``summary.json``, and the outside faults so that the next verdict is the same."""
-    stored = folder / outside_file.FILE_NAME
-    if verdict.outside or stored.exists():
-        folders.replace(stored, outside_file.encode(verdict.outside), sync=sync)
-    folders.replace(folder / "summary.json", as_json(verdict), sync=sync)
 
 
 def _scenario(folder: Path, damage: list[str]) -> Scenario:

@@ -39,6 +39,11 @@ def read(path: Path) -> list[OutsideFault]:
     return file.convert(parse_toml(read_text(path), file), _File).fault
 
 
+def stored(folder: Path) -> list[OutsideFault]:
+    path = folder / FILE_NAME
+    return read(path) if path.exists() else []
+
+
 def encode(faults: list[OutsideFault]) -> bytes:
     return msgspec.toml.encode(_File(faults))
 

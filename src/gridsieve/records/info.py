@@ -104,6 +104,11 @@ class RunInfo(msgspec.Struct, kw_only=True):
         self.failures.append(text)
         self.failed_round = round if self.failed_round is None else min(round, self.failed_round)
 
+    def tells_the_same(self, other: RunInfo) -> bool:
+        """Whether two gatherings found the same run, whichever tables each has made."""
+        gathered = {"absent": self.absent, "complete": self.complete, "segments": self.segments}
+        return msgspec.structs.replace(other, **gathered) == self
+
     def encode(self) -> bytes:
         return as_json(self)
 

@@ -29,7 +29,8 @@ _STORE_COPIES = "[0-9]*/[0-9]*.synced", "[0-9]*/[0-9]*.early"
 # What a run keeps in records:
 _KEPT = LOGS, PART, TABLED, GIVEN, orders.FILE_NAME, f"{folders.DRAFT}*", *_STORE_COPIES
 REPORT = "report.html"
-VERDICT = ("summary.json", REPORT)
+SUMMARY = "summary.json"
+VERDICT = (SUMMARY, REPORT)
 _READ = (*RECORDS, MANIFEST, DRAFT, FOLDER, "summary.json", "outside.toml")
 
 

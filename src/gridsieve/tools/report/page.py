@@ -6,19 +6,21 @@ so a larger fleet gets coarser charts, and beyond that only the overview.
 
 import fnmatch
 from collections import defaultdict
+from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from markupsafe import escape
 
 from gridsieve.errors import InputError
-from gridsieve.judge import words
+from gridsieve.judge import saved, words
 from gridsieve.judge.case import Case
 from gridsieve.judge.verdict import IslandVerdict, Liar, Verdict, Violation
+from gridsieve.records.info import as_json
+from gridsieve.runfolder import results
 from gridsieve.runfolder.names import REPORT
 from gridsieve.scenario.model import Island
 from gridsieve.scenario.place import Place
-from gridsieve.system import folders
 from gridsieve.system.workers import cores, each
 from gridsieve.tools import summary
 from gridsieve.tools.archive import MEASURED, Archive, ArchivedHit, IslandArchive
@@ -71,6 +73,19 @@ def write(
 
     ``island`` is a glob. Only the islands that match it get figures, on the page and as files.
     """
+    _publish(folder, saved.fullest(verdict, folder), workers, island, figures, format)
+    return folder / FILE_NAME
+
+
+def _publish(
+    folder: Path,
+    verdict: Verdict,
+    workers: int | None,
+    island: str | None = None,
+    figures: Path | None = None,
+    format: str = "svg",
+) -> list[Path]:
+    """Returns where the old page is, if it cannot be made again."""
     if figures is not None:
         check_format(format)
         _make_folder(figures)
@@ -97,26 +112,25 @@ def write(
                 file = Path(figures or "", f"{entry.verdict.name}-{name}.{format}")
                 drawing.figure(name, UNITS[0]).save(file)
     page = folder / FILE_NAME
-    folders.replace(page, _render(verdict, entries, drawn, damaged))
-    return page
+    stamp = f"<!-- verdict {sha256(as_json(verdict)).hexdigest()} -->\n".encode()
+    return results.publish(
+        page,
+        _render(verdict, entries, drawn, damaged) + stamp,
+        damaged=bool(verdict.damage),
+        covers_old=(results.read(page) or b"").endswith(stamp),
+    )
 
 
 def correct(
     folder: Path, verdict: Verdict, *, anyway: bool = False, workers: int | None = None
 ) -> list[str]:
-    """Replace the folder's report if it gives another verdict, and say what was done.
-
-    A page of records that are now damaged is kept aside, as it cannot be made again.
-    """
-    page = folder / FILE_NAME
+    """Replace the folder's report if it gives another verdict, and say what was done."""
+    page, verdict = folder / FILE_NAME, saved.fullest(verdict, folder)
     heading = f"<h1>{escape(summary.headline(verdict))}</h1>"
     if not anyway and heading.encode() in page.read_bytes():
         return []
-    kept, said = page.with_name("report-before-damage.html"), []
-    if verdict.damage and not kept.exists():
-        page.rename(kept)
-        said = [f"The report from before the damage is now {kept}"]
-    return [*said, f"Report: {write(folder, verdict, workers=workers)}"]
+    kept = _publish(folder, verdict, workers)
+    return [*(f"The earlier report is kept as {path}" for path in kept), f"Report: {page}"]
 
 
 def uncorrected(folder: Path, error: Exception) -> str:
