@@ -51,9 +51,9 @@ def has_foreign_records(folder: Path) -> bool:
     return (folder / FOLDER).is_file() or any(not any(map(one.match, _KEPT)) for one in files)
 
 
-def require_plain(folder: Path) -> None:
+def require_plain(folder: Path, entries: tuple[str, ...] = _READ) -> None:
     """A link may lead to any file of the user's, and a device or a pipe may never end."""
-    for path in _irregular(folder, _READ):
+    for path in _irregular(folder, entries):
         raise not_plain(path)
 
 

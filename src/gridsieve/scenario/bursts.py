@@ -44,7 +44,7 @@ def expand(
     events: list[Event], cycles: Mapping[int, Cycle], rounds: int, place: Place
 ) -> list[Event]:
     """Later bursts go to the end of the list, so that each event keeps its number."""
-    listed = list(events)
+    listed, repeated, count = list(events), {}, len(events)
     for number, cycle in cycles.items():
         event, here = events[number], place / number
         if not event.kind.lasts:
@@ -53,8 +53,10 @@ def expand(
             raise (here / "duty").error(f"this part of {cycle.period} rounds is under one round")
         if cycle.length == cycle.period or event.at >= rounds:
             continue
-        more = len(cycle.starts(event, rounds)) - 1
-        (here / "period").at_most(len(listed) + more, limits.EVENTS, "events and bursts")
-        listed[number], *later = cycle.bursts(event, rounds)
+        count += len(cycle.starts(event, rounds)) - 1
+        (here / "period").at_most(count, limits.EVENTS, "events and bursts")
+        repeated[number] = cycle
+    for number, cycle in repeated.items():
+        listed[number], *later = cycle.bursts(events[number], rounds)
         listed += later
     return listed

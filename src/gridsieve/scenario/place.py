@@ -120,6 +120,13 @@ def absolute(path: Path) -> str:
     return str(Path(os.path.realpath(Path(*parts[: last + 1])), *parts[last + 1 :]))
 
 
+def named_file(base: Path, name: str) -> Path:
+    """A file that a scenario names. Somebody else's may name a pipe or a device that never ends."""
+    if os.path.exists(path := base / name) and not (path.is_file() or path.is_dir()):
+        raise Place(str(path)).error("a pipe or a device, not a file")
+    return path
+
+
 def read_bytes(path: Path) -> bytes:
     place = Place(str(path))
     try:

@@ -7,9 +7,11 @@ of its numbers, so the scenario's text alone tells two scenarios apart, and dama
 from __future__ import annotations
 
 import hashlib
+import os
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
+from fnmatch import fnmatchcase
 from functools import cache
 from pathlib import Path
 from typing import Annotated, Any
@@ -19,7 +21,7 @@ from msgspec import Meta, Struct
 
 from gridsieve.scenario import events, limits
 from gridsieve.scenario.model import Event, Island, Number, Positive, Round, Series
-from gridsieve.scenario.place import Place
+from gridsieve.scenario.place import Place, named_file, read_bytes
 from gridsieve.scenario.schedule import DRIVES
 
 INLINE_VALUES = 10_000  # in all; a scenario with more keeps its series in tables
@@ -95,11 +97,6 @@ def _name(columns: list[bytes]) -> str:
     return TABLES.replace("*", digest.hexdigest()[:16])
 
 
-def is_table(name: object) -> bool:
-    """Whether it names a table beside the scenario, and so no other file of the machine."""
-    return isinstance(name, str) and "/" not in name and Path(name).match(TABLES)
-
-
 def read(
     tables: list[Any], islands: Mapping[str, Island], rounds: int, base: Path, place: Place
 ) -> list[Series]:
@@ -119,7 +116,9 @@ def read(
             written = here.convert(table, _Written)
             at, values = array("i", written.rounds).tobytes(), array("d", written.values).tobytes()
             if written.file is not None:
-                columns = stored(base / written.file)
+                if "/" in written.file or not fnmatchcase(written.file, TABLES):
+                    raise (here / "file").error("names no table of this folder")
+                columns = stored(named_file(base, written.file))
                 at = columns["round"]
                 values = columns[(here / "column").choose("column", written.column, columns)]
             series = Series(
@@ -158,15 +157,15 @@ def _stored(path: Path) -> dict[str, bytes]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
+    from gridsieve.scenario.parquet import unpack
+
     place = Place(str(path))
+    if not os.path.exists(path):
+        raise place.error("missing; it holds the scenario's profiles, so keep it beside it")
+    content = read_bytes(path)
     try:
-        with path.open("rb") as file:
-            table = pq.ParquetFile(pa.BufferReader(file.read())).read()
+        table = unpack(pq.ParquetFile(pa.BufferReader(content)), limits.FILE_BYTES, place)
         columns = {name: table[name].to_numpy().tobytes() for name in table.column_names}
-    except FileNotFoundError:
-        raise place.error(
-            "missing; it holds the scenario's profiles, so keep it beside it"
-        ) from None
     except (OSError, ValueError, KeyError, pa.ArrowException) as error:
         raise place.error(f"damaged: {error}") from None
     if "round" not in columns or _name(list(columns.values())) != path.name:

@@ -157,7 +157,7 @@ class GridFiles:
 
     def links(self, given: object, names: Collection[str]) -> list[tuple[str, str]]:
         if isinstance(given, str) and given.lower().endswith((".graphml", ".xml")):
-            with bounded(self._base / given) as path:
+            with bounded(self._base, given) as path:
                 links = graphml.links(path, {*names, *self.idle}, self._notify)
             self.places["links"] = [Place(str(path), f"edge {shown(link)}") for link in links]
             return links

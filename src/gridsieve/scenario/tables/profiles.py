@@ -14,7 +14,7 @@ from gridsieve.errors import InputError
 from gridsieve.scenario import draw, limits
 from gridsieve.scenario.generate import nominal_kw
 from gridsieve.scenario.model import Island, Profile, Series, Settings
-from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.place import Place, named_file, shown
 from gridsieve.scenario.tables import generation, steps, times
 from gridsieve.scenario.tables.cells import find, listed, plain, speller
 from gridsieve.scenario.tables.quantities import Quantities
@@ -130,7 +130,7 @@ class _Reader:
                 *(n for one in profile.columns.values() for n in _several(one)),
             }
             tables[key] = Table(
-                base / profile.file,
+                named_file(base, profile.file),
                 self._fit,
                 notify,
                 decimal=profile.decimal,

@@ -18,7 +18,7 @@ from msgspec import Struct
 from gridsieve.errors import InputError
 from gridsieve.scenario import limits
 from gridsieve.scenario.model import Positive
-from gridsieve.scenario.place import Place, shown
+from gridsieve.scenario.place import Place, named_file, shown
 from gridsieve.scenario.tables import data_sheets, service, units
 from gridsieve.scenario.tables.cells import find, listed, plain, tidy
 from gridsieve.scenario.tables.table import Table, TooManyRows
@@ -119,7 +119,7 @@ class Sheet:
         named = {key: keys[key] for key in keys if key in _KEYS[kind]}
         self._named = {key: (place / key).convert(named[key], str) for key in named}
         self.source = place.convert({key: keys[key] for key in keys if key not in named}, Source)
-        with bounded(base / self.source.file) as path:
+        with bounded(base, self.source.file) as path:
             self.table = Table(
                 path,
                 self._fit,
@@ -319,8 +319,9 @@ class Sheet:
 
 
 @contextmanager
-def bounded(path: Path) -> Iterator[Path]:
+def bounded(base: Path, name: str) -> Iterator[Path]:
     """Refuse a file that is far too large for one island, before it fills the memory."""
+    path = named_file(base, name)
     limit = f"the limit is {limits.BUSES_PER_ISLAND:,} buses in an island"
     if os.path.isfile(path) and os.path.getsize(path) > limits.GRID_FILE_BYTES:
         raise Place(str(path)).error(f"larger than {limits.GRID_FILE_BYTES >> 20} MiB; {limit}")

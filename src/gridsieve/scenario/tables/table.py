@@ -25,6 +25,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from gridsieve.errors import InputError
+from gridsieve.scenario import limits, parquet
 from gridsieve.scenario.place import Place, decoded, read_bytes, shown
 from gridsieve.scenario.tables import csv_rows, units
 from gridsieve.scenario.tables.cells import (
@@ -331,7 +332,8 @@ class Table:
         try:
             file = pq.ParquetFile(pa.BufferReader(content))
             self._check_length(file.metadata.num_rows)
-            table = file.read()
+            most = limits.FILE_BYTES if self._most_rows is None else limits.UNPACKED_GRID_BYTES
+            table = parquet.unpack(file, most, self.place)
         except (pa.ArrowException, OSError) as error:
             raise self.place.error(f"not a Parquet table: {error}") from None
         match table.schema.pandas_metadata:
@@ -340,7 +342,7 @@ class Table:
                 if len(labels[: table.num_rows + 1]) == table.num_rows:
                     self._range = labels
                     if index.get("name") not in (None, *table.column_names):
-                        table = table.add_column(0, str(index["name"]), [list(labels)])
+                        table = table.add_column(0, str(index["name"]), pa.array(labels))
         headings = without_index_name(table.column_names)
         order = sorted(range(len(headings)), key=lambda at: bool(headings[at]))  # the index first
         self.headings, columns = [headings[at] for at in order], table.select(order).columns

@@ -10,7 +10,9 @@ import pyarrow.parquet as pq
 
 from gridsieve import api, plugins
 from gridsieve.errors import InputError, SimulatorError
-from gridsieve.scenario import Scenario, settings
+from gridsieve.runfolder import names
+from gridsieve.scenario import Scenario, limits, parquet, settings
+from gridsieve.scenario.place import Place, named_file, read_text, shown
 from gridsieve.system import folders, workers
 from gridsieve.tools.archive import Archive
 from gridsieve.tools.export.files import DATA_SET, files_of, write_table
@@ -19,11 +21,15 @@ from gridsieve.tools.scratch import scratch_run
 from gridsieve.tools.sweep import tables
 from gridsieve.tools.sweep.labelling import measure
 from gridsieve.tools.sweep.ledger import IDENTITY
+from gridsieve.tools.sweep.plan import MOST_RUNS
 from gridsieve.tools.sweep.trial import RunFigures
+
+_TABLE = "sweep.parquet"
+_TYPES = pa.int64(), pa.float64(), pa.string()
 
 
 def is_sweep(folder: Path) -> bool:
-    return os.path.isfile(folder / IDENTITY)
+    return os.path.lexists(folder / IDENTITY)
 
 
 def export(
@@ -31,52 +37,77 @@ def export(
 ) -> list[Path]:
     """Write each table of the data set as a folder, with a part for each run that has figures."""
     folder, out = (Path(path).expanduser().absolute() for path in (folder, out))
-    if not (folder / "sweep.parquet").is_file():
-        raise InputError(f"{folder}: this sweep is not finished; repeat its command first")
     try:
-        runs = pq.read_table(folder / "sweep.parquet")
-    except pa.ArrowException as error:
-        raise SimulatorError(f"{folder}: sweep.parquet is damaged: {error}") from None
-    runs = runs.add_column(0, "run", pa.array(range(len(runs))))
-    rows = [row for row in runs.to_pylist() if not row["error"]]
+        names.require_plain(folder, (IDENTITY, _TABLE))
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from None
+    runs = _runs(folder)
+    rows = runs.to_pylist()
     stems = [path for name in DATA_SET for path in files_of(out / name, csv)]
     written = [*stems, *files_of(out / "runs", True)]
 
-    def remake(place: int) -> None:
-        row = rows[place]
+    def remake(number: int) -> None:
+        row = rows[number]
         with tempfile.TemporaryDirectory(dir=out) as scratch:
-            scenario = _scenario(row["replay"], run_code)
+            scenario = _scenario(row.get("replay"), run_code, Place(str(folder / _TABLE), "replay"))
             run = scratch_run(scenario, scratch)
             figures = RunFigures.of(run.verdict, scenario, measure(run))
-            if any(getattr(figures, name) != row[name] for name in tables.MEASURED):
+            (again,) = pa.table(tables.results([figures])).to_pylist()
+            for name in (name for name in again if again[name] != row.get(name, again[name])):
                 raise InputError(
-                    f"{folder}: run {row['run']} now gives other figures, so the scenario, a "
-                    "plug-in or gridsieve has changed since the sweep. Make the sweep again"
+                    f"{folder}: run {number} now gives other figures, such as its {name}, so the "
+                    "scenario, a plug-in or gridsieve has changed since the sweep. "
+                    "Make the sweep again"
                 )
             for name in DATA_SET:
                 stems = files_of(out / name, csv)
-                parts = [stem / f"run={row['run']}" / f"part{stem.suffix}" for stem in stems]
+                parts = [stem / f"run={number}" / f"part{stem.suffix}" for stem in stems]
                 for part in parts:
                     folders.make(part.parent)
                 write_table(Archive(run.folder), name, parts)
 
-    identity = (folder / IDENTITY).read_text(encoding="utf-8")
+    identity = read_text(folder / IDENTITY)
     with whole_or_none(out / "source.json", identity, ["tmp*", *(path.name for path in written)]):
         for stem in stems:
             stem.mkdir()
-        list(workers.each(remake, range(len(rows))))
+        list(workers.each(remake, [at for at, row in enumerate(rows) if not row["error"]]))
         tables.save(runs, out / "runs")
     return written
 
 
-def _scenario(replay: str | None, run_code: bool) -> Scenario:
+def _runs(folder: Path) -> pa.Table:
+    """The sweep's table, with each run's number."""
+    path, place = folder / _TABLE, Place(str(folder / _TABLE))
+    if not path.is_file():
+        raise InputError(f"{folder}: this sweep is not finished; repeat its command first")
+    try:
+        with pq.ParquetFile(path) as file:
+            place.at_most(file.metadata.num_rows, MOST_RUNS, "runs")
+            runs = parquet.unpack(file, limits.FILE_BYTES, place)
+    except pa.ArrowException as error:
+        raise SimulatorError(f"{folder}: {_TABLE} is damaged: {error}") from None
+    runs = runs.add_column(0, "run", pa.array(range(len(runs)), pa.int64()))
+    for field in runs.schema:
+        if field.type not in _TYPES or runs.column_names.count(field.name) > 1:
+            raise place.error(f"no sweep writes a column such as {shown(field.name)}")
+    for name in {"status", "error", "voltage_deviation", "share_max"}.difference(runs.column_names):
+        raise place.error(f"it lacks the column {name!r}, which every sweep has")
+    return runs
+
+
+def _scenario(replay: object, run_code: bool, place: Place) -> Scenario:
     """What a run's `replay` command would run."""
     if replay is None:
         raise InputError("only a sweep of a scenario's file, and of no class, can be exported")
-    source, *words = shlex.split(replay)[2:]
-    options = list(zip(words[::2], words[1::2], strict=False))
+    try:
+        source, *words = shlex.split(str(replay))[2:]
+        options = list(zip(words[::2], words[1::2], strict=True))
+        seed = int(dict(options)["--seed"])
+    except (KeyError, ValueError):
+        raise place.error(f"no sweep writes a command such as {shown(replay)}") from None
+    named_file(Path(), os.path.expanduser(source))
     changes = settings.parse_one("--set", [value for option, value in options if option == "--set"])
-    scenario = api.load(source, overrides=changes | {"seed": int(dict(options)["--seed"])})
+    scenario = api.load(source, overrides=changes | {"seed": seed})
     code = [*plugins.specs(scenario), *(program.command[0] for program in scenario.programs)]
     if code and not run_code:
         raise InputError(

@@ -66,6 +66,7 @@ class Detection(Struct):
     false_positives: int = 0
     delays: list[int | None] = []  # for each attack, until a first healthy neighbor left it out
     scores: dict[str, Score] = {}
+    checksum: str | None = None  # of the grid's values, the marks and who was honest, in each round
 
     def score(self, name: str) -> Score:
         """With every liar of the run. One that was never scored is missed at any threshold."""

@@ -6,6 +6,7 @@ A score is about a message, so it counts as positive only once false data can ha
 A node's score of itself is positive while it is the attack's victim, though it may not be healthy.
 """
 
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -139,8 +140,11 @@ def _add_island(
     graph = setting.graph
     delays: list[int | None] = [None] * len(attacks)
     worst = np.zeros((len(CAUSES), graph.size), np.int8)
+    sums = [0] * 4
     for chunk in chunks.read(setting, []):
         rounds, new = chunk.rounds[chunk.new], chunk.new
+        facts = chunk.bus_voltage, chunk.share, chunk.held, chunk.honest
+        sums = [zlib.crc32(one[new].tobytes(), crc) for one, crc in zip(facts, sums, strict=True)]
         observing = (chunk.healthy & chunk.present)[new]
         counted = observing[:, graph.observer]
         held = chunk.held[new] * counted
@@ -185,6 +189,7 @@ def _add_island(
             own.negative.append(value[valid & clean & ~attacked])
             own.positive.append(value[attacked])
     found.delays += delays
+    found.checksum = hex(zlib.crc32(f"{found.checksum}{sums}".encode()))
     for word, verdicts in zip(CAUSES, worst, strict=True):
         if counts := Counter(VERDICT_NAMES[bit] for bit in verdicts.tolist() if bit):
             found.confusion[word] = dict(counts + Counter(found.confusion.get(word, {})))

@@ -44,7 +44,14 @@ def runs(plan: SweepPlan, outcomes: dict[Cell, RunFigures]) -> pa.Table:
     rows = [outcomes[cell] for cell in cells]
     columns = _keys(plan, [cell.variant for cell in cells])
     columns["seed"] = pa.array([cell.seed for cell in cells], pa.int64())
-    columns["status"] = [row.status for row in rows]
+    columns |= results(rows)
+    columns["replay"] = pa.array([plan.replay(cell) for cell in cells], pa.string())
+    return pa.table(columns)
+
+
+def results(rows: list[RunFigures]) -> dict[str, Any]:
+    """The columns that say how each of these runs came out."""
+    columns: dict[str, Any] = {"status": [row.status for row in rows]}
     if any(row.gate for row in rows):
         columns["gate"] = [row.gate or "inconclusive" for row in rows]
     for promise in PROMISES:
@@ -53,9 +60,10 @@ def runs(plan: SweepPlan, outcomes: dict[Cell, RunFigures]) -> pa.Table:
         columns[f"judged_{promise}"] = pa.array(judged, pa.float64())
     for name, kind in MEASURED.items():
         columns[name] = pa.array([getattr(row, name) for row in rows], kind)
+    checksums = [row.detection.checksum if row.detection else None for row in rows]
+    columns["checksum"] = pa.array(checksums, pa.string())
     columns["error"] = pa.array([row.error for row in rows], pa.string())
-    columns["replay"] = pa.array([plan.replay(cell) for cell in cells], pa.string())
-    return pa.table(columns)
+    return columns
 
 
 def means(plan: SweepPlan, table: pa.Table) -> pa.Table:
