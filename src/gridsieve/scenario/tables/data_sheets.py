@@ -7,7 +7,7 @@ from gridsieve.scenario.tables.units import Unit
 
 _FRACTION = Unit("%", "fraction"), ("pu", "percent", "pct")
 _MILLISECONDS = Unit("ms", "time", 0.001), ("s", "us", "μs")
-_HERTZ = Unit("hz", "other"), ()
+_HERTZ = Unit("hz", "frequency"), ("khz",)
 _FRACTIONS = (
     *("droop", "droop_error", "voltage_noise", "current_noise", "voltage_error", "current_error"),
     *("initial_soc", "round_trip_efficiency", "shed_below"),
@@ -19,15 +19,16 @@ OF_BUSES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     **dict.fromkeys(_FRACTIONS, _FRACTION),
     **dict.fromkeys(_TIMES, _MILLISECONDS),
     **dict.fromkeys(("voltage_loop_hz", "integral_hz", "current_loop_hz"), _HERTZ),
-    "resolution_v": (Unit("v", "other"), ()),
-    "resolution_a": (Unit("a", "current"), ()),
+    "resolution_v": (Unit("v", "voltage"), ("mv",)),
+    "resolution_a": (Unit("a", "current"), ("ma",)),
     "capacity_kwh": (Unit("kwh", "energy"), ("wh", "mwh")),
     "capacitance_mf": (Unit("mf", "capacitance", 1e-3), ("f", "uf", "μf")),
 }
 OF_LINES: dict[str, tuple[Unit, tuple[str, ...]]] = {
     "inductance_uh": (Unit("uh", "inductance", 1e-6), ("h", "mh", "μh")),
-    "uh_per_km": (Unit("uh/km", "inductance/length", 1e-6), ()),
+    "uh_per_km": (Unit("uh/km", "inductance/length", 1e-6), ("uh/km", "μh/km", "mh/km")),
 }
+_STEMS = {"uh_per_km": "inductance"}
 UNITS = {key: unit for key, (unit, _) in (OF_BUSES | OF_LINES).items()}
 SIZES = ("capacity_kwh", "capacitance_mf")  # of several things at one bus, these add up
 
@@ -35,6 +36,6 @@ SIZES = ("capacity_kwh", "capacitance_mf")  # of several things at one bus, thes
 def headings(keys: dict[str, tuple[Unit, tuple[str, ...]]]) -> dict[str, tuple[str, ...]]:
     """The other headings that each key goes by."""
     return {
-        key: tuple(f"{key.removesuffix(unit.name)} {other}" for other in others)
+        key: tuple(f"{_STEMS.get(key, key.removesuffix(unit.name))} {other}" for other in others)
         for key, (unit, others) in keys.items()
     }

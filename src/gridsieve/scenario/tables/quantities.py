@@ -32,32 +32,8 @@ class Quantities:
     _is_name: Callable[[str], bool]  # of a bus, which states no unit
 
     def numbers(self, column: int, quantities: tuple[int, ...]) -> NDArray[np.float64]:
-        table, missing = self._table, self._profile.missing or []
-        words = [mark for mark in missing if isinstance(mark, str)]
-        marks = [mark for mark in missing if not isinstance(mark, str)]
         unit = "%" if self._unit == "scale" else self._unit
-        values = table.numbers(column, unit, quantities, words)
-        if marks:
-            values = np.where(_is_among(values, marks), np.nan, values)
-        for worst in (np.fmin.reduce(values), np.fmax.reduce(values)):
-            if abs(worst) > limits.MAGNITUDE:
-                cause = f"expected a number within {limits.MAGNITUDE:g} of 0, got {worst:g}"
-            elif (
-                (self._profile.missing is None or (words and not marks))
-                and _is_among(worst, (*_GAP_MARKS, *_GAP_MARKS_ABOVE))
-                and abs(worst) > 3 * np.fmax.reduce(np.abs(values[values != worst]), initial=0)
-                and (worst < 0 or (values != worst).any())
-            ):
-                others = "".join(f'"{word}", ' for word in words)
-                cause = (
-                    f"{worst:g} may mark a missing value; if it does, give the profile missing = "
-                    f"[{others}{worst:g}], and if not, "
-                    + ("add a number that never occurs" if words else "missing = []")
-                )
-            else:
-                continue
-            raise table.at(int((values == worst).argmax()), column).error(cause)
-        return values
+        return with_gaps(self._table, column, unit, quantities, self._profile.missing)
 
     def _stated(self, name: str, column: int, rows: Sequence[int]) -> Unit | None:
         """The unit that the table gives these cells. In a long table, `name` is in bus_column."""
@@ -129,6 +105,40 @@ class Quantities:
         if multiply is None:
             return stated.quantity == "power" and isclose(step, 1) and "va" not in stated.name
         return 0.1 < step < 10 or (multiply > step**0.5) == (step > 1)
+
+
+def with_gaps(
+    table: Table,
+    column: int,
+    unit: str,
+    quantities: tuple[int, ...],
+    missing: Sequence[str | float] | None,
+) -> NDArray[np.float64]:
+    """A column's numbers, with NaN for the marks of gaps. What looks like another is refused."""
+    words = [mark for mark in missing or [] if isinstance(mark, str)]
+    marks = [mark for mark in missing or [] if not isinstance(mark, str)]
+    values = table.numbers(column, unit, quantities, words)
+    if marks:
+        values = np.where(_is_among(values, marks), np.nan, values)
+    for worst in (np.fmin.reduce(values), np.fmax.reduce(values)):
+        if abs(worst) > limits.MAGNITUDE:
+            cause = f"expected a number within {limits.MAGNITUDE:g} of 0, got {worst:g}"
+        elif (
+            (missing is None or (words and not marks))
+            and _is_among(worst, (*_GAP_MARKS, *_GAP_MARKS_ABOVE))
+            and abs(worst) > 3 * np.fmax.reduce(np.abs(values[values != worst]), initial=0)
+            and (worst < 0 or (values != worst).any())
+        ):
+            others = "".join(f'"{word}", ' for word in words)
+            cause = (
+                f"{worst:g} may mark a missing value; if it does, give the profile missing = "
+                f"[{others}{worst:g}], and if not, "
+                + ("add a number that never occurs" if words else "missing = []")
+            )
+        else:
+            continue
+        raise table.at(int((values == worst).argmax()), column).error(cause)
+    return values
 
 
 def _is_among(values: NDArray[np.float64], marks: Sequence[float]) -> NDArray[np.bool_]:

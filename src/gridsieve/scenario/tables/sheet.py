@@ -192,9 +192,7 @@ class Sheet:
         table.take_units(self._quantities)
         for key, at in quantities.items():
             if key not in _ANY_UNIT and (other := self._other_unit(key, at)):
-                if (
-                    own := data_sheets.UNITS.get(key)
-                ) and own.quantity == other.quantity != "other":
+                if (own := data_sheets.UNITS.get(key)) and own.quantity == other.quantity:
                     self._converted[key] = other
                     continue
                 cause = f"the column {shown(table.headings[at])} is in {other.name}"
@@ -212,7 +210,9 @@ class Sheet:
         table = self.table
         own = data_sheets.UNITS.get(key) or units.named(key) or units.named(key.rpartition("_")[2])
         own = own or units.Unit("", "fraction")
-        if stated := table.unit(column, own.quantity, table.headings[column]):
+        if stated := table.unit(
+            column, own.quantity, table.headings[column], key in data_sheets.UNITS
+        ):
             found = [stated]
         elif key in data_sheets.UNITS:
             found = []

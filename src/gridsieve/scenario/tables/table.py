@@ -169,7 +169,11 @@ class Table:
                 for at, cell in enumerate(cells)
                 if tidy(cell).strip("()[]") not in (*BLANK, *UNKNOWN)
             }
-            known = {at for at, word in words.items() if units.named(word)}
+            known = {
+                at
+                for at, word in words.items()
+                if any(units.named(word, meant) for meant in units.SYMBOLS)
+            }
             clock = "".join(words.get(at, "") for at in times if at not in known)
             last = "".join(self._columns[at][-1].as_py() or "" for at in times)
             timeless = times and (not clock or (has_digit(last) and not has_digit(clock)))
@@ -190,12 +194,14 @@ class Table:
             self.holes = [hole._replace(row=hole.row - 1) for hole in self.holes if hole.row]
             self.require_rows()
 
-    def unit(self, column: int, meant: units.Quantity, heading: str) -> units.Unit | None:
+    def unit(
+        self, column: int, meant: units.Quantity, heading: str, nameless: bool = False
+    ) -> units.Unit | None:
         """The unit that a row of units gives a column, or else the one in this heading for it."""
         if word := self.units.get(column):
             unit = units.stated(f"({word.strip('()[]')})", meant)
             return unit or units.named(word) or units.Unit(word, "unknown")
-        return units.stated(heading, meant)
+        return units.stated(heading, meant, nameless)
 
     def units_in(self, columns: Iterable[int], rows: Sequence[int]) -> list[units.Unit]:
         """The known units that these rows have, in any of these columns that is one of units."""

@@ -8,14 +8,14 @@ from typing import Literal, NamedTuple
 
 Quantity = Literal[
     "power", "energy", "current", "fraction", "time", "length", "resistance", "resistance/length",
-    "capacitance", "inductance", "inductance/length", "other", "unknown",
+    "capacitance", "inductance", "inductance/length", "voltage", "frequency", "other", "unknown",
 ]  # fmt: skip
 
 
 class Unit(NamedTuple):
     name: str
     quantity: Quantity
-    size: float = 1.0  # in kW, kWh, A, s, km, ohm, F or H
+    size: float = 1.0  # in kW, kWh, A, s, km, ohm, F, H, V or Hz
 
 
 KW_IN = {"w": 0.001, "kw": 1.0, "mw": 1000.0}
@@ -45,8 +45,11 @@ _UNITS: list[tuple[str, str, Quantity, float]] = [  # the prefixes that each tak
     ("[kmuμ]|kilo|milli|micro", "ohms?", "resistance", 1),
     ("[muμn]|milli|micro|nano", "farads?", "capacitance", 1),
     ("[muμn]|milli|micro|nano", "henr(ys?|ies)", "inductance", 1),
-    (_LARGE, "varh?s?|volts?", "other", 1),
-    ("k", "v|ah|pa|hz", "other", 1),
+    (f"{_LARGE}|[uμn]|micro", "volts?", "voltage", 1),
+    ("k", "v", "voltage", 1),
+    ("k|kilo", "hz|hertz", "frequency", 1),
+    (_LARGE, "varh?s?", "other", 1),
+    ("k", "ah|pa", "other", 1),
     ("", "hp|bhp|horsepower|ps|tons?|tr|therms?|mmbtu|mbh|mah|m?bar|psi|lux|rpm|yd", "other", 1),
     ("", r"°\w?|deg[cf]?|(m|ft)[23]|sq(m|ft)", "other", 1),
     (_LARGE, r"(méga)?watt(s|stund|heur|or|uur|tim)\w*|vatios?|ampères?|calories?", "other", 1),
@@ -58,7 +61,13 @@ _RATIOS: dict[tuple[Quantity, Quantity], tuple[Quantity, float]] = {
     ("inductance", "length"): ("inductance/length", 1),
 }
 # These letters are units only where they are meant to be.
-_SYMBOLS = {"capacitance": ("f", "farad"), "inductance": ("h", "henry")}
+SYMBOLS: dict[Quantity, tuple[str, str]] = {
+    "capacitance": ("f", "farad"),
+    "inductance": ("h", "henry"),
+    "inductance/length": ("h", "henry"),
+    "voltage": ("v(?: ?dc)?", "volt"),
+    "current": ("a ?dc", "a"),
+}
 # Without brackets, a word is a unit only where such a quantity could be meant.
 _RESISTANCES = ("resistance", "resistance/length", "fraction")
 _INDUCTANCES = ("inductance", "inductance/length")
@@ -69,7 +78,7 @@ _COULD_BE = {
     **dict.fromkeys(_INDUCTANCES, _INDUCTANCES),
     **dict.fromkeys(_RESISTANCES[:2], _RESISTANCES),
 }
-_LIKE_POWER = ("power", "energy", "current", "fraction", "other")
+_LIKE_POWER = ("power", "energy", "current", "fraction", "voltage", "frequency", "other")
 _RESPELLINGS = {  # in this order
     r"(?i:(pea|[bt]an|[rp]ac|stac|par|bloc|truc)k)(?=W)": r"\g<0> ",  # no kW in PeakW
     r"(?<=[^\W_])(?=k[WV])|(?<=[a-z]{2})(?=[A-Z])|(?:(?<=[kM]W)|(?<=Wh))(?=[A-Z][a-z])|_": " ",
@@ -116,29 +125,36 @@ _LIKE_A_SYMBOL = re.compile(
 
 
 @lru_cache
-def named(text: str) -> Unit | None:
+def named(text: str, meant: Quantity = "other") -> Unit | None:
     """The unit that a text is, as a whole."""
-    words = _respelled(text).strip("()[] ")
+    words = _respelled(text, meant).strip("()[] ")
     return next((unit for unit, *span in _terms(words) if span == [0, len(words)]), None)
 
 
-def stated(heading: str, meant: Quantity) -> Unit | None:
+def stated(heading: str, meant: Quantity, nameless: bool = False) -> Unit | None:
     """The unit in the heading of a column that is `meant` to hold this quantity.
 
     One in brackets beats one without, then comes what may be a name, as ``(A)`` may, and last a
-    rating, as in ``Pump 5 kW``. Of equals the last counts.
+    rating, as in ``Pump 5 kW``. Of equals the last counts. A `nameless` heading holds no bus's
+    name, so a unit at its end is one.
     """
-    words, found = _respelled(heading), []
-    if symbol := _SYMBOLS.get(meant.partition("/")[0]):
-        words = re.sub(rf"(?i)\b(?:([muμn]) ?)?{symbol[0]}\b", rf"\1{symbol[1]}", words)
+    words, found = _respelled(heading, meant), []
     likely = _COULD_BE.get(meant, _LIKE_POWER)
     for unit, start, end in _terms(words):
         before, after, word = words[:start], words[end:], words[start:end].lower()
         opens, closes = before.endswith(("(", "[")), after.startswith((")", "]"))
         last, letter = _END.match(after), word.isalpha() and len(word) == 1
         announced = before.lower().endswith((f"{unit.quantity} ", "voltage "))  # as in current_a
-        if unit.quantity not in likely:
-            timed = "time" in (meant, unit.quantity)
+        timed = "time" in (meant, unit.quantity)
+        subscript = timed or (letter and unit.quantity not in before.lower())  # as in R_d or f_v
+        if (
+            nameless
+            and last
+            and re.search(r"\D $", before)
+            and (unit.quantity == meant or not subscript)
+        ):
+            found.append((2, unit))
+        elif unit.quantity not in likely:
             if opens and closes and not timed and not (letter and meant == "power"):
                 found.append((1, unit))
         elif amount := _AMOUNT.search(before):
@@ -162,10 +178,12 @@ def stated(heading: str, meant: Quantity) -> Unit | None:
     return best[-1] if best else None
 
 
-def _respelled(text: str) -> str:
+def _respelled(text: str, meant: Quantity) -> str:
     words = unicodedata.normalize("NFKC", text).strip()
     for spelling, usual in _RESPELLINGS.items():
         words = re.sub(spelling, usual, words)
+    if symbol := SYMBOLS.get(meant):
+        words = re.sub(rf"(?i)\b(?:([kmuμn]) ?)?{symbol[0]}\b", rf"\1{symbol[1]}", words)
     return words
 
 

@@ -3,15 +3,15 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from copy import deepcopy
+from math import erf, sqrt
 from pathlib import Path
-from statistics import median_low
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gridsieve import api, commission
-from gridsieve.control.params import READING_LIFE_ROUNDS
+from gridsieve.control.params import READING_LIFE_ROUNDS, STUCK_SAMPLES
 from gridsieve.control.sample import Sample
 from gridsieve.control.sensing.doubts import refuted
 from gridsieve.control.sensing.ohm import flows, ohm_room
@@ -19,12 +19,17 @@ from gridsieve.control.sensing.sensors import Sensors
 from gridsieve.control.site import Site
 from gridsieve.errors import InputError
 from gridsieve.judge.terms import Array
-from gridsieve.scenario.model import Island, OwnSensors, Scenario, SensorSheet
+from gridsieve.scenario.model import Island, Scenario
 from gridsieve.scenario.rigs import lines_at
 from gridsieve.scenario.tables.cells import listed
 from gridsieve.system.workers import each
 from gridsieve.tools.grammar import counted
-from gridsieve.tools.screen.log import FLAGS, KEYS, RIPPLES, Log, Signal
+from gridsieve.tools.screen.headings import FLAGS, RIPPLES
+from gridsieve.tools.screen.log import KEYS, Log, Signal
+
+_BY_CHANCE = 1e-12
+_AVERAGED = 1000  # samples, of which a logger's reading may be the mean
+_SETTLED = 5  # times the bound on a loop's slowest time constant, which has a margin of 2
 
 _WORDS = {
     "sensor": "its readings are dead, stuck or off its droop line",
@@ -108,31 +113,52 @@ class _IslandScreen:
             np.concatenate([[], *(series.seconds for series in ours.values())]), return_index=True
         )
         self._rows = np.concatenate([[], *(series.rows for series in ours.values())])[firsts]
-        # One step of the log is one round, and its digits add to the sensors' own rounding.
-        gaps = np.concatenate([[], *(np.diff(np.unique(one.seconds)) for one in ours.values())])
-        step_s = float(np.median(gaps)) if len(gaps) else scenario.round_ms / 1000
-        self._rounds = np.rint((self._seconds - self._seconds[:1]) / step_s).astype(int).tolist()
-        volts, amperes = (
-            median_low([one.step for key, one in ours.items() if key.what == what] or [0.0])
-            for what in ("voltage", "current")
+        self._scenario = scenario
+        self._paced: dict[tuple[float, bool], list[Site]] = {}
+        # One step of the log is one round.
+        step_s = self._step_s(one.seconds for one in ours.values())
+        self._rounds = _rounds(self._seconds, step_s)
+        self._sites = commission.sites(
+            replace(scenario, round_ms=1000 * step_s), self._rounded(of_lines=True)
         )
-        volts += median_low(
-            [one.step for key, one in ours.items() if key.what == "setpoint" and np.ptp(one.values)]
-            or [0.0]
-        )
-        scenario = replace(scenario, round_ms=1000 * step_s, sensors=replace(scenario.sensors))
-        island = deepcopy(island)
-        sheets: list[SensorSheet | OwnSensors] = [
-            scenario.sensors,
-            *island.converters,
-            *island.meters,
-        ]
-        for sheet in sheets:
-            if sheet.resolution_v is not None:
-                sheet.resolution_v += volts
-            if sheet.resolution_a is not None:
-                sheet.resolution_a += amperes
-        self._sites = commission.sites(scenario, island)
+
+    def _step_s(self, times: Iterable[Array]) -> float:
+        gaps = np.concatenate([[], *map(np.diff, times)])
+        return float(np.median(gaps)) if len(gaps) else self._scenario.round_ms / 1000
+
+    def _rounded(self, of_lines: bool) -> Island:
+        """The island, with each column's last digit added to its sensor's own rounding."""
+        island, usual = deepcopy(self._island), self._scenario.sensors
+        steps: dict[tuple[str, str], float] = defaultdict(float)
+        for (name, what, to), series in self._series.items():
+            is_exact = not np.ptp(series.values) and (
+                what == "setpoint" or (to and not series.values[0])
+            )
+            if not is_exact and (what != "current" or bool(to) == of_lines):
+                steps[name, what] = max(steps[name, what], series.step)
+        for name, node in zip(self._names, [*island.converters, *island.meters], strict=True):
+            volts = usual.resolution_v if node.resolution_v is None else node.resolution_v
+            amperes = usual.resolution_a if node.resolution_a is None else node.resolution_a
+            node.resolution_v = volts + steps[name, "voltage"]
+            node.resolution_v += 0.0 if of_lines else steps[name, "setpoint"]
+            node.resolution_a = amperes + steps[name, "current"]
+        return island
+
+    def _site(self, node: int, step_s: float) -> Site:
+        """For a node that is logged so often. If its loops settle meanwhile, it has no dynamics."""
+        slowest = self._sites[node].slowest
+        settling_ms = _SETTLED * max(slowest.settling_ms, slowest.inertia_ms, slowest.line_ms)
+        settles = 1000 * step_s > settling_ms and not np.any(self._ripples(node))
+        key = round_ms, _ = float(f"{1000 * step_s:.3g}"), settles
+        if key not in self._paced:
+            scenario, island = (
+                replace(self._scenario, round_ms=round_ms),
+                self._rounded(of_lines=False),
+            )
+            if settles:
+                scenario.rig, island.dynamics = None, False
+            self._paced[key] = commission.sites(scenario, island)
+        return self._paced[key][node]
 
     def run(self) -> Screening:
         sites, names, result = self._sites, self._names, Screening()
@@ -146,6 +172,7 @@ class _IslandScreen:
             result.droop_samples += count
             checked |= {site.index} if count else set()
         bare = [node for node in range(len(self._island.converters)) if node not in checked]
+        checked |= {node for (node, _), unsound_at in failed.items() if unsound_at}
         misses, opponents = [], defaultdict(set)
         for near, far, at, is_missed in self._line_tests(voltages):
             result.line_samples += 1
@@ -189,24 +216,32 @@ class _IslandScreen:
 
     def _own_test(self, site: Site, voltage: Array) -> tuple[list[int], int]:
         """The times of its unsound samples, and how many were held against its droop line."""
-        current, setpoint, *flags = (
-            self._values(Signal(site.name, what)) for what in ("current", "setpoint", *FLAGS)
+        current, setpoint = (
+            self._values(Signal(site.name, one)) for one in ("current", "setpoint")
         )
         # At both limits there is no droop line, but a sensor can still be dead or stuck.
         lineless = np.isnan(setpoint) | (site.index >= site.grid.converters)
-        at_floor, at_ceiling = ((flag == 1) | lineless for flag in flags)
+        at_floor, at_ceiling = (  # in a gap of its flag, it may be at that limit
+            lineless | ((self._values(flag) != 0) & (flag in self._series))
+            for flag in (Signal(site.name, what) for what in FLAGS)
+        )
         known = np.flatnonzero(~np.isnan(voltage) & ~np.isnan(current))
+        step_s = self._step_s([self._seconds[known]])
+        site = self._site(site.index, step_s)
         columns = [voltage, current, np.nan_to_num(setpoint, nan=1.0), at_floor, at_ceiling]
         columns += self._ripples(site.index)
-        sensors, lines, unsound = Sensors(site), [0.0] * len(site.grid.feeders[site.index]), []
-        for at, volts, share, told, low, high, *ripples in zip(
-            known.tolist(), *(column[known].tolist() for column in columns), strict=True
+        sensors, lines = Sensors(site), [0.0] * len(site.grid.feeders[site.index])
+        accuracy = site.make.accuracy
+        unsound = _stuck(voltage[known], accuracy.voltage_noise, accuracy.voltage_rounding)
+        unsound |= _stuck(current[known], accuracy.current_noise, site.current_rounding)
+        rounds = _rounds(self._seconds[known], step_s)
+        for at, (volts, share, told, low, high, *ripples) in enumerate(
+            zip(*(column[known].tolist() for column in columns), strict=True)
         ):
-            round = max(self._rounds[at], sensors.round + 1)
+            round = max(rounds[at], sensors.round + 1)
             sensors.sense(Sample(round, volts, share, told, told, lines, low, high, *ripples))
-            if not sensors.sound:
-                unsound.append(at)
-        return unsound, int((~(at_floor & at_ceiling))[known].sum())
+            unsound[at] |= not sensors.sound
+        return known[unsound].tolist(), int((~(at_floor & at_ceiling))[known].sum())
 
     def _line_tests(self, voltages: list[Array]) -> Iterator[tuple[int, int, int, bool]]:
         """Both ends, the time, and whether the readings miss Ohm's law."""
@@ -251,3 +286,23 @@ class _IslandScreen:
             others = sorted({self._names[other] for at in spell for other in others_at[at]})
             first, last = (self._log.time(int(self._rows[at])) for at in spell[[0, -1]])
             yield Finding(self._names[node], test, others, first, last, len(spell))
+
+
+def _rounds(seconds: Array, step_s: float) -> list[int]:
+    return list(np.rint((seconds - seconds[:1]) / step_s).astype(int).tolist())
+
+
+def _stuck(values: Array, noise: float, rounding: float) -> Array:
+    """Where a rounded reading has been repeated more often than chance allows.
+
+    A logger may average the noise away, so all of it counts only if the column shows it elsewhere.
+    """
+    if not (0.0 < rounding < noise and len(values)):
+        return np.zeros(len(values), bool)
+    starts = np.flatnonzero(np.diff(values, prepend=np.nan))
+    lengths = np.diff(starts, append=len(values))
+    repeats, length = np.arange(len(values)) - starts.repeat(lengths), lengths.repeat(lengths)
+    elsewhere = (np.count_nonzero(repeats) - length + 2) / (len(values) - length + 1)
+    noisy, averaged = (erf(rounding / one / sqrt(2.0)) for one in (noise, noise / sqrt(_AVERAGED)))
+    chance = np.maximum(elsewhere * (len(starts) > 1), np.where(elsewhere < 0.5, noisy, averaged))
+    return np.asarray((repeats >= STUCK_SAMPLES) & (chance**repeats < _BY_CHANCE) & (values != 0))

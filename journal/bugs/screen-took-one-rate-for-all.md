@@ -1,0 +1,11 @@
+# `screen` misjudged slow, mixed and coarse clocks
+
+Found by a model that tested 8f5c3ec1. It cleared a converter that was polled more slowly than the others, dated a fault minutes late on a site with dynamics, and dropped all but one of the rows that shared a second.
+
+**Cause.** The island had one step, so each slow sample came after a gap, where any miss may be a transient. The dynamic screen smooths by samples, however far apart. Values were stored by distinct time.
+
+**Fix.** Each node's own test runs at its own step, and without dynamics if its loops settle within that. Rows of one time that give a signal twice are spread over the clock's tick.
+
+**Test.** tests/tools/screen/test_loggers.py.
+
+**Cost.** A slow log's row that falls within milliseconds of a load step can now be a finding of one sample, on a site with dynamics too.
