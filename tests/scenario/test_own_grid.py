@@ -218,7 +218,7 @@ def test_tables_in_pandapower_s_layout(tmp_path):
     ]
     island = island_of(tmp_path, files, buses=buses, lines="line.csv")
     assert island.buses == [
-        Bus(name="0", rating_kw=50, min_kw=-20, load_kw=-4),
+        Bus(name="0", rating_kw=50, min_kw=-20, only_generates=True, load_kw=-4),
         Bus(name="1", load_kw=7),
     ]
     assert island.lines == [Line(start="0", end="1", ohm=0.0321)]

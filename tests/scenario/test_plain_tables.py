@@ -282,6 +282,19 @@ def test_nor_does_one_that_is_injected(site, profiles):
     assert (drawn(built, "mill"), drawn(built)) == ([-8] * 4, [10, 15, 15, 15])
 
 
+@pytest.mark.parametrize("injected", [False, True])
+@pytest.mark.parametrize("load", [0, -1, 1])
+def test_a_load_event_for_a_whole_island_scales_no_generation(site, load, injected):
+    files = {"buses.csv": BOTH.replace("mill,,,4", f"mill,,{load},4")}
+    wanted = {"do": "load", "island": "shops", "scale": 2}
+    built = site.build(files, events=[] if injected else [wanted | {"at": 100}])
+    built = scenario.loads(scenario.dumps(built))
+    if injected:
+        built = resolve.extended(built, resolve.injected(wanted, built, 100, Place("inject")))
+    assert drawn(built, "mill") == [load - 4, *[2 * load - 4] * 3]
+    assert drawn(built) == [22, 52, 52, 52]
+
+
 def test_a_shortened_scenario_means_the_same_when_it_is_read_again(site):
     files = {"buses.csv": BOTH, "p.csv": "time,mill\n00:00,2"}
     events = [{"at": 100, "do": "load", "island": "shops", "scale": 2}]

@@ -73,7 +73,15 @@ def test_two_batteries_at_a_bus_add_up_and_must_be_of_one_make(tmp_path):
     both = read(tmp_path, first, first).buses[0]
     assert (both.rating_kw, both.capacity_kwh, both.droop) == (100, 200, 0.04)
     with pytest.raises(InputError, match="the rows of 'a' differ in droop"):
-        read(tmp_path, first, with_column("droop", 0.06))
+        read(tmp_path, first, with_column("capacity_kwh,droop", "100,0.06", ","))
+
+
+@pytest.mark.parametrize("key, cell", [("capacity_kwh", 5), ("mppt", "TRUE"), ("droop", 0.04)])
+def test_what_only_one_converter_at_a_bus_has_does_not_spread_to_the_other(tmp_path, key, cell):
+    tables = with_column(key, cell, ""), with_column(key, "", "")
+    for order in (tables, tables[::-1]):
+        with pytest.raises(InputError, match=f"at 'a', only some have a {key}"):
+            read(tmp_path, *order)
 
 
 @pytest.mark.parametrize(

@@ -115,6 +115,7 @@ class Bus(Source, kw_only=True):
     load_ohm: Positive | None = None
     load_a: Number = 0.0
     generation_kw: Number = 0.0  # constant power beside the loads; what scales them leaves it
+    only_generates: bool | None = None  # its negative load was given as its only `generation_kw`
     capacitance_mf: Positive | None = None  # left out: by its size
     shed_below: Annotated[float, Meta(gt=0, lt=1)] | None = None  # a voltage that sheds its loads
     shed_after_ms: Size | None = None  # left out, 100

@@ -40,7 +40,7 @@ def test_a_seed_gives_one_scenario_and_a_file_can_hold_it(many, tmp_path):
 
 
 def test_the_hardware_draw_covers_each_key_of_a_bus_and_leaves_the_rest_of_a_seed(many, tmp_path):
-    drawn = {"generation_kw"}
+    drawn = {"generation_kw", "only_generates"}
     for seed, plain in enumerate(many[:30]):
         keep(case := add_hardware(fuzz.generate(seed)), tmp_path / f"{seed}.toml", [])
         assert case == scenario.load(tmp_path / f"{seed}.toml")

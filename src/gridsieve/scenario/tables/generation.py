@@ -1,7 +1,7 @@
 """Where a bus's generation is kept: apart from its load, or as a negative load if it has none.
 
 So a ``load`` event or a multiple that names a bus of PV alone scales the PV, and at a bus that
-also draws power it scales only what is drawn.
+also has a load it scales only that. An event for a whole island scales no generation.
 """
 
 from array import array
@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from gridsieve.errors import InputError
 from gridsieve.scenario.model import Bus, Event, Island, Series
+from gridsieve.scenario.place import Place
 
 
 def has_load(bus: Bus) -> bool:
-    return bus.load_kw > 0 or bus.load_a > 0 or bus.load_ohm is not None
+    return bool(bus.load_kw or bus.load_a or bus.load_ohm)
 
 
 def sources(islands: Iterable[Island], all_series: list[Series]) -> set[str]:
@@ -33,7 +34,7 @@ def _buses(islands: Iterable[Island]) -> dict[str, Bus]:
 
 
 def _is_bare(bus: Bus) -> bool:
-    return not (bus.generation_kw or bus.load_kw or bus.load_a or bus.load_ohm)
+    return not (bus.generation_kw or has_load(bus))
 
 
 def spare(islands: list[Island], all_series: list[Series], events: list[Event]) -> None:
@@ -52,6 +53,16 @@ def spare(islands: list[Island], all_series: list[Series], events: list[Event]) 
             cause = "has no starting load for a load event to scale; use its load_factor"
             raise InputError(f"{event.nodes[0]} {cause}")
         event.nodes = [node for node in event.nodes if node not in spared]
+
+
+def leave_out(islands: list[Island], wide: list[tuple[Event, Place]]) -> None:
+    """Take the settled buses that only generate from load events for whole islands."""
+    spared = {node for node, bus in _buses(islands).items() if bus.only_generates}
+    for event, place in wide:
+        if event.scale is not None:
+            event.nodes = [node for node in event.nodes if node not in spared]
+            if not event.nodes:
+                raise place.error("its buses have no load; to scale their generation, give nodes")
 
 
 def _concerned(buses: dict[str, Bus], all_series: list[Series]) -> set[str]:
@@ -106,9 +117,9 @@ def settle(
 
     def settled(island: Island, bus: Bus) -> Bus:
         node = f"{island.name}/{bus.name}"
-        if node not in apart:
-            return replace(bus, load_kw=bus.load_kw - bus.generation_kw, generation_kw=0.0)
-        if node not in generating:
+        if node not in apart and bus.generation_kw:
+            return replace(bus, load_kw=-bus.generation_kw, generation_kw=0.0, only_generates=True)
+        if node not in apart or node not in generating:
             return bus
         # A negative load is generation, so it is what the profile replaces.
         given = min(bus.load_kw, 0.0) + min(bus.load_a, 0.0) * island.volts / 1000

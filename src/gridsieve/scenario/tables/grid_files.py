@@ -10,7 +10,7 @@ from typing import Any
 
 from gridsieve.errors import InputError
 from gridsieve.scenario import equipment, sheets
-from gridsieve.scenario.model import Bus, Line, OwnSensors
+from gridsieve.scenario.model import Bus, Line, OwnSensors, Source
 from gridsieve.scenario.place import Place, shown
 from gridsieve.scenario.tables import data_sheets, graphml
 from gridsieve.scenario.tables.cells import speller
@@ -222,16 +222,17 @@ def _data_sheet(sheet: Sheet, row: int, may_have_converter: bool) -> dict[str, A
 
 def _add(bus: dict[str, Any], part: dict[str, Any], place: Place) -> None:
     """Put more equipment on a bus."""
+    cause = "a bus has one converter, so give each a bus of its own"
     if "rating_kw" in bus and "rating_kw" in part:
-        for key in ("min_kw", "max_kw"):
+        for key in ("min_kw", "max_kw", *Source.__struct_fields__):
             if (key in bus) != (key in part):
-                raise place.error(f"of the converters at {bus['name']!r}, only some have a {key}")
+                some = f"of the converters at {bus['name']!r}, only some have a {key}"
+                raise place.error(f"{some}; {cause}")
     for key, value in part.items():
         if key == "load_ohm" and key in bus and bus[key] + value:
             bus[key] *= value / (bus[key] + value)
         elif key == "mppt" or (key in data_sheets.UNITS and key not in data_sheets.SIZES):
             if bus.setdefault(key, value) != value:
-                cause = "a bus has one converter, so give each a bus of its own"
                 raise place.error(f"the rows of {bus['name']!r} differ in {key}; {cause}")
         else:
             bus[key] = bus.get(key, 0.0) + value
