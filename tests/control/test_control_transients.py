@@ -310,11 +310,20 @@ def test_nor_does_one_that_a_stiff_converter_carries_alone(hz):
     assert_nobody_is_doubted(rig, AT)
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_its_noisy_ammeter_is_still_marked_though_the_noise_is_within_the_ripple(seed):
+def marks_of_noise_within_ripple(seed, rounds):
     more = {"hum": (0.2, 120), "peaks": True, "fault": broken("share", "noise", 0.155, at=AT)}
     rig = on_lc_plant(STIFF, lambda _: 0, seed, told=True, **more)
-    assert marks(rig.run(AT)) == set() and marks(rig.run(3 * DUE)) == {0}
+    return marks(rig.run(AT)), marks(rig.run(rounds))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_its_noisy_ammeter_is_still_marked_though_the_noise_is_within_the_ripple(seed):
+    assert marks_of_noise_within_ripple(seed, 3 * DUE) == (set(), {0})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="some of the noise passes for a hum")
+def test_it_is_marked_within_the_promised_50_rounds():
+    assert all(marks_of_noise_within_ripple(seed, 50) == (set(), {0}) for seed in range(40))
 
 
 @pytest.mark.parametrize(("noise", "least", "most"), [(0.001, 0.0, 0.1), (0.155, 0.9, 1.0)])
