@@ -66,7 +66,8 @@ def test_pv_gives_all_until_the_batteries_are_full_and_is_then_curtailed(tmp_pat
 
 def test_pv_that_nobody_can_store_leaves_the_others_a_little_to_give(tmp_path):
     done = run(site({"min_kw": 0}, {"min_kw": 0}, {"mppt": True}, sun=[45], rounds=300), tmp_path)
-    assert by_round(done, "plant", "share").loc[299, "i/c"] == pytest.approx(0.34, abs=1e-4)
+    power = by_round(done, "plant", "share") * by_round(done, "plant", "voltage")
+    assert power.loc[299, "i/c"] == pytest.approx(0.34, abs=1e-4)
     assert done.verdict.promises["agreement"] == done.verdict.status == "held"
 
 

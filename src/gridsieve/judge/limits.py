@@ -15,8 +15,8 @@ def reached(
 ) -> tuple[Array, Array]:
     """By round and node: whether it is at its floor, and whether at its ceiling."""
     return (
-        share <= now.min_share + _room(settings, grid, now.min_share),
-        share >= now.max_share - _room(settings, grid, now.max_share),
+        grid.has_mppt | (share <= now.min_share + _room(settings, grid, now.min_share)),
+        grid.has_mppt | (share >= now.max_share - _room(settings, grid, now.max_share)),
     )
 
 

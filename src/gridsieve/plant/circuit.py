@@ -73,6 +73,12 @@ def forced(limit: float, voltage: float, side: i64) -> tuple[float, float]:
     return limit, 0.0
 
 
+def tracked(power: float, most_share: float, voltage: float) -> tuple[float, float]:
+    """The share of PV that gives this power as any generation does, and its slope as `forced`."""
+    drawn, rise = _demand(-power, 0.0, voltage)
+    return (0.0 - drawn, rise) if -drawn < most_share else (most_share, 0.0)
+
+
 @final
 class Circuit:
     """Write `reference`, call `settle`, then read `voltage`, `share`, `limited` and `flow`.
@@ -93,6 +99,8 @@ class Circuit:
         )
         self.floor = schedule.min_share
         self.ceiling = schedule.max_share
+        # Of PV with MPPT, its greatest share, and its ceiling is then a power. Of others, 0.
+        self.tracking = zeros(len(self.rating))
         self.limited = vec[i64]([0] * len(self.rating))  # -1 at its floor, 1 at its ceiling
         self.voltage = vec[float]([1.0] * len(buses))
         self.share = zeros(len(self.rating))
@@ -217,7 +225,10 @@ class Circuit:
             floor, floor_rise = forced(self.floor[bus], level, -1)
             ceiling, ceiling_rise = forced(self.ceiling[bus], level, 1)
             limited: i64 = 0
-            if share > ceiling or floor == ceiling:
+            if self.tracking[bus]:
+                share, rise = tracked(self.ceiling[bus], self.tracking[bus], level)
+                limited = 1
+            elif share > ceiling or floor == ceiling:
                 share, rise, limited = ceiling, ceiling_rise, 1
             elif share < floor:
                 share, rise, limited = floor, floor_rise, -1

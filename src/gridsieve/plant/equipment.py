@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from gridsieve.plant.circuit import BROWNOUT, tracked
 from gridsieve.plant.model import State
 from gridsieve.scenario import equipment as stated
 from gridsieve.scenario.schedule import Schedule
@@ -38,11 +39,11 @@ class Battery:
         self._per_round = (bus.rating_kw or 0.0) * round_hours / (bus.capacity_kwh or 1.0)
         self._taper = max(_TAPER_SOC, _TAPER_ROUNDS * self._per_round)
 
-    def most_share(self) -> float:
+    def most_power(self) -> float:
         """What would empty it within this round."""
         return self.soc * self._one_way / self._per_round
 
-    def least_share(self) -> float:
+    def least_power(self) -> float:
         return (self.soc - 1.0) / (self._one_way * self._per_round)
 
     def wanted_share(self) -> float:
@@ -80,11 +81,15 @@ class Relay:
 class Equipment:
     """Call `prepare` before the model's step, and `follow` after it."""
 
-    def __init__(self, scenario: Scenario, island: Island, schedule: Schedule) -> None:
+    def __init__(
+        self, scenario: Scenario, island: Island, schedule: Schedule, tracks_power: bool = True
+    ) -> None:
+        self._tracks_power = tracks_power  # as ``Model`` has it
+        self._voltage = vec[float]([1.0] * island.size)  # in the last round
         place = {bus.name: at for at, bus in enumerate(island.bus_order)}
         buses = [(place[bus.name], slot, bus) for slot, bus in enumerate(island.equipped_buses)]
         hours, ms = stated.round_hours(scenario, island), scenario.round_ms
-        self._schedule, self._share_limit = schedule, min(float(scenario.limits.share), 1.0)
+        self._schedule, self._share_limit = schedule, stated.most_share(scenario)
         self._batteries = [Battery(a, s, bus, hours) for a, s, bus in buses if bus.capacity_kwh]
         self._relays = [Relay(a, s, bus, ms) for a, s, bus in buses if bus.shed_below]
         self._solar = vec[i64]([at for at, _, bus in buses if bus.mppt])
@@ -94,7 +99,7 @@ class Equipment:
         self._wanted = vec[float]([0.0 if bus.mppt else 1.0 for bus in island.converters])
         self._slots: i64 = len(buses)
         # Four parts, each by slot: the state of charge after the last round, the two limits within
-        # that round, and whether the loads were shed in it.
+        # that round, and whether the loads were shed in it. The limits of PV are its power.
         self.row = vec[float]([nan] * (3 * len(buses)) + [0.0] * len(buses))
 
     def prepare(self, round: i64) -> None:
@@ -105,15 +110,21 @@ class Equipment:
             schedule.shed(relay.at, relay.is_open)
             row[3 * slots + relay.slot] = 1.0 if relay.is_open else 0.0
         for battery in self._batteries:
-            schedule.narrow(battery.at, battery.least_share(), battery.most_share())
+            level = max(self._voltage[battery.at], BROWNOUT)
+            schedule.narrow(battery.at, battery.least_power() / level, battery.most_power() / level)
             self._wanted[battery.at] = battery.wanted_share()
         if len(self._solar):
             self._track_the_sun()
         for slot in range(i64(len(self._converters))):
             row[slots + slot] = schedule.min_share[self._converters[slot]]
             row[2 * slots + slot] = schedule.max_share[self._converters[slot]]
+        if not self._tracks_power:
+            for at in self._solar:
+                share = tracked(schedule.max_share[at], self._share_limit, self._voltage[at])
+                schedule.min_share[at] = schedule.max_share[at] = share[0]
 
     def follow(self, state: State) -> None:
+        self._voltage = state.voltage
         converters: i64 = len(self._rating)
         for battery in self._batteries:
             battery.give(state.voltage[battery.at] * state.share[battery.at])
@@ -132,18 +143,21 @@ class Equipment:
             relay.is_open = row[3 * self._slots + relay.slot] > 0.0
 
     def _track_the_sun(self) -> None:
-        """Fix each PV converter at its ceiling, or all at the part that the island can take."""
+        """Fix each PV's power at all that it has, or at the part that the island can take."""
         schedule, rating = self._schedule, self._rating
-        load = fsum(schedule.power_kw) + fsum(schedule.current_kw) + fsum(schedule.resistance_kw)
+        # A forced current brings more power in a swell, which would last if the PV did not yield.
+        highest, current = max(max(self._voltage), 1.0), fsum(schedule.current_kw)
+        swell, current = max(_SOLAR_PART * highest, 1.0), min(current, highest * current)
+        load = fsum(schedule.power_kw) + current + fsum(schedule.resistance_kw)
         room, sun = min(load, _SOLAR_PART * load), 0.0
         for at in range(i64(len(rating))):
             taken = min(-schedule.min_share[at], self._wanted[at] * self._share_limit)
             if self._wanted[at]:
-                room += rating[at] * min(taken, _SOLAR_PART * taken)
+                room += rating[at] * min(swell * taken, _SOLAR_PART * taken)
         for at in self._solar:
             schedule.narrow(at, 0.0, self._share_limit)
             sun += rating[at] * schedule.max_share[at]
         part = max(room, 0.0) / sun if sun > max(room, 0.0) else 1.0
         for at in self._solar:
-            share = max(part * schedule.max_share[at], schedule.min_share[at])
-            schedule.min_share[at] = schedule.max_share[at] = share
+            power = max(part * schedule.max_share[at], schedule.min_share[at])
+            schedule.min_share[at] = schedule.max_share[at] = power

@@ -11,7 +11,7 @@ from typing import final
 
 from mypy_extensions import i64
 
-from gridsieve.plant.circuit import Circuit, forced, load_of
+from gridsieve.plant.circuit import Circuit, forced, load_of, tracked
 from gridsieve.scenario.dynamics import Dynamics
 
 
@@ -78,7 +78,7 @@ class Line:
 
 @final
 class Converter:
-    """A stage ends with ``share = offset - slope * voltage``."""
+    """A stage ends with ``share = offset - slope * voltage``. PV with MPPT has no loops."""
 
     def __init__(self, rating: float, droop: float, gain: float) -> None:
         self.share = self.least = self.most = self.reference = 0.0
@@ -86,7 +86,7 @@ class Converter:
         self._rating = rating
         self._droop = droop
         self._gain = gain
-        self._setpoint = self._floor = self._ceiling = 0.0
+        self._setpoint = self._floor = self._ceiling = self._tracking = 0.0
         self._integral = self._filtered = 0.0
         self._kept_integral = self._kept_filtered = 0.0  # between two rounds
         self._from_share = self._from_integral = self._from_filtered = 0.0
@@ -113,15 +113,18 @@ class Converter:
         self.share, self.reference = circuit.share[at], circuit.reference[at]
         self._integral, self._filtered = self._kept_integral, self._kept_filtered
         self._floor, self._ceiling = circuit.floor[at], circuit.ceiling[at]
-        self._setpoint = setpoint
+        self._setpoint, self._tracking = setpoint, circuit.tracking[at]
 
     def give(self, circuit: Circuit, at: i64) -> None:
         circuit.share[at], circuit.reference[at] = self.share, self.reference
         circuit.limited[at] = self.limited
         self._kept_integral, self._kept_filtered = self._integral, self._filtered
 
-    def linearize(self) -> float:
+    def linearize(self, voltage: float) -> float:
         """Gives its conductance to ground."""
+        if self._tracking:
+            self._slope = tracked(self._ceiling, self._tracking, voltage)[1]
+            return self._rating * self._slope
         gain = 0.0 if self.limited else self._gain * (1.0 + self._integrating)
         following, droop = self._following, self._droop * self._passed
         self._scale = 1.0 / (1.0 + following * (1.0 + gain * droop))
@@ -139,6 +142,8 @@ class Converter:
 
     def inflow(self, voltage: float) -> float:
         """The current that it would feed at a voltage of 0, on its side of the limits."""
+        if self._tracking:
+            return self._rating * (self.limit(voltage, 1) + self._slope * voltage)
         asked = self.limit(voltage, self.limited) if self.limited else self._from_integral
         offset = self._scale * (self._from_share + self._following * asked)
         self._offset = offset + self._slope * self._aim
@@ -146,6 +151,9 @@ class Converter:
 
     def update(self, voltage: float) -> bool:
         """True if it has come onto a limit or left one, so that the stage must be solved again."""
+        if self._tracking:
+            self.share = self.limit(voltage, 1)
+            return False
         integral, integrating = self._from_integral, self._integrating
         self.share = self._offset - self._slope * voltage
         self._filtered = self._held + self._passed * self.share
@@ -154,7 +162,7 @@ class Converter:
         floor, ceiling = self.limit(voltage, -1), self.limit(voltage, 1)
         before = self.limited
         self.limited = 0
-        if asked > ceiling or self._floor == self._ceiling:
+        if asked > ceiling or floor == ceiling:
             asked, self.limited = ceiling, 1
         elif asked < floor:
             asked, self.limited = floor, -1
@@ -162,4 +170,6 @@ class Converter:
         return self.limited != before
 
     def limit(self, voltage: float, side: i64) -> float:
+        if self._tracking:
+            return tracked(self._ceiling, self._tracking, voltage)[0]
         return forced(self._ceiling if side > 0 else self._floor, voltage, side)[0]

@@ -11,7 +11,7 @@ from mypy_extensions import i64
 from gridsieve.plant.circuit import Circuit
 from gridsieve.plant.draws import true_droops, true_ohms
 from gridsieve.plant.model import AT_CEILING, AT_FLOOR, Model
-from gridsieve.scenario import sheets
+from gridsieve.scenario import equipment, sheets
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
@@ -24,6 +24,8 @@ class StaticModel(Model):
         super().__init__(island, self.schedule)
         self.circuit = Circuit(island, true_ohms(scenario, island), self.schedule)
         self.circuit.stiffness = vec[float]([1.0 / d for d in true_droops(scenario, island)])
+        self.tracks_power, most = True, equipment.most_share(scenario)
+        self.circuit.tracking = vec[float]([most if bus.mppt else 0.0 for bus in island.converters])
         self.circuit.reference = self.state.reference
         self.circuit.share = self.state.share
         lags_ms = [sheet.lag_ms for sheet in sheets.by_node(scenario, island)]

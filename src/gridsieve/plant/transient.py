@@ -187,7 +187,7 @@ class Transient:
         for at, bus in enumerate(self._buses):
             self._ground[at] = bus.linearize()
         for at, converter in enumerate(self._converters):
-            self._ground[at] += converter.linearize()
+            self._ground[at] += converter.linearize(self._buses[at].voltage)
         self._mesh.factor(self._ground)
 
     def _stage(self, onward: float, is_first: bool) -> None:

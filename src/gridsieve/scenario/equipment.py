@@ -28,6 +28,11 @@ def check_keys(bus: Source, place: Place) -> None:
             raise (place / "rating_kw").error(f"missing; only a converter has a {key}")
 
 
+def most_share(scenario: Scenario) -> float:
+    """What PV with MPPT may give, and may ask the other converters to take."""
+    return min(float(scenario.limits.share), 1.0)
+
+
 def round_hours(scenario: Scenario, island: Island) -> float:
     """How much of the island's own time a round stands for: that of its profiles, if they agree."""
     paces = _paces(scenario, island)
