@@ -74,3 +74,14 @@ def test_a_stop_of_most_hosts_cuts_off_no_event_that_host_0_confirmed(tmp_path, 
 def test_a_host_0_that_had_been_replaced_stops_nobody(tmp_path):
     logs = host(0, range(50), end="asked") + host(0, range(30, 100)) + host(1)
     assert gathered(tmp_path, logs).rounds_run == 100
+
+
+@pytest.mark.parametrize("end", ["asked", "finished", None])
+@pytest.mark.parametrize(("ordered", "rounds"), [(25, 25), (75, 75), (100, 100), (5000, 100)])
+def test_a_host_0_that_is_behind_takes_back_no_round_from_before_the_order(
+    tmp_path, end, ordered, rounds
+):
+    behind = host(0, range(25), end="asked")
+    behind[-1].stop_round = ordered
+    assert gathered(tmp_path, behind + host(1, end=end)).rounds_run == rounds
+    assert max(row[0] for row in rows(tmp_path, "rounds")) == rounds - 1

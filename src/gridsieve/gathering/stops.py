@@ -36,6 +36,9 @@ def _obeyed(ends: list[Segment]) -> Iterator[int]:
 
     It did if host 0 had obeyed by then, or more hosts had than went on. A start that had been
     replaced by then speaks for no host.
+
+    A host that is behind its cell obeys in a round that the others may have run before the order
+    was given. So the cell ends no sooner than the order's own round, or than its last log.
     """
     starts = [one.key for one in ends]
     stopped = [
@@ -46,5 +49,7 @@ def _obeyed(ends: list[Segment]) -> Iterator[int]:
     ]
     for round in {one.rounds for one in stopped}:
         obeyed = {one.key.host for one in stopped if one.rounds <= round}
-        if 0 in obeyed or len(obeyed) > len(ran_past(round, ends).keys() - obeyed):
-            yield round
+        further = ran_past(round, ends)
+        if 0 in obeyed or len(obeyed) > len(further.keys() - obeyed):
+            ordered = max(one.stop_round for one in stopped if one.rounds <= round)
+            yield max(round, min(ordered, max(further.values(), default=round)))

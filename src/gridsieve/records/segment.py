@@ -146,3 +146,4 @@ class Segment(Struct, omit_defaults=True):
     cpu_seconds: float = 0.0  # of this incarnation so far
     end: End | None = None  # in the last one, if the host ended its part in good order
     stopped: bool = False  # and if that was because the whole run was ordered to end there
+    stop_round: int = 0  # of that order: no host had got so far when it was given

@@ -1,7 +1,9 @@
 """In which round of its cell an order takes effect. A round lasts an hour, so time stands still."""
 
 import os
+import re
 import time
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -11,13 +13,17 @@ from msgspec.structs import replace
 from gridsieve import scenario as scenarios
 from gridsieve.engine.live.dispatcher import Dispatcher, Running
 from gridsieve.engine.live.part import Part
+from gridsieve.engine.live.peers import Peers
 from gridsieve.engine.live.processes import clock
 from gridsieve.engine.live.timetable import Timetable
+from gridsieve.errors import InputError
+from gridsieve.records import orders
 from gridsieve.records.orders import Stop
 from gridsieve.scenario.model import Event
 from gridsieve.system.processes import memory_file
 
 MODEL = replace(scenarios.loads(scenario(9000, islands=2, controllers=8)), round_ms=3.6e6)
+ALONE = Peers().rounds, Peers().posted
 
 
 def dispatcher(folder, host, hosts=2, **options):
@@ -27,6 +33,16 @@ def dispatcher(folder, host, hosts=2, **options):
     own, epoch = Dispatcher(MODEL, host, len(names)), time.monotonic() - 5000.5 * 3600
     own.timetable = Timetable(part, 3600.0, epoch)
     return own
+
+
+def attach_workers(own):
+    """Returns their clock."""
+    shared = clock.SharedClock(descriptor := memory_file("clock", clock.SIZE), True)
+    os.close(descriptor)
+    shared.set(own.timetable.epoch, 3600.0)
+    shared.set_end(MODEL.rounds)
+    own.attach(Running(Mock(), Mock(clock=shared), Mock()))
+    return shared
 
 
 @pytest.mark.parametrize(("round", "end"), [(5000.5, 5051), (5020, 5051), (1000, 1050)])
@@ -82,14 +98,38 @@ def test_cells_in_strict_time_at_one_pace_all_wait_for_that_event(tmp_path, host
 def test_an_event_that_is_heard_after_the_stop_puts_the_end_off_while_no_worker_has_left(
     tmp_path, slowdown, rounds_later, end
 ):
-    own, descriptor = dispatcher(tmp_path, 0, slowdown=slowdown), memory_file("clock", clock.SIZE)
-    shared = clock.SharedClock(descriptor, True)
-    os.close(descriptor)
-    shared.set(own.timetable.epoch, 3600.0)
-    shared.set_end(MODEL.rounds)
-    own.attach(Running(Mock(), Mock(clock=shared), Mock()))
+    shared = attach_workers(own := dispatcher(tmp_path, 0, slowdown=slowdown))
     assert own.stop("asked") == 5051
     shared.set(shared.epoch - 3600 * rounds_later, 3600.0)
     with own.changing() as book:
         book.add_event(Event(at=5057, do="load", nodes=["isle-0/0"]), 0)
     assert shared.end == end
+
+
+@pytest.mark.parametrize(
+    ("sync_rounds", "words"),
+    [(40, "^5051$"), (70, "begins by round 5071"), (80, "will not happen")],
+)
+def test_an_event_is_confirmed_only_if_it_is_saved_before_its_round(
+    tmp_path, monkeypatch, sync_rounds, words
+):
+    shared = attach_workers(own := dispatcher(tmp_path, 0, 1))
+    later = shared.epoch - 3600 * sync_rounds
+    monkeypatch.setattr(orders, "append", lambda *_: shared.set(later, 3600.0))
+    with own.saving(tmp_path, "run"):
+        try:
+            said = own.inject('{do = "trip", nodes = ["isle-0/1"], for = 30}', *ALONE).event.at
+        except InputError as error:
+            said = error
+    assert re.search(words, str(said))
+
+
+def test_the_host_that_is_to_obey_an_event_is_asked_whether_it_has_it_in_time(tmp_path):
+    attach_workers(own := dispatcher(tmp_path, 0))
+    own.book.needed = 1
+    inject = partial(own.inject, '{do = "load", island = "isle-1", scale = 1.1}', Peers().rounds)
+    with own.saving(tmp_path, "run"):
+        assert inject(Mock(side_effect=[{1: None}, {}, {1: 5051}])).silent == []
+        assert inject(Mock(return_value={})).silent == [1]
+        with pytest.raises(InputError, match="begins by round 5200 on the slowest host"):
+            inject(Mock(side_effect=[{1: None}, {1: 5200}]))

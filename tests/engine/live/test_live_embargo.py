@@ -1,22 +1,40 @@
 """An isolation that was announced must outlast its host."""
 
 import shutil
+import signal
 
 import pytest
-from live_rigs import ENDLESS, hijack, scenario
+from live_rigs import ENDLESS, hijack, scenario, wait_for
 
 from gridsieve.engine.live import operator
 from gridsieve.engine.live.embargo import Embargo
-from gridsieve.records.observations import Isolated, Note
+from gridsieve.records import log
+from gridsieve.records.observations import Broken, Isolated, Note
+from gridsieve.records.segment import SegmentKey
 
 
-def test_an_isolation_waits_for_its_backup_but_not_for_ever():
+def test_news_waits_until_the_segment_with_its_round_is_backed_up():
     embargo, note = Embargo(), Note(30, "other news")
-    first, second = (Isolated(round, "i/0", "i/1", "wrong result") for round in (30, 60))
-    assert embargo.pass_on([first, note], 30, 0.0) == [note]
-    assert embargo.pass_on([second], 31, 0.5) == [first]
-    assert embargo.pass_on([], 0, 2.4) == []
-    assert embargo.pass_on([], 0, 2.5) == [second]
+    isolated, broken = Isolated(30, "i/0", "i/1", "wrong result"), Broken(60, "", "i", "safe", "")
+    assert embargo.hold([isolated, note, broken]) == [note]
+    assert embargo.release(lambda key: True) == []
+    for number, rounds in enumerate([30, 31, 61]):
+        embargo.logged(SegmentKey(0, 0, number), rounds)
+    assert embargo.release(lambda key: key.number <= 0) == []
+    assert embargo.release(lambda key: key.number <= 1) == [isolated]
+    assert embargo.release(lambda key: True) == [broken] and not embargo
+
+
+@pytest.mark.serial
+def test_a_host_without_a_backup_announces_no_isolation_until_it_has_one(part, write):
+    write(scenario(ENDLESS, hijack(200, "isle-0/0"), islands=2))
+    first, second = (part(index, 2) for index in range(2))
+    first.reach(1)
+    second.signal_all(signal.SIGSTOP)
+    wait_for(lambda: any(one.outline().rounds > 400 for one in log.index([first.out]).values()))
+    assert "isolated by" not in first.text
+    second.signal_all(signal.SIGCONT)
+    first.says("isolated by")
 
 
 @pytest.mark.serial
@@ -29,3 +47,18 @@ def test_an_announced_isolation_is_in_the_verdict_though_its_host_is_destroyed(p
     operator.stop(first.out)
     first.ends_soundly()
     assert {subject for _, subject in first.isolations()} == {"isle-1/0"}
+
+
+@pytest.mark.serial
+def test_an_announced_isolation_outlasts_a_stop_that_host_0_hears_far_behind(part, write):
+    write(scenario(ENDLESS, hijack(300, "isle-1/1"), islands=2))
+    first, second, _ = (part(index, 3, "--spread") for index in range(3))
+    first.reach(10)
+    first.signal_all(signal.SIGSTOP)
+    second.says("isolated by")
+    end = operator.stop(second.out)
+    wait_for(lambda: not second.controllers())
+    first.signal_all(signal.SIGCONT)
+    first.ends(0, 3)
+    assert first.manifest["rounds_run"] >= end
+    assert {subject for _, subject in first.isolations()} == {"isle-1/1"}

@@ -1,5 +1,6 @@
 """Injected events do what the same events in a file would, however late they come."""
 
+import re
 from contextlib import suppress
 from random import Random
 
@@ -118,15 +119,22 @@ def test_an_option_that_no_log_can_hold_is_refused(start, write):
     finish(run, 0)
 
 
+def inject_late(run, table):
+    """Returns the round in which it was due."""
+    with pytest.raises(InputError, match=r"not confirmed\. It begins by round") as refusal:
+        operator.inject(run.out, table)
+    return int(re.search(r"due in round (\d+)", str(refusal.value))[1])
+
+
 def test_late_orders_are_recorded_when_they_were_obeyed(start, write, late):
     write(scenario(ENDLESS, hijack(10, A), controllers=6))
     run = start("out", "--slowdown", 1, env=late)
     run.says("started")
     tables = {"do": "reinstate", "nodes": [A]}, LIE | {"nodes": [B]}, {"do": "cut", "nodes": [A]}
-    orders = [operator.inject(run.out, table) for table in tables]
+    due = [inject_late(run, table) for table in tables]
     finish(run, run.round())
     rows = {row["event"]: row for row in run.rows("events")}
-    assert all(rows[one.number]["round"] > one.event.at + 60 for one in orders)
+    assert all(rows[number]["round"] > at + 60 for number, at in enumerate(due, 1))
     assert 0 < rows[0]["until"] - max(row["round"] for row in run.rows("claims", node=A)) <= 11
     assert rows[2]["round"] <= rows[2]["first_lie"]
 
@@ -135,7 +143,7 @@ def test_a_late_pause_does_not_undo_a_crash_that_came_meanwhile(start, write, la
     write(scenario(ENDLESS, {"at": 130, "until": 240, "do": "crash", "nodes": [A]}))
     run = start("out", "--slowdown", 1, env=late)
     run.reach(10)
-    assert operator.inject(run.out, {"do": "pause", "nodes": [A], "until": 280}).event.at < 130
+    assert inject_late(run, {"do": "pause", "nodes": [A], "until": 280}) < 130
     finish(run, 280)
     crash, pause = run.rows("events")
     assert crash["round"] <= pause["round"] and pause["until"] >= 280

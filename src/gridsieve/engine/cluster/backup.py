@@ -67,6 +67,10 @@ class Backup:
         with self._updated() as state:
             return state.is_idle
 
+    def has(self, key: SegmentKey) -> bool:
+        with self._updated() as state:
+            return state.has_copied(key)
+
     def _own(self) -> list[SegmentKey]:
         return of_rounds(self._held.of_host(self._here))
 

@@ -12,7 +12,7 @@ from gridsieve.engine.live.orderbook import Offer
 from gridsieve.engine.live.part import Terms
 from gridsieve.records.mark import Mark
 from gridsieve.records.observations import Observation
-from gridsieve.records.orders import Stop
+from gridsieve.records.orders import EventId, Stop
 from gridsieve.records.segment import (
     KeySpan,
     SegmentKey,
@@ -39,6 +39,7 @@ class Hello(_Tagged):
 class Status(_Tagged):
     terms: bool = False  # whether to give them; they grow with the fleet
     waits: bool = False  # whether the answer from a roll call waits a while for the nonce
+    event: EventId | None = None  # an injected one to tell of
 
 
 class Welcome(_Tagged):
@@ -51,6 +52,7 @@ class Welcome(_Tagged):
     round: float | None = None  # likewise, the round that it is in its own cell
     stop: Stop | None = None
     gathering: bool = False  # it wants the logs of the host that asked
+    posted: int | None = None  # the round from which it obeys the event that was asked about
     host: Count = 0  # that answers; the server fills it in
     now: float = 0.0  # likewise, on its monotonic clock
 

@@ -58,6 +58,8 @@ from gridsieve.engine.live.recorder import SEGMENT_S
 from gridsieve.errors import InputError, SimulatorError
 from gridsieve.gathering import copies
 from gridsieve.records.observations import Failed, Observation
+from gridsieve.records.orders import EventId
+from gridsieve.records.segment import SegmentKey
 from gridsieve.system.interrupts import Interrupts
 
 
@@ -225,17 +227,23 @@ class Cluster(Peers):
             self._start(follow(Client(self._caller, host), self._held), self._until_release)
 
     def rounds(self, hosts: Iterable[int]) -> dict[int, float]:
-        found: dict[int, float] = {}
+        told = self._ask_each(hosts, Status())
+        return {host: one.round for host, one in told.items() if one.round is not None}
+
+    def posted(self, hosts: set[int], id: EventId) -> dict[int, int | None]:
+        told = self._ask_each(hosts, Status(event=id))
+        return {host: one.posted for host, one in told.items() if one.round not in (None, math.inf)}
+
+    def _ask_each(self, hosts: Iterable[int], question: Status) -> dict[int, Welcome]:
+        found: dict[int, Welcome] = {}
 
         async def ask(host: int) -> None:
             with suppress(OSError):
-                welcome = await self._pool.ask(host, Status(), Welcome)
-                if welcome.round is not None:
-                    found[host] = welcome.round
+                found[host] = await self._pool.ask(host, question, Welcome)
 
         with closing(self._loop.start(each(list(hosts), ask))) as job:
             job.is_done(ASKING_S)
-        return found
+        return found.copy()
 
     def ask(self, host: int, request: bytes) -> bytes:
         return self._pool.ask_judge(host, request)
@@ -266,6 +274,10 @@ class Cluster(Peers):
 
     def is_backed_up(self) -> bool:
         return self._backup is None or self._backup.idle()
+
+    def backup_has(self, key: SegmentKey) -> bool:
+        """What a host logs after it was replaced counts for nothing, wherever it is kept."""
+        return self._backup is not None and self._backup.has(key) and not self.successor()
 
     def successor(self) -> list[Failed]:
         """A heartbeat tells it sooner, but only where the sender knows the way back."""
@@ -468,6 +480,7 @@ class Cluster(Peers):
             round=math.inf if self._ended else self._dispatcher.round(),
             stop=self._dispatcher.book.stop,
             gathering=collector is not None and host in collector.trouble,
+            posted=self._dispatcher.posted(request.event) if request.event else None,
         )
 
     def _spread_stop(self, own: bool) -> None:

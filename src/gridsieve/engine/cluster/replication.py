@@ -7,6 +7,7 @@ it out, and says how it ended. Times are in seconds, on any one clock.
 import bisect
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from gridsieve.records.segment import SegmentKey
@@ -31,7 +32,7 @@ class _Copy:
 
     listed: bool = False  # whether it is known what the host has
     lacking: list[SegmentKey] = field(default_factory=list)  # in order, and not on their way
-    tasks: int = 0
+    tasks: list[Task] = field(default_factory=list)
     owed_since: float | None = None  # an answer that waits for no disk
 
 
@@ -61,6 +62,12 @@ class Replication:
         """Whether the backup has all of the log."""
         copy = self._copies[self.chosen]
         return copy.listed and not copy.lacking and not copy.tasks
+
+    def has_copied(self, last: SegmentKey) -> bool:
+        """Whether the backup has this segment, and all before it of the same start."""
+        copy, first = self._copies[self.chosen], SegmentKey(last.host, last.incarnation, 0)
+        owed = chain(copy.lacking, *(task.keys for task in copy.tasks))
+        return copy.listed and not any(first <= key <= last for key in owed)
 
     def update(self, now: float, preferred: Target, new: Iterable[SegmentKey]) -> bool:
         """``new`` are the segments of any host that have come. Returns whether to start over.
@@ -92,7 +99,7 @@ class Replication:
             task = Task(host, [lacking.pop() for _ in lacking[:_OLD_AT_ONCE]], synced=True)
         else:
             return None
-        copy.tasks += 1
+        copy.tasks.append(task)
         return task
 
     def answered(self, host: int) -> None:
@@ -111,7 +118,7 @@ class Replication:
     def end(self, task: Task, failed: bool) -> None:
         """After any trouble the host may have restarted, and lost what it had not synced."""
         copy = self._copies[task.host]
-        copy.tasks -= 1
+        copy.tasks.remove(task)
         if failed:
             copy.listed, copy.lacking = False, sorted({*copy.lacking, *task.keys})
 

@@ -2,6 +2,8 @@
 
 import math
 import secrets
+import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -20,16 +22,18 @@ from gridsieve.engine.live.timetable import LEAD_ROUNDS, Timetable
 from gridsieve.errors import InputError
 from gridsieve.records import orders
 from gridsieve.records.observations import OrderPosted
-from gridsieve.records.orders import End, Injected, Numbered, Stop
-from gridsieve.scenario.model import Scenario
+from gridsieve.records.orders import End, EventId, Injected, Numbered, Stop
+from gridsieve.scenario.model import Event, Scenario
 from gridsieve.system.rounds import TIMELY_ROUNDS
 from gridsieve.system.watched import Watched
 
 CONFIRMING_S = 3.0  # long enough for a connection to be made at the second try
 _TRIES = 3
+_LOOK_S = 0.005
 
 
 Ask = Callable[[set[int]], dict[int, float]]  # see ``Peers.rounds``
+AskPosted = Callable[[set[int], EventId], dict[int, int | None]]  # see ``Peers.posted``
 
 
 class Running(NamedTuple):
@@ -58,6 +62,7 @@ class Dispatcher:
         self._numbering = Numbering(scenario.events)
         self._translated = 0  # of the book's ready events
         self._unlogged: list[tuple[Injected, list[Numbered]]] = []
+        self._posted: dict[EventId, int] = {}
         self._moves: list[Move] = []  # that the workers have not been given
         self._running: Running | None = None
         self._closed = False
@@ -153,8 +158,13 @@ class Dispatcher:
             with self.changing():
                 self._mates_end = end
 
-    def inject(self, table: str, ask: Ask) -> Confirmed:
-        """The event is inline TOML, without ``at``. It is confirmed once it is safe."""
+    def posted(self, id: EventId) -> int | None:
+        """The round from which the workers here obey an event, once they have it."""
+        with self.changed:
+            return self._posted.get(id)
+
+    def inject(self, table: str, ask: Ask, ask_posted: AskPosted) -> Confirmed:
+        """The event is inline TOML, without ``at``. It is confirmed if it is safe and in time."""
         with self._injecting:
             injected = self._issue(table, ask)
         with self.changed:
@@ -165,9 +175,11 @@ class Dispatcher:
                     f"It may still happen, from round {injected.event.at} on. If it does, the "
                     "run's terminal shows it"
                 )
+        silent = self._require_in_time(injected, ask_posted)
         with self._injecting:
             self._update_checker()
-            return Confirmed(injected.id, injected.event, self._checker.agenda.index(injected))
+            number = self._checker.agenda.index(injected)
+        return Confirmed(injected.id, injected.event, number, sorted(silent))
 
     def stop(self, end: End, failure: str = "", failed_round: int = 0) -> int:
         """Returns the first round that this host's cell will not run."""
@@ -201,6 +213,36 @@ class Dispatcher:
                 if is_current and at >= soonest + spent - LEAD_ROUNDS // 2:
                     self._in_time(event.at)
                     return book.add_event(event, self._incarnation)
+
+    def _require_in_time(self, injected: Injected, ask: AskPosted) -> set[int]:
+        """A host carries it out only after a sync. Returns those that do not answer."""
+        event, deadline = injected.event, time.monotonic() + CONFIRMING_S
+        awaited, unanswered = self._time().actors(event), Counter[int]()
+        while asked := {host for host in awaited if unanswered[host] < _TRIES}:
+            told = ask(asked - {self._host}, injected.id) | {self._host: self.posted(injected.id)}
+            unanswered.update(asked - told.keys())
+            starts = {host: start for host in asked if (start := told.get(host)) is not None}
+            awaited -= starts.keys()
+            if (last := max(starts.values(), default=event.at)) > event.at:
+                raise InputError(self._late(event, last))
+            if unsaved := awaited & told.keys():
+                if time.monotonic() > deadline:
+                    raise InputError(
+                        f"host {min(unsaved)} has not saved the event in {CONFIRMING_S:g} s, so it "
+                        f"is not confirmed. It may still happen, from round {event.at} on"
+                    )
+                time.sleep(_LOOK_S)
+        return awaited
+
+    def _late(self, event: Event, start: int) -> str:
+        until = None if event.kind.target == "process" else event.until  # no signal is left out
+        is_over = start >= min(until or self._rounds, self._rounds)
+        fate = "will not happen" if is_over else f"begins by round {start}"
+        where = "" if self._alone else " on the slowest host, and may begin sooner on others"
+        return (
+            f"the event was due in round {event.at}, and was saved too late for that, so it is "
+            f"not confirmed. It {fate}{where}"
+        )
 
     def _rounds_of(self, hosts: set[int], silent: set[int], ask: Ask) -> dict[int, float]:
         """A host that does not answer joins the ``silent``. A whole cell may have kept up."""
@@ -287,6 +329,7 @@ class Dispatcher:
         for injected, numbered in self._unlogged:
             posted = OrderPosted(max(injected.event.at, soonest), numbered[0].number)
             recorder.add(injected, *numbered, posted)
+            self._posted[injected.id] = posted.round
         self._unlogged.clear()
         now = max(clock.first, math.ceil(clock.front()))
         if (end := max(self.end(float(now)), now)) < clock.end:

@@ -7,8 +7,10 @@ Each end asks the kernel who the other is, and talks only to its own user.
 
 from __future__ import annotations
 
+import math
 import os
 import socket
+import struct
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -31,12 +33,16 @@ if TYPE_CHECKING:
 
 _LONGEST_REQUEST = 1 << 20
 _RETRY_S = 0.1
+TAKING_S = 5.0  # for the run to take an order, which is void after that
+ANSWERING_S = 20.0  # more, for its checks, and for disks and other hosts to confirm it
+_FEEDING_S = 1.0  # for an answer to a ``Feed``, which is otherwise left for its next poll
 
 
 class Confirmed(msgspec.Struct):
     id: EventId
     event: Event
     number: int  # its index in the scenario, unless an earlier event has yet to reach this host
+    silent: list[int] = []  # hosts that are to carry it out, and did not answer
 
 
 class _Inject(msgspec.Struct, tag=True):
@@ -45,6 +51,16 @@ class _Inject(msgspec.Struct, tag=True):
 
 class _Stop(msgspec.Struct, tag=True):
     pass
+
+
+class _Order(msgspec.Struct, tag=True):
+    """The run sends an empty receipt, and only then looks whether the deadline has passed.
+
+    So an order that has no receipt by its deadline is never obeyed, wherever the run stood still.
+    """
+
+    request: _Inject | _Stop
+    deadline: float  # on the monotonic clock
 
 
 class Wish(msgspec.Struct, tag=True):
@@ -91,7 +107,7 @@ class Feed:
         self._folder = folder
         self._connection: Connection | None = None
         self._last: dict[int, SegmentKey] = {}
-        self._ended = False
+        self._ended = self._has_asked = False
 
     def poll(self, drawn: dict[int, int] | None = None) -> list[Segment]:
         """Some of those that have come since the last call. Each host's are in order."""
@@ -102,8 +118,11 @@ class Feed:
         try:
             if self._connection is None and not self._ended:
                 self._connection = _connect(self._folder)
-            if self._connection:
+            if self._connection and not self._has_asked:
                 self._connection.send_bytes(msgspec.msgpack.encode(Wish(self._last, drawn or {})))
+                self._has_asked = True
+            if self._connection and self._connection.poll(_FEEDING_S):
+                self._has_asked = False
                 fed = msgspec.msgpack.decode(self._connection.recv_bytes(), type=_Fed)
                 segments += map(log.decode, fed.frames)
                 for body in fed.glances:
@@ -145,6 +164,8 @@ def _connect(folder: Path) -> Connection:
     parts = [(_address, own) for own in (folder, *sorted(folder.glob("host-*")))]
     for address, own in (*parts, (_path_address, folder)):
         with suppress(OSError), socket.socket(socket.AF_UNIX) as end:
+            timeval = struct.pack("ll", math.ceil(TAKING_S), 0)
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)
             end.connect(address(own))
             if is_own_user(end):
                 return Connection(end.detach())
@@ -154,7 +175,19 @@ def _connect(folder: Path) -> Connection:
 def _ask(folder: Path, request: _Inject | _Stop) -> _Answer:
     with _connect(folder) as connection:
         try:
-            connection.send_bytes(msgspec.msgpack.encode(request))
+            order = _Order(request, time.monotonic() + TAKING_S)
+            connection.send_bytes(msgspec.msgpack.encode(order))
+            if not connection.poll(TAKING_S):
+                raise InputError(
+                    f"{folder}: the run has not answered in {TAKING_S:g} s, and will not obey this "
+                    "order. If it is suspended, resume it and try again"
+                )
+            connection.recv_bytes()
+            if not connection.poll(ANSWERING_S):
+                raise InputError(
+                    f"{folder}: the run has not confirmed the order in {ANSWERING_S:g} s. It may "
+                    "still obey it"
+                )
             answer = msgspec.msgpack.decode(connection.recv_bytes(), type=_Answer)
         except (EOFError, OSError):
             raise InputError(
@@ -219,13 +252,17 @@ class OperatorServer:
     def _serve(self, connection: Connection) -> None:
         with connection, suppress(EOFError, OSError, msgspec.DecodeError):
             data = connection.recv_bytes(_LONGEST_REQUEST)
-            request = msgspec.msgpack.decode(data, type=_Inject | _Stop | Wish)
+            request = msgspec.msgpack.decode(data, type=_Order | Wish)
             if isinstance(request, Wish):
                 self._feed(connection, request)
             else:
+                connection.send_bytes(b"")
                 connection.send_bytes(msgspec.msgpack.encode(self._answer(request)))
 
-    def _answer(self, request: _Inject | _Stop) -> _Answer:
+    def _answer(self, order: _Order) -> _Answer:
+        request = order.request
+        if time.monotonic() > order.deadline:
+            return _Answer("the run got the order too late, and will not obey it. Try again")
         try:
             if isinstance(request, _Stop):
                 return _Answer(end=self._stop())

@@ -14,6 +14,8 @@ from gridsieve.records.observations import (
     Failed,
     Observation,
 )
+from gridsieve.records.orders import EventId
+from gridsieve.records.segment import SegmentKey
 from gridsieve.system.interrupts import Interrupts
 
 
@@ -81,8 +83,16 @@ class Peers:
         """Ask these which round it is in their cells. Any that is slow to answer is left out."""
         return {}
 
+    def posted(self, hosts: set[int], id: EventId) -> dict[int, int | None]:
+        """Likewise, ask those that run rounds for their ``Dispatcher.posted``."""
+        return {}
+
     def is_backed_up(self) -> bool:
         """Whether there is no segment that a backup is still to get."""
+        return True
+
+    def backup_has(self, key: SegmentKey) -> bool:
+        """Whether a backup has the log of this start, up to this segment."""
         return True
 
     def successor(self) -> list[Failed]:

@@ -23,7 +23,7 @@ from gridsieve.records.observations import (
     Snapshot,
     StoreFound,
 )
-from gridsieve.records.orders import End, Injected, Numbered
+from gridsieve.records.orders import End, Injected, Numbered, Stop
 from gridsieve.records.segment import (
     DATES,
     Segment,
@@ -97,7 +97,7 @@ class Recorder:
         self._next.written = np.array(group.written(), DATES).tobytes()
         return notes
 
-    def cut(self, rounds: int) -> None:
+    def cut(self, rounds: int) -> SegmentKey:
         with self._lock:
             segment, key = self._next, self._next.key
             self._next = Segment(SegmentKey(key.host, key.incarnation, key.number + 1))
@@ -110,13 +110,15 @@ class Recorder:
         self._held.add([log.encode(self._nonce, segment, self._plant_sizes)])
         if key.number % TRIM_SEGMENTS == TRIM_SEGMENTS - 1:
             trim_memory()
+        return key
 
-    def close(self, rounds: int, end: End, stores: Stores, *, stopped: bool = False) -> None:
+    def close(self, rounds: int, end: End, stores: Stores, stop: Stop | None = None) -> SegmentKey:
         """The last segment repeats the start and the injected events, in case one is lost."""
         self._next.injected, self._next.numbered = self._injected, self._numbered
-        self._next.stopped = stopped
+        if stop is not None:
+            self._next.stopped, self._next.stop_round = True, stop.round
         self._next.start, self._next.end, self._next.stores = self._start, end, stores
-        self.cut(rounds)
+        return self.cut(rounds)
 
 
 def read_stores(folder: Path, nodes: dict[str, tuple[int, int]]) -> Stores:

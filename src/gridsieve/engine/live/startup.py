@@ -135,7 +135,7 @@ class Startup:
 
     def _inject(self, table: str) -> Confirmed:
         self._peers.require_another()
-        return self._dispatcher.inject(table, self._peers.rounds)
+        return self._dispatcher.inject(table, self._peers.rounds, self._peers.posted)
 
     def _stop(self) -> int:
         end = self._dispatcher.stop("asked")

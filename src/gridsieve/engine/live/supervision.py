@@ -16,6 +16,7 @@ from gridsieve.engine.live.peers import Peers
 from gridsieve.engine.live.recorder import SEGMENT_S, Recorder, read_stores
 from gridsieve.engine.progress import Detached
 from gridsieve.errors import SimulatorError
+from gridsieve.records.info import LAST_MOMENTS_S
 from gridsieve.records.observations import (
     Behind,
     Broken,
@@ -33,6 +34,7 @@ from gridsieve.records.orders import End
 from gridsieve.system.interrupts import Interrupts
 
 TICK_S = 0.05
+_LOOK_S = 0.005
 _ENDING_S = 1.0  # for each last round of a run that is cut short
 
 
@@ -59,7 +61,6 @@ class Supervision:
         self._shown: set[str] = set()
         self._unshared: list[Observation] = []
         self._embargo = Embargo()
-        self._logged = math.inf if part.alone else 0  # rounds; one machine has no backup to await
         self._to_thin: list[Thinned] = []  # once the backup has those rounds
         self._injections = 0  # that have been shown
         self._lag = LagWatch(part.period())
@@ -96,17 +97,26 @@ class Supervision:
             recorder.fail(stop.failure, stop.failed_round)  # that host's own log may be lost
         self._take(running, rounds)
         stores, stopped = read_stores(part.folder, self._nodes), end not in (None, "finished")
-        recorder.close(rounds, end or "interrupted", stores, stopped=stopped)
+        last = recorder.close(rounds, end or "interrupted", stores, stop if stopped else None)
+        self._unshared = self._embargo.hold(self._unshared)
+        self._embargo.logged(last, math.inf)
+        deadline = time.monotonic() + LAST_MOMENTS_S
+        while self._embargo and not self._peers.backup_has(last) and time.monotonic() < deadline:
+            time.sleep(_LOOK_S)
         self.share_the_rest()
         if part.host == 0 and not early:
             self._await_others(rounds)
         return early and (self.failure is None or self._superseded)
 
-    def share_the_rest(self) -> None:
-        """After the last segment, when no error of the disk can be logged any more."""
+    def share_the_rest(self, judged: bool = False) -> None:
+        """After the last segment, when no error of the disk can be logged any more.
+
+        A log that is ``judged`` needs no backup: the verdict has all that it tells.
+        """
         with suppress(OSError):
             shown, self._unshared = self._unshared, []
-            self._share(self._embargo.pass_on(shown, math.inf, time.monotonic()))
+            shown += self._embargo.release(lambda key: judged or self._peers.backup_has(key))
+            self._share(shown)
 
     def _cut_short(self, group: ProcessGroup) -> None:
         """All islands end in the round that the furthest is in."""
@@ -115,7 +125,7 @@ class Supervision:
         while self._end(group) is None and time.monotonic() < deadline:
             if (slowest := group.slowest()[0]) != done:
                 done, deadline = slowest, time.monotonic() + _ENDING_S
-            time.sleep(0.005)
+            time.sleep(_LOOK_S)
 
     def _take(self, running: Running, rounds: int) -> None:
         self._unshared += self._bulletin.due(rounds)
@@ -144,8 +154,7 @@ class Supervision:
                 self._take(running, rounds)
                 self._look(running)
                 self._mark_lag(running)
-                recorder.cut(rounds)
-                self._logged = max(self._logged, rounds)
+                self._embargo.logged(recorder.cut(rounds), rounds)
             else:
                 self._look(running)
             if self.failure is None:
@@ -175,7 +184,7 @@ class Supervision:
             if heard:
                 if self._interrupts.interrupted:
                     return self._interrupt()
-                self._share([])
+                self._share(self._embargo.release(self._peers.backup_has))
                 self._show_progress(rounds)
                 time.sleep(SEGMENT_S if self._laggards.current(now) else TICK_S)
 
@@ -249,8 +258,9 @@ class Supervision:
         if self._to_thin and self._peers.is_backed_up():
             recorder.add(*self._to_thin)
             self._to_thin = []
-        safe = self._logged if self._peers.is_backed_up() else 0
-        self._share(self._embargo.pass_on(shown, safe, time.monotonic()))
+        if not self._part.alone:
+            shown = self._embargo.hold(shown) + self._embargo.release(self._peers.backup_has)
+        self._share(shown)
 
     def _share(self, shown: list[Observation]) -> None:
         for injected in self._dispatcher.book.ready[self._injections :]:

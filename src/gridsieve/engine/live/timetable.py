@@ -6,6 +6,7 @@ as the round that the wall clock has due.
 
 import math
 import time
+from functools import cached_property
 
 from gridsieve.engine.live.part import Part
 from gridsieve.engine.live.processes.clock import CATCH_UP
@@ -30,6 +31,13 @@ class Timetable:
             for plant in part.layout.plants
             for island in plant.islands
         }
+        self._part = part
+
+    @cached_property
+    def _homes(self) -> dict[str, int]:
+        """The host of each node, and of each island's plant."""
+        hosts = enumerate(self._part.hosts())
+        return {name: at for at, host in hosts for name in (*host.nodes, *host.islands)}
 
     def due(self) -> float:
         return (time.monotonic() - self.epoch) / self.period
@@ -42,6 +50,11 @@ class Timetable:
     def hosts(self, event: Event) -> set[int]:
         """Those of each cell that the event touches."""
         return {host for island in event.by_island() for host in self._cells[island]}
+
+    def actors(self, event: Event) -> set[int]:
+        """Those of the plants or controllers that carry it out."""
+        names = event.by_island() if event.kind.target == "plant" else event.named
+        return {self._homes[name] for name in names}
 
     def islands(self, hosts: set[int]) -> set[str]:
         return {island for island, cell in self._cells.items() if cell[0] in hosts}

@@ -1,0 +1,34 @@
+"""``inject`` and ``stop`` answer in time, and say truly what will happen."""
+
+import signal
+
+import pytest
+from live_rigs import ENDLESS, scenario, wait_for
+
+from gridsieve.engine.live import operator
+from gridsieve.errors import InputError
+
+TRIP = '{do = "trip", nodes = ["isle-0/1"]}'
+
+
+@pytest.mark.serial
+def test_a_suspended_run_holds_up_no_caller_and_obeys_no_order_that_was_given_up(
+    start, write, monkeypatch
+):
+    write(scenario(ENDLESS))
+    run = start("out")
+    run.reach(1)
+    run.signal_all(signal.SIGSTOP)
+    feed = operator.Feed(run.out)
+    with monkeypatch.context() as patch:
+        patch.setattr(operator, "TAKING_S", 0.2, raising=False)
+        for order in operator.stop, lambda out: operator.inject(out, TRIP):
+            with pytest.raises(InputError, match="will not obey"):
+                order(run.out)
+    assert feed.poll() == []
+    run.signal_all(signal.SIGCONT)
+    assert wait_for(feed.poll)[0].key.number == 0
+    feed.close()
+    assert operator.inject(run.out, TRIP).number == 0
+    operator.stop(run.out)
+    run.ends(0)
