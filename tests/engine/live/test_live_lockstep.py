@@ -82,6 +82,8 @@ class Host:
                 break
             for sent in self.cell.receive(me.host, me.worker):
                 assert int(sent) < round + CLOCK_SKEW_ROUNDS
+                if int(sent) > round:
+                    self.cell.early.append((me.host, round, int(sent)))
             send([(slot, b"%d" % round) for slot in range(len(others))], [])
             self.cell.ran[me].add(round)
             self.cell.unsampled += any(
@@ -163,6 +165,7 @@ class Cell:
         self.stalls = defaultdict(lambda: -math.inf)  # until when, by host or by a process's turns
         self.told, self.ran = defaultdict(list), defaultdict(set)
         self.unsampled = self.hasty = 0  # rounds begun before their sample, and steps too soon
+        self.early = []  # host, round, and the later round of a message that was read in it
         self._inboxes = defaultdict(deque)
         self.hosts = {index: Host(self, index, 0) for index in range(count)}
 
@@ -296,6 +299,21 @@ def test_a_cut_is_logged_on_both_sides_and_neither_skips_a_round(cell, both_ways
     assert cell.has_ended() and len(apart) > 20 and not any(map(cell.skipped, cell.hosts))
     for near, far in (0, 1), (1, 0):
         assert apart <= rounds_of(one for one in cell.seen(near)[MissedBeats] if one.peer == far)
+
+
+@pytest.mark.parametrize("fault", ["death", "cut from one", "cut from all"])
+def test_without_their_plant_no_controller_reads_a_message_of_a_later_round(cell, fault):
+    plant = cell.layout.plants[0].host
+    others = sorted(cell.hosts.keys() - {plant})
+    cell.run(20)
+    if fault == "death":
+        del cell.hosts[plant]
+    for other in others[:1] if fault == "cut from one" else others:
+        cell.cuts |= {(plant, other), (other, plant)}
+    cell.run(PATIENCE + 60, stalls=0.05)
+    cell.cuts = set()
+    cell.run(20 * ROUNDS, stalls=0.05)
+    assert cell.has_ended() and cell.early == []
 
 
 def test_any_faults_end_with_every_host_at_the_last_round_and_none_reading_ahead(cell):

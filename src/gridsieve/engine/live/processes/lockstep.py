@@ -91,10 +91,10 @@ class FarPlant:
     def due(self) -> float:
         return math.inf if self.has_ended else float(self.round) + self._phase
 
-    def advance(self, position: float, horizon: float, wall: float) -> bool:
+    def advance(self, position: float, mates: Mates, wall: float) -> bool:
         """True if its controllers have just ended a round."""
         if self._rests is None:
-            self._begin(position, horizon)
+            self._begin(position, mates)
         elif position >= self.due() and wall >= self._poll_at:
             for rest_s in self._rests:
                 self._poll_at = wall + rest_s / self._clock.period
@@ -103,11 +103,13 @@ class FarPlant:
             return True
         return False
 
-    def _begin(self, position: float, horizon: float) -> None:
+    def _begin(self, position: float, mates: Mates) -> None:
         """After a skip it waits for nobody, since the plants here may be asleep on its hold."""
         floor = self._clock.floor
         is_skipped = self.due() <= floor
-        if not is_skipped and min(position, horizon) < self.due() - PLANT_LEAD:
+        if not is_skipped and min(position, mates.horizon()) < self.due() - PLANT_LEAD:
+            return
+        if not is_skipped and mates.hold_up(float(self.round - 1) + self._phase):
             return
         while float(self.round + 1) + self._phase <= floor:
             self.round += 1
@@ -154,16 +156,17 @@ class Lockstep:
             clock.skip_to(mates.floor)
         for mate in mates.by_host.values():
             pages.set(self._monitor, ANSWERED + mate.seat, mate.answered())
-        position, horizon = clock.position(), mates.horizon()
+        position = clock.position()
         outgoing: list[tuple[int, bytes]] = []
         own.stepped = own.answered = math.inf
         for plant in self._far:
-            if plant.advance(position, horizon, wall):
+            if plant.advance(position, mates, wall):
                 outgoing += [end.setpoints(plant.round - 1, pages) for end in plant.ends]
             own.answered = min(own.answered, plant.due())
         for worker, phase in self._phases.items():
             own.stepped = min(own.stepped, max(pages.get(worker, DONE), float(clock.first)) + phase)
-        own.position, own.end = clock.position(), clock.end
+        mates.move_to(clock.position())
+        own.end = clock.end
         return outgoing
 
     def beat(self, frozen: float) -> None:

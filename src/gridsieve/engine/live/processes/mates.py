@@ -6,6 +6,9 @@ controller reads a datagram from far ahead of its own round, which would date it
 
 When they hear each other again, the one that is behind skips the rounds for which its machine
 stood still. It runs any others, and the one that is ahead waits.
+
+A plant keeps its controllers in one round only while its host waits for all of theirs. So a host
+that is losing a mate says so. Each then begins a round only once its mates have ended the last.
 """
 
 from __future__ import annotations
@@ -21,11 +24,10 @@ from gridsieve.system.rounds import TIMELY_ROUNDS
 
 PATIENCE_S: Final = 3.0  # a hypervisor takes a core for up to about half of that
 _ANSWER_WORTH: Final = 10  # beats of patience, so a way that loses over nine in ten is cut
-# How far a host may be ahead of a mate's last word. With the round that its controllers are then
-# allowed, that is within the skew of clocks that they and the judge put up with.
-WINDOW_ROUNDS: Final = 2.0
-# ``stepped``, ``answered`` and ``left_at``; the end; and the rounds that the heartbeat stands for.
-WORD: Final = struct.Struct("<3d3q")
+WINDOW_ROUNDS: Final = 2.0  # how far a host may be ahead of a mate's last word
+# ``stepped``, ``answered``, ``left_at`` and ``split_until``; the end; and the rounds that the
+# heartbeat stands for.
+WORD: Final = struct.Struct("<4d3q")
 
 
 @final
@@ -36,6 +38,7 @@ class Progress:
         self.position = -math.inf
         self.stepped = -math.inf  # its plants have sent all their samples before this
         self.answered = -math.inf  # and it has sent all setpoints before this to other plants
+        self.split_until = -math.inf  # up to this, it may go on without one of its mates
         self.end: i64 = 0
 
     def owes(self) -> float:
@@ -87,20 +90,27 @@ class Mates:
             else:
                 mate.is_awaited = False
 
+    def move_to(self, position: float) -> None:
+        self.own.position = position
+        for mate in self._all:
+            if 2 * mate.unanswered > self._patience or mate.is_shunned():
+                self.own.split_until = position + 2 * WINDOW_ROUNDS
+
     def word(self, host: int, since: i64, until: i64) -> bytes:
         """For a heartbeat. One to a shunned mate stands for no round, so that logs a silence."""
         mate, own = self.by_host[host], self.own
         left_at = mate.left_at if mate.is_awaited else -math.inf
         since = until if mate.is_shunned() else math.floor(max(float(since), self.floor))
-        return WORD.pack(own.stepped, own.answered, left_at, own.end, since, until)
+        return WORD.pack(own.stepped, own.answered, left_at, own.split_until, own.end, since, until)
 
     def hear(self, host: int, word: bytes, position: float, answers: bool) -> range:
         """Returns the rounds that it stands for. It ``answers`` if it echoes a new beat."""
-        stepped, answered, left_at, end, since, until = WORD.unpack(word)
+        stepped, answered, left_at, split_until, end, since, until = WORD.unpack(word)
         mate, here = self.by_host[host], max(self.own.position, self.floor)
         heard = mate.heard
         heard.position, heard.end = max(heard.position, position), end
         heard.stepped, heard.answered = max(heard.stepped, stepped), max(heard.answered, answered)
+        heard.split_until = max(heard.split_until, split_until)
         if answers:
             mate.left_at = mate.left_at if mate.is_awaited else here
             mate.unanswered, mate.is_awaited = max(0, mate.unanswered - _ANSWER_WORTH), True
@@ -117,6 +127,15 @@ class Mates:
             if mate.is_awaited:
                 least = min(least, mate.heard.position)
         return least + WINDOW_ROUNDS
+
+    def hold_up(self, before: float) -> bool:
+        """Whether a mate may still be in the round at this position, with no plant to see to it."""
+        is_split, is_owed = before < self.own.split_until, False
+        for mate in self._all:
+            if mate.is_awaited:
+                is_split = is_split or before < mate.heard.split_until
+                is_owed = is_owed or mate.heard.answered <= before
+        return is_split and is_owed
 
     def shunned(self) -> i64:
         """A bit for each one's seat."""
