@@ -69,3 +69,15 @@ def test_any_accepted_sequence_reads_back_as_a_file(seed):
     for number, event in confirmed.items():
         kept = scenario.events[number]
         assert (kept.at, kept.do, kept.nodes) == (event.at, event.do, event.nodes)
+
+
+@pytest.mark.parametrize("at", range(100, 110))
+def test_a_reinstatement_fits_between_two_short_bursts(at):
+    scenario = planned(f'at = 50, {LIE}, nodes = ["a/1"], period = 10, duty = 0.8')
+    assert inject(scenario, f'{REINSTATE}, nodes = ["a/1"]', at)[1].at == max(at, 108)
+
+
+def test_a_reinstatement_is_refused_if_bursts_leave_it_no_round():
+    cycles = (f'at = {at}, {LIE}, nodes = ["a/{at}"], period = 10' for at in (1, 6))
+    with pytest.raises(InputError, match="too often"):
+        inject(planned(*cycles), f'{REINSTATE}, nodes = ["a/1", "a/6"]', 100)

@@ -1,10 +1,12 @@
 """``--feed`` and ``--metrics``."""
 
+import os
 import re
 import time
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from select import PIPE_BUF, select
 from typing import TYPE_CHECKING, Any, BinaryIO
 
 import click
@@ -21,6 +23,7 @@ if TYPE_CHECKING:
     from gridsieve.judge.verdict import Verdict
     from gridsieve.tools.feeds.metrics import Metrics
 
+READER_S = 5.0  # for which a pipe's reader may take nothing, once the verdict is printed
 _ENDPOINT = re.compile(r"(?:(\[[^\]]+\]|[^:\[\]]*):)?(\d{1,5})", re.ASCII)
 _LINE_START = b'{"time":'
 
@@ -65,6 +68,7 @@ class Feeds:
         self._exits = ExitStack()
         self._path: Path | None = None
         self._file: BinaryIO | None = None
+        self._unwritten = bytearray()
         self._metrics: Metrics | None = None
         self._told: set[tuple[str, str, int | None]] = set()
         self._verdict: lines.Line | None = None
@@ -107,6 +111,7 @@ class Feeds:
     def advance(self, rounds: int) -> None:
         if self._metrics is not None:
             self._metrics.advance(rounds)
+        self._write()
 
     def tell(self, news: list[Observation]) -> None:
         self._add(filter(None, map(lines.of_news, news)))
@@ -115,12 +120,18 @@ class Feeds:
         self._add(lines.of_verdict(verdict))
 
     def close(self) -> None:
-        with suppress(OSError):  # of a write that has been complained of
-            self._exits.close()
+        """A pipe's reader is waited for while it keeps reading."""
+        with suppress(OSError), self._exits:  # of a write that has been complained of
+            while self._unwritten and self._file and select([], [self._file], [], READER_S)[1]:
+                self._write()
+            if self._unwritten:
+                count = self._unwritten.count(b"\n")
+                terminal.note(f"--feed {self._path}: its stalled reader misses {count:,} lines")
 
     def _open(self, path: Path) -> BinaryIO:
         path.parent.mkdir(parents=True, exist_ok=True)
-        self._file = file = self._exits.enter_context(path.open("ab"))
+        self._file = file = self._exits.enter_context(path.open("ab", buffering=0))
+        os.set_blocking(file.fileno(), False)
         if path.is_file() and (size := file.tell()):
             with path.open("rb") as earlier:  # a power loss may have torn its last line
                 earlier.seek(size - 1)
@@ -148,11 +159,20 @@ class Feeds:
         for line in stamped:
             if self._metrics is not None:
                 self._metrics.add(line)
-        if stamped and (path := self._path) is not None:
+        if self._path is not None:
+            self._unwritten += msgspec.json.Encoder().encode_lines(stamped)
+        self._write()
+
+    def _write(self) -> None:
+        """As much as the file takes now. A pipe takes each piece whole, so no line is torn."""
+        unwritten = self._unwritten
+        while unwritten and (path := self._path) is not None:
+            piece = unwritten[: unwritten.rfind(b"\n", 0, PIPE_BUF) + 1 or PIPE_BUF]
             try:
-                file = self._file or self._open(path)
-                file.write(msgspec.json.Encoder().encode_lines(stamped))
-                file.flush()
+                if not (count := (self._file or self._open(path)).write(piece)):
+                    return
+                del unwritten[:count]
             except OSError as error:
                 self._path = None
+                unwritten.clear()
                 terminal.note(f"--feed {path}: {error.strerror}. The run goes on without it")

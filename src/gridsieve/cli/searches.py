@@ -1,6 +1,7 @@
 """The commands that search among attacks: ``fuzz``, ``attack`` and ``study``."""
 
 import itertools
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -58,6 +59,8 @@ def fuzz(
 
     if files and (wide or hardware or channels or (seeds, start) != (None, None)):
         raise InputError("give scenario files, or --start and --seeds, but not both")
+    if seeds and seeds > sys.maxsize:
+        raise InputError(f"--seeds: the limit is {sys.maxsize:,}")
     sources = files or range(start or 0, (start or 0) + (seeds or SEEDS))
     done = itertools.count(1)
     with Bar("scenario") as bar:

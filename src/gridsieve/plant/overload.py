@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Final
 
 from gridsieve.errors import InputError
 from gridsieve.plant.circuit import BROWNOUT, CURTAIL, Circuit
 from gridsieve.plant.draws import true_ohms
+from gridsieve.plant.transient import longest_step_s
+from gridsieve.scenario import dynamics, limits
 from gridsieve.scenario.schedule import Schedule
 
 if TYPE_CHECKING:
-    from gridsieve.scenario.model import Scenario
+    from gridsieve.scenario.model import Island, Scenario
+
+_SHORTEST_STEP_S: Final = 1e-8
 
 
 def _settle_at(circuit: Circuit, share: float) -> None:
@@ -54,6 +58,13 @@ def _overload(circuit: Circuit, round: int) -> str | None:
     return None
 
 
+def _check_sizes(island: Island) -> None:
+    least = 1 / limits.MAGNITUDE
+    for key, values in ("rating_kw", island.base_kw), ("ohm", [line.ohm for line in island.lines]):
+        if min(values, default=least) < least:
+            raise InputError(f"island {island.name!r}: {key} = {min(values):g} is under {least:g}")
+
+
 def precheck(scenario: Scenario, since: int = 0) -> None:
     """Raise InputError for a load that the whole island, with nothing failed, cannot carry.
 
@@ -65,7 +76,16 @@ def precheck(scenario: Scenario, since: int = 0) -> None:
     for part in split(scenario):
         island = part.islands[0]
         schedule = Schedule(part, island)
+        _check_sizes(island)
         circuit = Circuit(island, true_ohms(part, island), schedule)
+        if (
+            island.dynamics
+            and longest_step_s(circuit, dynamics.of(part, island)) < _SHORTEST_STEP_S
+        ):
+            raise InputError(
+                f"island {island.name!r}: a line rings too fast to be simulated. Check the units "
+                "of rating_kw, capacitance_mf and inductance_uh"
+            )
         circuit.lift_limits()
         schedule.advance(since)
         sheddable = [at for at, bus in enumerate(island.bus_order) if bus.shed_below]

@@ -3,6 +3,7 @@
 import os
 import pickle
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
@@ -60,7 +61,8 @@ def load(source: str | Path, **options: Unpack[Options]) -> Scenario:
     """Read a scenario file, or a bundled scenario by name."""
     path, place = locate(source), Place(str(source))
     data = {"name": path.stem} | parse_toml(read_text(path), place)
-    return _resolve(data, path.parent, place, options)
+    with _refusing_depth(place):
+        return _resolve(data, path.parent, place, options)
 
 
 def loads(text: str, *, base: Path | None = None, **options: Unpack[Options]) -> Scenario:
@@ -73,8 +75,17 @@ def from_dict(
 ) -> Scenario:
     """Build a scenario from the tables of its file. Files that it names are relative to `base`."""
     place = Place("scenario")
-    tables = place.convert(_plain(data), dict[str, Any])
-    return _resolve(tables, Path(base).expanduser() if base else Path.cwd(), place, options)
+    with _refusing_depth(place):
+        tables = place.convert(_plain(data), dict[str, Any])
+        return _resolve(tables, Path(base).expanduser() if base else Path.cwd(), place, options)
+
+
+@contextmanager
+def _refusing_depth(place: Place) -> Iterator[None]:
+    try:
+        yield
+    except RecursionError:
+        raise place.error("its tables are nested too deeply") from None
 
 
 def read_resolved(path: str | Path) -> Scenario:

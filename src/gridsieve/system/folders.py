@@ -32,9 +32,13 @@ def naming(path: Path) -> Iterator[None]:
 
 
 def sync_path(path: Path) -> None:
-    """Sync a file's data, or a folder's entries."""
+    """Sync a file's data, or a folder's entries. Some shared file systems cannot sync those."""
     with naming(path), _opened(path) as descriptor:
-        os.fsync(descriptor)
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno != errno.EINVAL or not path.is_dir():
+                raise
 
 
 def sync_all(folder: Path, names: Iterable[str]) -> None:

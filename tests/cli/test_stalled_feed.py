@@ -1,0 +1,32 @@
+"""A pipe's reader that has stopped holds up nothing."""
+
+import json
+import os
+from threading import Thread
+
+import pytest
+
+from gridsieve import scenario as scenarios
+from gridsieve.cli import feeds
+from gridsieve.records.observations import Isolated
+
+LINES = 3000  # far more than a pipe holds
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_it_gets_whole_lines_and_all_of_them_if_it_resumes(tmp_path, monkeypatch, resumes):
+    monkeypatch.setattr(feeds, "READER_S", 30.0 if resumes else 0.1, raising=False)
+    os.mkfifo(pipe := tmp_path / "pipe")
+    model = scenarios.loads('[[island]]\nname = "a"\ncontrollers = 6')
+    feed = feeds.Feeds(model, tmp_path / "out", 1, False)
+    news = [Isolated(round, "a/0", "a/1", "wrong result") for round in range(LINES)]
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)) as reader:
+        feed.write_to(pipe)
+        os.set_blocking(reader.fileno(), True)
+        writer = Thread(target=lambda: (feed.tell(news), feed.close()), daemon=True)
+        writer.start()
+        if not resumes:
+            writer.join(10)
+            assert not writer.is_alive()
+        rounds = [json.loads(line)["round"] for line in reader]
+    assert rounds == [*range(LINES if resumes else len(rounds))] != []
