@@ -1,12 +1,14 @@
 """How the machines of a run may be named, and how their parts are started."""
 
 import shutil
+from contextlib import closing
 
 import pytest
-from live_rigs import NAMES, scenario
+from live_rigs import NAMES, scenario, wait_for
 from machine_share import free_port
 
 from gridsieve.cli.hosts import parse
+from gridsieve.engine.cluster.ssh import RemoteConfig, Remotes
 from gridsieve.errors import InputError
 
 # In place of ssh. It drops each host's first connection, and runs the command here.
@@ -44,6 +46,23 @@ def test_a_name_may_be_an_alias_in_ssh_config(tmp_path):
     assert parse({"names": f"{NAMES[0]},me@far.invalid"} | options).addresses() == NAMES[:2]
     with pytest.raises(InputError, match=r"'other\.invalid' has no IPv4 address"):
         parse({"names": f"{NAMES[0]},other.invalid"} | options).addresses()
+
+
+def test_an_alias_is_looked_up_again_for_a_replacement(tmp_path):
+    """In place of ssh, a script tells the alias, keeps what a part is told, and refuses that."""
+    script = f"cd {tmp_path}; case $1 in -G) cat alias;; *) timeout 0.5 cat >told; exit 2;; esac"
+    (tmp_path / "ssh.sh").write_text(script)
+    (tmp_path / "alias").write_text(f"hostname {NAMES[1]}")
+    hosts, notes = parse({"names": f"{NAMES[0]},far.invalid", "ssh": f"sh {tmp_path}/ssh.sh"}), []
+    remotes = Remotes(RemoteConfig(tmp_path, hosts, b""), hosts.addresses(), notes.append)
+    with closing(remotes):
+        remotes.tend(True)
+        (tmp_path / "alias").write_text(f"hostname {NAMES[2]}")
+        wait_for(lambda: remotes.tend(True) or notes)
+        wait_for(
+            lambda: remotes.tend(True) or NAMES[2].encode() in (tmp_path / "told").read_bytes()
+        )
+    assert len(notes) == 1 and hosts.address_of(1) == NAMES[2]
 
 
 @pytest.mark.serial

@@ -56,8 +56,7 @@ class Hosts:
             raise InputError(f"--host-index: {self.index} is not in 0 to {len(self.names) - 1}")
         if not 1 <= self.port <= 65535:
             raise InputError(f"--port: {self.port} is not in 1 to 65535")
-        if not 0 < self.wait_s <= 86400:
-            raise InputError(f"--wait: {self.wait_s} is not between 0 and 86400 seconds")
+        check_wait(self.wait_s)
         try:
             shlex.split(self.ssh or "")
         except ValueError as error:
@@ -103,6 +102,13 @@ class Hosts:
             if name in self.aliases:
                 raise
         self.aliases[name] = self._ask_ssh(name)
+        return self.address_of(index)
+
+    def current_address_of(self, index: int) -> str:
+        """An alias may lead to a replacement by now."""
+        name = self.names[index].rpartition("@")[2]
+        if name in self.aliases and (target := self._ask_ssh(name)) != name:
+            self.aliases[name] = target
         return self.address_of(index)
 
     def _ask_ssh(self, name: str) -> str:
@@ -153,6 +159,11 @@ class Hosts:
                 "`openssl rand -hex 32` makes one"
             )
         return secret.strip()
+
+
+def check_wait(wait_s: float) -> None:
+    if not 0 < wait_s <= 86400:
+        raise InputError(f"--wait: {wait_s} is not between 0 and 86400 seconds")
 
 
 def expand(listed: str) -> list[str]:

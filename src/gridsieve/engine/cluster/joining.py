@@ -142,6 +142,8 @@ class Joining:
                 )
             if not own.run and own.has_left(terms, origin):  # a new --out is a new run
                 continue
+            if is_first and not own.judged:  # only its log can tell whether its own cell is over
+                position = min(position, welcome.due)
             # A run that is over has no use for a new host, unless it collects or is waited for.
             if position != math.inf or welcome.gathering or own.saved is not None or is_first:
                 epoch = moment - position * own.period

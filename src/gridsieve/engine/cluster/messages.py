@@ -3,6 +3,7 @@
 These are all that a host accepts. None holds a command, a path to write to or code.
 """
 
+import math
 from typing import Annotated
 
 import msgspec
@@ -50,6 +51,7 @@ class Welcome(_Tagged):
     terms: Terms | None = None  # of that run, if they were asked for
     position: float | None = None  # the round due on host 0, if it knows; infinite after the end
     round: float | None = None  # likewise, the round that it is in its own cell
+    due: float = math.inf  # the position, if it still knows that after the end
     stop: Stop | None = None
     gathering: bool = False  # it wants the logs of the host that asked
     posted: int | None = None  # the round from which it obeys the event that was asked about

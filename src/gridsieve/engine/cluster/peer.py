@@ -114,7 +114,7 @@ class Cluster(Peers):
         self._last_word = Relieve(judged=False) if part.host else Farewell()
         self._news = Newsroom()
         self._glancer = Glancer(part.scenario)
-        self._ended = self._closed = False
+        self._ended = self._closed = self._listens = False
 
     def join(self, held: HostLog, dispatcher: Dispatcher, interrupts: Interrupts) -> Joined:
         self._held, self._dispatcher, self._interrupts = held, dispatcher, interrupts
@@ -140,7 +140,8 @@ class Cluster(Peers):
         self._terms, self._origin = found.terms, found.origin
         for folder in self._out.glob("host-*/"):  # this machine had another index in an earlier run
             if parts.run_in(folder) not in ("", self._caller.mark.run):
-                parts.set_aside(folder)
+                with suppress(InputError):  # that part has not ended yet
+                    parts.set_aside(folder)
         if found.terms is not None:
             self._chair = None
             began = time.strftime("%F %T", time.localtime(found.terms.started_unix))
@@ -209,8 +210,13 @@ class Cluster(Peers):
                 candidates.remove(part.host)
                 keeping = keep_second_copy(self._caller, self._held, host, candidates)
                 self._start(keeping, self._until_release)
-        for host in self._hosts.others if part.host == 0 else []:
-            self._start(self._news.listen(Client(self._caller, host)), self._until_release)
+        self.listen()
+
+    def listen(self) -> None:
+        if self._part.host == 0 and not self._listens:
+            self._listens = True
+            for host in self._hosts.others:
+                self._start(self._news.listen(Client(self._caller, host)), self._until_release)
 
     def exchange(self, seen: list[Observation]) -> list[Observation]:
         self._tend(True)
@@ -478,6 +484,7 @@ class Cluster(Peers):
             terms=terms if request.terms else None,
             position=math.inf if self._ended else self._dispatcher.position(),
             round=math.inf if self._ended else self._dispatcher.round(),
+            due=self._dispatcher.position() or math.inf,
             stop=self._dispatcher.book.stop,
             gathering=collector is not None and host in collector.trouble,
             posted=self._dispatcher.posted(request.event) if request.event else None,

@@ -1,6 +1,7 @@
 """What a host's folder says of its run. ``part.json`` is for rejoining it, and holds no secret."""
 
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 from zlib import crc32
@@ -152,9 +153,15 @@ def run_in(folder: Path) -> str:
 
 
 def set_aside(folder: Path) -> None:
-    """Make room for a new run's part. ``gather`` still finds this one."""
-    with suppress(FileNotFoundError):  # on a shared file system, another host was quicker
-        folder.rename(folder.with_name(f"earlier-{run_in(folder)[:8]}-{folder.name}"))
+    """Make room for a new run's part. ``gather`` still finds this one.
+
+    Raises ``InputError`` while a command holds it.
+    """
+    # On a shared file system, another host may be quicker.
+    with suppress(FileNotFoundError), folders.running(folder):
+        run = run_in(folder)[:8]
+        names = (folder.with_name(f"earlier-{run}{'_' * n}-{folder.name}") for n in count())
+        folder.rename(next(name for name in names if not name.exists()))
 
 
 def log_stores(

@@ -194,7 +194,8 @@ class Server:
         if host != hosts.here and host not in self._looking_up:
             self._looking_up.add(host)
             with suppress(InputError):
-                if await asyncio.to_thread(hosts.address_of, host) == address != addresses[host]:
+                named = await asyncio.to_thread(hosts.current_address_of, host)
+                if named == address != addresses[host]:
                     addresses[host] = address
                     self._moved(host, address)
             self._looking_up.remove(host)

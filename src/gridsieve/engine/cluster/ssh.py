@@ -34,6 +34,7 @@ from gridsieve.system import processes
 RETRY_S = 2.0
 _ENDING_S = 2.0
 _TOLD_BYTES = 2000
+_REFUSED = 2
 _SSH_FAILED = 255  # its own status, which no part has
 _HOME = re.compile(r"~[\w.-]*", re.ASCII)
 _SSH_OPTIONS = ["-T", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"]
@@ -117,6 +118,7 @@ class Remotes:
         self._remotes: dict[int, _Remote] = {}
         self._note = note
         self._noted: set[int] = set()
+        self._refused: set[int] = set()
         self._last_try = time.monotonic() + config.hosts.wait_s - RETRY_S  # before round 0
 
     @cached_property
@@ -144,9 +146,20 @@ class Remotes:
                     raise (SimulatorError if status == 3 else InputError)(remote.complaint())
                 if not status or time.monotonic() < remote.started + RETRY_S:
                     continue
+                if started:
+                    self._look_up(host, remote)
                 remote.hang_up()
                 remote.end(0.0)
             self._remotes[host] = _Remote(self._config, self._told, host, self._addresses[host])
+
+    def _look_up(self, host: int, ended: _Remote) -> None:
+        """Before a part is started again, perhaps on a replacement."""
+        if ended.process.returncode == _REFUSED and host not in self._refused:
+            self._refused.add(host)
+            self._note(f"{ended.complaint()}\nIt is tried again while the run lasts.")
+        with suppress(InputError):
+            self._config.hosts.current_address_of(host)
+        del self._told
 
     def close(self) -> None:
         deadline = time.monotonic() + _ENDING_S

@@ -55,6 +55,9 @@ class Peers:
     def begin(self, terms: Terms, group: ProcessGroup) -> None:
         """The workers have been started."""
 
+    def listen(self) -> None:
+        """On host 0, hear the others' news from now on."""
+
     def exchange(self, seen: list[Observation]) -> list[Observation]:
         """Give what is worth showing here, and take what is from elsewhere."""
         return []
